@@ -2,7 +2,7 @@
 /** @import { Session } from "./session.js" */
 /** @import { Turn } from "./writer.js" */
 import { AbreastError } from "./error.js";
-import { encode } from "./json.js";
+import { encodeWithinLimit } from "./json.js";
 import { QueryQuarantine } from "./quarantine.js";
 
 /** Longer than an election, during which no other node could do better. */
@@ -42,7 +42,7 @@ function settles({ code, revision }) {
 export function call(session, request, answerOp, turn) {
   return new Promise((resolve, reject) => {
     const id = session.newId();
-    const text = encode({ ...request, id });
+    const text = encodeWithinLimit({ ...request, id });
     /** @type {number | undefined} */
     let firstSentHere;
     /** @type {Failure | undefined} */

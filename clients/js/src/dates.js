@@ -1,6 +1,17 @@
 const DATE_TIME =
   /^([+-]?\d{4,9})-(\d\d)-(\d\d)T(\d\d):(\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?(?:Z|([+-])([\d:]+))/;
 
+/** Freezing doesn't protect a Date's time, so these hide its setters. */
+const NO_SETTERS = Object.fromEntries(
+  Object.getOwnPropertyNames(Date.prototype)
+    .filter((name) => name.startsWith("set"))
+    .map((name) => [name, { value: refuseChange }]),
+);
+
+function refuseChange() {
+  throw new TypeError("a Date that a node sent can't be changed; change a copy, new Date(date)");
+}
+
 /**
  * The Date of a datetime's text. It keeps that text as `iso`, with the zone and the nanoseconds that
  * a Date has no room for. Null if it is out of a Date's range.
@@ -16,7 +27,8 @@ export function toDate(iso) {
   date.setUTCFullYear(Number(year), Number(month) - 1, Number(day));
   date.setUTCHours(Number(hour), Number(minute), Number(second) - ahead, millis);
   if (Number.isNaN(date.getTime())) return null;
-  return Object.freeze(Object.defineProperty(date, "iso", { value: iso }));
+  Object.defineProperty(date, "iso", { value: iso });
+  return Object.freeze(Object.defineProperties(date, NO_SETTERS));
 }
 
 /**

@@ -1,6 +1,9 @@
 /** How late a push may be, and how long a round trip may take, while groups count as live. */
 const LATE_MS = 1500;
 
+/** Past this, newer pushes probably wait behind the one at hand. */
+const BACKLOG_MS = 250;
+
 /**
  * Notices that pushes wait on their way to the listener: in a proxy, or behind the listener's own
  * work. A node's warning would wait behind them.
@@ -42,6 +45,15 @@ export class Delay {
     if (!isNews || !hasAdvanced) return false;
     this.#lastGapMs = Math.max(gapMs - heldMs, this.#usualGapMs);
     return this.onWait(this.#lastGapMs - this.#usualGapMs);
+  }
+
+  /**
+   * Whether a push that has been noted may be one of a backlog.
+   * @param {number} time
+   * @param {number} heldMs as for `onPush`
+   */
+  isBacklog(time, heldMs) {
+    return performance.now() - time - heldMs - this.#usualGapMs > BACKLOG_MS;
   }
 
   /**

@@ -35,16 +35,13 @@ export class Feed {
    * @type {AbreastError | undefined}
    */
   #error;
-  /**
-   * The search for a node that has the next revision, once one has lacked it.
-   * @type {HistorySearch | undefined}
-   */
+  /** Finds a node that has the next revision, if one lacks it. */
   #search;
   /**
-   * The node that gave the last revision, and all those known since. Hints leave out a silent one.
-   * @type {Set<string>}
+   * The changes of the next revision that have come so far, if it comes in parts.
+   * @type {Changed["do"][]}
    */
-  #sources = new Set();
+  #parts = [];
 
   /**
    * @param {Session} session
@@ -59,6 +56,7 @@ export class Feed {
       throw new AbreastError({ code: "bad_request", message });
     }
     this.#session = session;
+    this.#search = new HistorySearch(session);
     this.#cluster = parts[1];
     this.#last = Number(parts[2]);
     this.#mark = parts[3] ? Number(parts[3]) : undefined;
@@ -75,10 +73,12 @@ export class Feed {
       this.#session.fail(this, { code: "wrong_cluster", message });
       return undefined;
     }
-    this.#noteSources();
+    this.#search.noteSources();
+    this.#parts = [];
     const id = this.#session.newId();
     const mark = this.#session.link.hasFeature("marks") ? this.#mark : undefined;
-    return [id, encode({ op: "changes", id, after: this.#last, mark })];
+    const parts = this.#session.link.hasFeature("feed_parts") || undefined;
+    return [id, encode({ op: "changes", id, after: this.#last, mark, parts })];
   }
 
   /** @param {Message} message */
@@ -86,7 +86,10 @@ export class Feed {
     this.served = true;
     this.#session.link.confirmWorking();
     try {
-      if (message.op === "changed") for (const next of message.revisions) this.#keep(next);
+      if (message.op === "changed") {
+        const { revisions, more } = message;
+        for (const next of revisions) this.#keep(next, Boolean(more) && next === revisions.at(-1));
+      }
     } finally {
       void this.#handle();
     }
@@ -100,15 +103,7 @@ export class Feed {
   elsewhere(failure) {
     if (failure.code !== "compacted") return undefined;
     this.served = false;
-    this.#search ??= new HistorySearch(this.#session);
-    this.#noteSources();
-    return this.#search.onRefusal(failure, [...this.#sources]);
-  }
-
-  #noteSources() {
-    const { addresses, node } = this.#session.link;
-    for (const address of addresses) this.#sources.add(address);
-    if (node) this.#sources.add(node);
+    return this.#search.onRefusal(failure);
   }
 
   refused() {
@@ -136,16 +131,20 @@ export class Feed {
     this.#session.fail(this, CLOSED);
   }
 
-  /** @param {Changed} changed */
-  #keep({ mark, ...next }) {
+  /**
+   * @param {Changed} changed
+   * @param {boolean} goesOn whether more of its changes follow
+   */
+  #keep({ mark, ...next }, goesOn) {
     if (next.revision !== this.#last + 1) {
       throw new ProtocolViolation(`the change feed went from ${this.#last} to ${next.revision}`);
     }
+    if (goesOn || this.#parts.length > 0) this.#parts.push(next.do);
+    if (goesOn) return;
+    if (this.#parts.length > 0) next.do = Object.freeze(this.#parts.splice(0).flat());
     this.#last++;
     this.#mark = mark;
-    this.#search = undefined;
-    const { node } = this.#session.link;
-    if (node && this.#sources.size > 1) this.#sources = new Set([node]);
+    this.#search = HistorySearch.afterRevision(this.#session);
     this.#weight += 1 + next.do.length;
     const place = `${this.#cluster}:${next.revision}${mark === undefined ? "" : `@${mark}`}`;
     this.#waiting.push(Object.freeze({ ...next, place }));

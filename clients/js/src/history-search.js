@@ -14,12 +14,24 @@ const DIALS_FOR_EACH_NODE = 4;
  */
 export class HistorySearch {
   #session;
-  #endsAt;
+  /** Set by the first refusal. */
+  #endsAt = Infinity;
   #roundMs = PAUSE_MS / 2;
   #nextRoundAt = 0;
   /**
-   * For each address that has answered: the names of the nodes that did, and how many it has.
-   * @type {Map<string, { names: Set<string>, sharedBy: number }>}
+   * The addresses known since the last revision came, with the most nodes that each has had. Hints
+   * and counts leave out a silent node, so this forgets none.
+   * @type {Map<string, number>}
+   */
+  #sources = new Map();
+  /**
+   * The node that gave the last revision.
+   * @type {{ address: string, name: string } | undefined}
+   */
+  #giver;
+  /**
+   * For each address that has answered, the names of the nodes that did.
+   * @type {Map<string, Set<string>>}
    */
   #answers = new Map();
   /**
@@ -31,24 +43,44 @@ export class HistorySearch {
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
-    this.#endsAt = performance.now() + session.timeoutMs;
+  }
+
+  /**
+   * The search for what follows a revision that the node in use has just given.
+   * @param {Session} session
+   */
+  static afterRevision(session) {
+    const search = new HistorySearch(session);
+    const { node = "", nodeName, sharedBy } = session.link;
+    search.#giver = { address: node, name: nodeName };
+    search.#sources.set(node, sharedBy);
+    return search;
+  }
+
+  /** Notes the nodes that the client knows now. */
+  noteSources() {
+    const { addresses, node = "", sharedBy } = this.#session.link;
+    for (const address of addresses) this.#sources.set(address, this.#nodesAt(address));
+    this.#sources.set(node, Math.max(sharedBy, this.#nodesAt(node)));
   }
 
   /**
    * Takes the refusal of the node in use, and may leave it for another.
    * @param {Failure} refusal
-   * @param {string[]} addresses all that are to be asked
    * @returns {number | undefined} how long to wait before asking again, unless the search is over
    */
-  onRefusal(refusal, addresses) {
+  onRefusal(refusal) {
     const { link } = this.#session;
-    const { node = "", nodeName, sharedBy } = link;
-    const names = this.#answers.get(node)?.names ?? new Set();
-    this.#answers.set(node, { names: names.add(nodeName), sharedBy });
-    const unasked = addresses.filter((one) => !this.#isAsked(one));
-    if (unasked.length === 0 || performance.now() >= this.#endsAt) return undefined;
+    const { node = "", nodeName } = link;
+    this.#endsAt = Math.min(this.#endsAt, performance.now() + this.#session.timeoutMs);
+    this.noteSources();
+    this.#answers.set(node, (this.#answers.get(node) ?? new Set()).add(nodeName));
+    const unasked = [...this.#sources.keys()].filter((one) => !this.#isAsked(one));
+    if (unasked.length === 0) return undefined;
     const to = unasked.find((one) => (this.#dials.get(one) ?? 0) < this.#mostDials(one));
     if (to === undefined) {
+      // The timeout ends the wait for nodes that have been dialled, and never a round.
+      if (performance.now() >= this.#endsAt) return undefined;
       this.#prepareRound(unasked);
       return Math.min(PAUSE_MS, this.#endsAt - performance.now());
     }
@@ -62,7 +94,7 @@ export class HistorySearch {
     const isDue = performance.now() >= this.#nextRoundAt;
     if (isDue) {
       this.#roundMs *= 2;
-      this.#nextRoundAt = performance.now() + this.#roundMs;
+      this.#nextRoundAt = Math.min(performance.now() + this.#roundMs, this.#endsAt - PAUSE_MS);
     }
     for (const address of unasked) {
       const allowDials = () => this.#dials.delete(address);
@@ -73,13 +105,18 @@ export class HistorySearch {
 
   /** @param {string} address */
   #isAsked(address) {
-    const answers = this.#answers.get(address);
-    return answers !== undefined && answers.names.size >= answers.sharedBy;
+    const names = this.#answers.get(address);
+    if (!names || names.size < this.#nodesAt(address)) return false;
+    return this.#giver?.address !== address || names.has(this.#giver.name);
   }
 
   /** @param {string} address */
   #mostDials(address) {
-    const answers = this.#answers.get(address);
-    return answers ? answers.sharedBy * DIALS_FOR_EACH_NODE : 1;
+    return this.#answers.has(address) ? this.#nodesAt(address) * DIALS_FOR_EACH_NODE : 1;
+  }
+
+  /** @param {string} address */
+  #nodesAt(address) {
+    return this.#sources.get(address) ?? 1;
   }
 }

@@ -3,6 +3,9 @@ import { toDate, toText } from "./dates.js";
 import { AbreastError } from "./error.js";
 
 const REQUEST_BYTES = 16 << 20;
+/** For the fields that are added to a request as it is sent, or sent again. */
+const SPARE_BYTES = 256;
+export const MOST_GIVEN_BYTES = REQUEST_BYTES - SPARE_BYTES;
 const MOST_BYTES_PER_CHARACTER = 3;
 const MOST_DEPTH = 64;
 const HALF_A_PAIR = /\p{Surrogate}/u;
@@ -16,15 +19,28 @@ const DOUBLE_TEXT = /^(NaN|-?Infinity|-?\d{1,400}(\.\d{1,400})?([eE][-+]?\d{1,4}
  * @param {object} request
  */
 export function encode(request) {
-  const text = write(request, []);
-  if (text.length * MOST_BYTES_PER_CHARACTER > REQUEST_BYTES) {
-    const bytes = new TextEncoder().encode(text).length;
-    if (bytes > REQUEST_BYTES) {
-      const message = `the request has ${bytes} bytes, past the limit of ${REQUEST_BYTES}`;
+  return write(request, []);
+}
+
+/**
+ * The same for what a caller has given, which is refused unless it fits a request with room to spare.
+ * @param {object} part
+ */
+export function encodeWithinLimit(part) {
+  const text = encode(part);
+  if (text.length * MOST_BYTES_PER_CHARACTER > MOST_GIVEN_BYTES) {
+    const bytes = byteLength(text);
+    if (bytes > MOST_GIVEN_BYTES) {
+      const message = `the request has ${bytes} bytes, past the limit of ${MOST_GIVEN_BYTES}`;
       throw new AbreastError({ code: "too_large", message });
     }
   }
   return text;
+}
+
+/** @param {string} text */
+export function byteLength(text) {
+  return new TextEncoder().encode(text).length;
 }
 
 /**
@@ -34,7 +50,7 @@ export function encode(request) {
  * @returns {T}
  */
 export function copy(part) {
-  return JSON.parse(encode(part));
+  return JSON.parse(encodeWithinLimit(part));
 }
 
 /**

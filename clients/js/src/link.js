@@ -130,6 +130,7 @@ export class Link {
   /** The node has done useful work, which a greeting alone does not show. */
   confirmWorking() {
     this.#failures = this.#silences = 0;
+    this.#nodes.worked();
   }
 
   /**
@@ -280,7 +281,8 @@ export class Link {
       this.#settle(this.#spare, this.#spare.hello);
       return;
     }
-    const waitMs = leastWaitMs + backoffMs(50, 2000, this.#failures++);
+    // A move to a chosen address is no failure, and whoever chose it limits how often.
+    const waitMs = leastWaitMs + backoffMs(50, 2000, to ? 0 : this.#failures++);
     this.#redial = setTimeout(
       () => this.#dial(to ?? this.#nodes.next(), this.#helloTimeoutMs),
       waitMs,
@@ -337,6 +339,8 @@ export class Link {
     if (code === "unauthorized") return ++this.#tokenRefusals >= (isAboutToken ? 2 : 1);
     if (this.#refusers.size === 0) this.#refusedAt = performance.now();
     this.#refusers.add(this.#current?.node);
+    // Long waits for each silent address would put the verdict off far past the timeout.
+    this.#silences = 0;
     return this.#nodes.all.every((node) => this.#refusers.has(node));
   }
 

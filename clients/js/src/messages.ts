@@ -53,7 +53,7 @@ export type Message =
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "explained"; id: number; plans: Record<string, string> }
   | { op: "lagging"; id: number; ms: number }
-  | { op: "changed"; id: number; revisions: Changed[] }
+  | { op: "changed"; id: number; revisions: Changed[]; more?: boolean }
   | { op: "node_lag"; id?: never; ms: number }
   | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }
   | { op: "subscribed"; id: number; revision?: number }

@@ -6,6 +6,9 @@ const SHUNNED_MS = 10_000;
  * Nodes hint at others that have room, so hints come before the caller's addresses. Behind a load
  * balancer they may be out of reach, so once a hint has failed and none has ever worked, the
  * caller's addresses come first, and get every second attempt.
+ *
+ * Until some node does useful work, no address is tried twice before all have been tried. A silent
+ * one takes long to fail, so the caller's addresses don't wait for all of those again.
  */
 export class Nodes {
   #seeds;
@@ -17,6 +20,11 @@ export class Nodes {
   #hintWorked = false;
   #hintFailed = false;
   #seedFailedLast = false;
+  /**
+   * The time of the first failure since a node last did useful work.
+   * @type {number | undefined}
+   */
+  #troubleAt;
 
   /**
    * @param {readonly string[]} urls
@@ -50,7 +58,7 @@ export class Nodes {
     const scheme = this.#seeds.some((node) => node.startsWith("https")) ? "https" : "http";
     this.#hints = urls.flatMap((url) => parse(url) ?? []).filter((n) => n.startsWith(scheme));
     for (const node of this.#failedAt.keys()) {
-      if (!this.#isShunned(node)) this.#failedAt.delete(node);
+      if (!this.#isShunned(node, this.#troubleAt)) this.#failedAt.delete(node);
     }
   }
 
@@ -59,17 +67,24 @@ export class Nodes {
     this.#hintWorked ||= !this.#seeds.includes(node);
   }
 
+  /** Some node has done useful work. */
+  worked() {
+    this.#troubleAt = undefined;
+  }
+
   /** @param {string} node */
   failed(node) {
+    this.#troubleAt ??= performance.now();
     this.#failedAt.set(node, performance.now());
     this.#seedFailedLast = this.#seeds.includes(node);
     this.#hintFailed ||= !this.#seedFailedLast;
   }
 
   next() {
-    const untried = this.besides(undefined);
+    const untried = this.besides(undefined, this.#troubleAt);
     if (untried) return untried;
-    const others = this.#doubtsHints && !this.#seedFailedLast ? [] : this.#hints;
+    const seedIsDue = this.#doubtsHints || this.#seeds.some((node) => !this.#isShunned(node));
+    const others = seedIsDue && !this.#seedFailedLast ? [] : this.#hints;
     /** @param {string} node */
     const failedAt = (node) => this.#failedAt.get(node) ?? -1;
     return [...this.#seeds, ...others].reduce((a, b) => (failedAt(b) < failedAt(a) ? b : a));
@@ -78,10 +93,11 @@ export class Nodes {
   /**
    * Another node that has not failed lately.
    * @param {string | undefined} other
+   * @param {number} [at] the time from which "lately" counts back
    */
-  besides(other) {
+  besides(other, at) {
     for (const nodes of this.#doubtsHints ? [this.#seeds] : [this.#hints, this.#seeds]) {
-      const untried = nodes.filter((node) => node !== other && !this.#isShunned(node));
+      const untried = nodes.filter((node) => node !== other && !this.#isShunned(node, at));
       if (untried.length > 0) return draw(untried);
     }
     return undefined;
@@ -100,8 +116,8 @@ export class Nodes {
   }
 
   /** @param {string} node */
-  #isShunned(node) {
-    return performance.now() - (this.#failedAt.get(node) ?? -Infinity) < SHUNNED_MS;
+  #isShunned(node, at = performance.now()) {
+    return at - (this.#failedAt.get(node) ?? -Infinity) < SHUNNED_MS;
   }
 }
 

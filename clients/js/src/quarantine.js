@@ -1,4 +1,4 @@
-/** Exhausting a node takes time. A request that it had for less was merely in flight. */
+/** Exhausting a node takes time. A request that it had for less may merely have been in flight. */
 const LONG_WORK_MS = 500;
 
 /** Long enough for a supervisor to start a node again. */
@@ -10,7 +10,11 @@ export class QueryQuarantine {
   /** @type {number | undefined} */
   #workingSince;
   #losses = 0;
-  #lostNode = "";
+  /**
+   * The last node that was lost with the queries, since one answered them.
+   * @type {string | undefined}
+   */
+  #lostNode;
   #heldUntil = 0;
 
   /** A node has been given queries to evaluate. */
@@ -22,13 +26,18 @@ export class QueryQuarantine {
   answered() {
     this.#workingSince = undefined;
     this.#losses = this.#heldUntil = 0;
+    this.#lostNode = undefined;
   }
 
   /** @param {import("./messages.js").Loss | undefined} loss absent if the client chose to leave */
   disconnected(loss) {
-    if (loss && loss.heardAt - (this.#workingSince ?? Infinity) >= LONG_WORK_MS) {
-      const holdMs = FIRST_HOLD_MS * 2 ** Math.min(this.#losses++, MOST_DOUBLINGS);
-      this.#heldUntil = performance.now() + holdMs;
+    const workedMs = (loss?.heardAt ?? -Infinity) - (this.#workingSince ?? Infinity);
+    if (loss && workedMs > 0) {
+      const isAnotherNode = (this.#lostNode ?? loss.name) !== loss.name;
+      if (workedMs >= LONG_WORK_MS || isAnotherNode) {
+        const holdMs = FIRST_HOLD_MS * 2 ** Math.min(this.#losses++, MOST_DOUBLINGS);
+        this.#heldUntil = performance.now() + holdMs;
+      }
       this.#lostNode = loss.name;
     }
     this.#workingSince = undefined;

@@ -50,6 +50,12 @@ export class SharedGroup {
    * @type {Map<string, string>}
    */
   #names = new Map();
+  /**
+   * The keys that a group had when it ended, and that its successor is to have. Until it does, the
+   * old rows stay, stale, so that they are all of one revision.
+   * @type {string[]}
+   */
+  #awaited = [];
   #mostAdded = Infinity;
   #isChanging = false;
   #isScheduled = false;
@@ -115,6 +121,7 @@ export class SharedGroup {
     this.#forgetGroup();
     this.#stopListening?.();
     this.#stopListening = undefined;
+    this.#awaited = [];
     this.#publish(EMPTY);
   }
 
@@ -135,6 +142,10 @@ export class SharedGroup {
     });
     if (this.#snapshot.error) return;
     const wanted = this.#wanted();
+    if (this.#awaited.length > 0) {
+      this.#awaited = this.#awaited.filter((key) => wanted.has(key));
+      if (this.#group?.state) this.#show(this.#group.state);
+    }
     const drop = [...this.#names].filter(([key]) => !wanted.has(key));
     const added = [...wanted].filter(([key]) => !this.#names.has(key)).slice(0, this.#mostAdded);
     if (added.length === 0) this.#mostAdded = Infinity;
@@ -190,9 +201,7 @@ export class SharedGroup {
     let hasState = false;
     /** @param {GroupState} state */
     const onState = (state) => {
-      const held = [...this.#names].filter(([, name]) => Object.hasOwn(state.members, name));
-      const results = held.map(([key, name]) => /** @type {const} */ ([key, state.members[name]]));
-      this.#update({ state, results: /** @type {Snapshot["results"]} */ (new Map(results)) });
+      this.#show(state);
       if (!hasState) this.#changed();
       hasState = true;
     };
@@ -202,6 +211,7 @@ export class SharedGroup {
     const onError = (error) => {
       if (group !== this.#group) return;
       this.#forgetGroup();
+      this.#awaited = [...this.#snapshot.results.keys()];
       if (["closed", "refused"].includes(this.client.connection.status)) this.#update({ error });
       // An error that ends a working group doesn't say whose it is. Opening it again finds out.
       else if (hasState) this.#changeLater();
@@ -212,6 +222,15 @@ export class SharedGroup {
     } catch (error) {
       onError(/** @type {AbreastError} */ (error));
     }
+  }
+
+  /** @param {GroupState} state */
+  #show(state) {
+    const held = [...this.#names].filter(([, name]) => Object.hasOwn(state.members, name));
+    const results = new Map(held.map(([key, name]) => [key, state.members[name]]));
+    if (!this.#awaited.every((key) => results.has(key))) return;
+    this.#awaited = [];
+    this.#update({ state, results: /** @type {Snapshot["results"]} */ (results) });
   }
 
   /**

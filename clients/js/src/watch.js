@@ -2,7 +2,7 @@
 /** @import { Session } from "./session.js" */
 /** @import { ErrorListener, GroupState, Members } from "./types.js" */
 import { AbreastError, ProtocolViolation, tell } from "./error.js";
-import { copy, encode } from "./json.js";
+import { byteLength, copy, encode, MOST_GIVEN_BYTES } from "./json.js";
 import { applyPush } from "./pushes.js";
 import { QueryQuarantine } from "./quarantine.js";
 import { CLOSED } from "./session.js";
@@ -49,6 +49,13 @@ export class Watch {
   #caughtUp = false;
   /** @type {{ reason: string, heardAt: number } | undefined} */
   #lag;
+  /** At least what the members take as JSON, with the modify that is on its way. */
+  #mostBytes = Infinity;
+  /**
+   * Set while the listener has yet to hear of the state.
+   * @type {Timer}
+   */
+  #untold;
   #mustReport = true;
   #closing = false;
 
@@ -127,6 +134,7 @@ export class Watch {
   /** @param {AbreastError} error */
   failed(error) {
     this.error = error;
+    this.#tellUntold();
     this.disconnected(error.message);
     for (const { timeout } of this.#syncs) clearTimeout(timeout);
     for (const waiter of [...this.#modifies.splice(0), ...this.#syncs]) waiter.reject(error);
@@ -150,6 +158,8 @@ export class Watch {
   /** @returns {Promise<GroupState>} */
   sync(min = this.#session.writtenRevision) {
     return new Promise((resolve, reject) => {
+      // The listener hears of the state before the caller does.
+      queueMicrotask(() => this.#tellUntold());
       if (this.state && this.state.revision >= min) return resolve(this.state);
       if (this.error) throw this.error;
       const { timeoutMs } = this.#session;
@@ -194,11 +204,7 @@ export class Watch {
     const heldFingerprint = this.#fingerprint;
     this.#fingerprint = undefined;
     const modify = this.#takingEffect(push);
-    let next = this.#members;
-    if (modify) {
-      const kept = Object.entries(next).filter(([name]) => !modify.drop.includes(name));
-      next = { ...Object.fromEntries(kept), ...modify.set };
-    }
+    const next = modify ? this.#modified(modify) : this.#members;
     const members = applyPush(this.state, push, Object.keys(next), Object.keys(modify?.set ?? {}));
     this.#members = next;
     this.#revisionMark = push.mark;
@@ -212,6 +218,7 @@ export class Watch {
     const staleReason = this.#staleReason;
     const live = staleReason === null;
     const state = Object.freeze({ revision, time, members, live, staleReason });
+    const isAwaited = modify !== undefined || this.#syncs.size > 0 || live !== this.state?.live;
     if (modify) {
       this.#version++;
       this.#modifies.shift()?.resolve(state);
@@ -223,7 +230,8 @@ export class Watch {
       clearTimeout(sync.timeout);
       sync.resolve(state);
     }
-    this.#publish(state);
+    if (isAwaited || !this.#session.delay.isBacklog(time, this.#everyMs)) this.#publish(state);
+    else this.#publishAfterBacklog(state);
     if (turnsLate) this.#session.reviewGroups();
   }
 
@@ -234,9 +242,34 @@ export class Watch {
     throw new ProtocolViolation(`no modify was sent for version ${version}`);
   }
 
+  /** @param {{ set: Members, drop: readonly string[] }} modify */
+  #modified({ set, drop }) {
+    const kept = Object.entries(this.#members).filter(([name]) => !drop.includes(name));
+    return { ...Object.fromEntries(kept), ...set };
+  }
+
+  /**
+   * A resume sends all the members in one request. Says whether a modify keeps that possible, and
+   * refuses it if not.
+   * @param {Waiter & { set: Members, drop: readonly string[] }} modify
+   */
+  #admit(modify) {
+    const added = bytesOf(modify.set);
+    if (this.#mostBytes + added > MOST_GIVEN_BYTES) this.#mostBytes = bytesOf(this.#members);
+    this.#mostBytes += added;
+    const bytes =
+      this.#mostBytes > MOST_GIVEN_BYTES ? bytesOf(this.#modified(modify)) : this.#mostBytes;
+    if (bytes <= MOST_GIVEN_BYTES) return true;
+    const message = `the group's members would have ${bytes} bytes, past the limit of ${MOST_GIVEN_BYTES}`;
+    modify.reject(new AbreastError({ code: "too_large", message }));
+    return false;
+  }
+
   #sendModify() {
+    if (!this.served) return;
+    while (this.#modifies[0] && !this.#admit(this.#modifies[0])) this.#modifies.shift();
     const next = this.#modifies[0];
-    if (!next || !this.served) return;
+    if (!next) return;
     this.quarantine.started();
     this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });
   }
@@ -254,7 +287,28 @@ export class Watch {
 
   /** @param {GroupState} state */
   #publish(state) {
+    clearTimeout(this.#untold);
+    this.#untold = undefined;
     this.state = state;
     if (!this.#closing) tell(this.#onState, state);
   }
+
+  /**
+   * A browser takes messages from the node far ahead of a busy page, so the node doesn't merge them.
+   * A timer runs after those that wait, and the listener then hears only of the last.
+   * @param {GroupState} state
+   */
+  #publishAfterBacklog(state) {
+    this.state = state;
+    this.#untold ??= setTimeout(() => this.#tellUntold());
+  }
+
+  #tellUntold() {
+    if (this.#untold !== undefined && this.state) this.#publish(this.state);
+  }
+}
+
+/** @param {Members} members */
+function bytesOf(members) {
+  return byteLength(encode({ members }));
 }

@@ -63,6 +63,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   const tokensLeft = [...(tokens ?? [])];
   let lastState;
   let lastPlace;
+  let lastChanges;
   let handling;
   let isInParts = false;
   const unanswered = [];
@@ -76,6 +77,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   client.onConnection((connection) => (told = connection));
 
   const socket = () => sockets.findLast(({ state }) => state === "open");
+  const dialOf = (url) => sockets.find(({ state, node }) => state === "dialling" && node === url);
   const failedAs = (name) => (error) => outcomes.set(name, error);
   const track = (name, promise) =>
     void promise.then(({ revision }) => outcomes.set(name, { revision }), failedAs(name));
@@ -113,9 +115,10 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     commit: (name, { body }) => track(name, client.commit(body)),
     guard: (name) => track(name, client.commit({ if: unchanged(lastState), do: [] })),
     changes(name, { after, slow }) {
-      function onRevision({ revision, place }) {
+      function onRevision({ revision, place, do: changes }) {
         fed.push(revision);
         lastPlace = place;
+        lastChanges = changes.length;
         return slow && new Promise((resolve, reject) => (handling = { resolve, reject }));
       }
       client.changes(after, onRevision, failedAs(name));
@@ -139,6 +142,15 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       match(url, dialled.node);
       expect(dialled.node).not.toBe(bound(not));
       dialled.open();
+    },
+    reach: async (url, { within }) => (await until(() => dialOf(url), within)).open(),
+    async replaced(url, { for: ms }) {
+      for (const end = Date.now() + ms; Date.now() < end; ) {
+        await vi.advanceTimersToNextTimerAsync();
+        if (!dialOf(url)) continue;
+        dialOf(url).open();
+        actions.greet(2, { cluster: "other" });
+      }
     },
     greet: (revision, more) =>
       socket().receive({ op: "hello", protocol: 1, node: "n", cluster: "c", revision, ...more }),
@@ -172,8 +184,8 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       }
       lastState = state;
     },
-    fed(_, { revisions, place = lastPlace }) {
-      expect([fed.splice(0), lastPlace]).toEqual([revisions, place]);
+    fed(_, { revisions, place = lastPlace, changes = lastChanges }) {
+      expect([fed.splice(0), lastPlace, lastChanges]).toEqual([revisions, place, changes]);
     },
     connection(status, { cause }) {
       expect(client.connection.status).toBe(status);

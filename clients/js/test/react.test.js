@@ -258,3 +258,21 @@ test("an optimistic edit shows only on the rows of the parameters that it was ma
   await serve();
   expect(shown()).toEqual(["1,a,c@4"]);
 });
+
+test("while the query that ended the group is looked for, the others keep their rows", async () => {
+  await show(provided(...[1, 2, 3, 4].map((x) => panel(x, { query: x === 2 ? "OLD" : "Q" }))));
+  await serve();
+  await receive({ op: "error", id: group.id, code: "bad_query", message: "" });
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  const pages = new Set();
+  while (socket.sent.length > 0) {
+    socket.sent[0] = JSON.parse(JSON.stringify(socket.sent[0]).replace("OLD", "BAD"));
+    await serve(1);
+    pages.add(shown().join());
+  }
+  expect([...pages]).toEqual([
+    "1@2 stale,2@2 stale,3@2 stale,4@2 stale",
+    "1@2 stale,bad_query,3@2 stale,4@2 stale",
+    `1@${revision},bad_query,3@${revision},4@${revision}`,
+  ]);
+});

@@ -1,6 +1,6 @@
 import { expect, test, vi } from "vitest";
 import { connect, records } from "../src/index.js";
-import { decode, encode } from "../src/json.js";
+import { decode, encode, encodeWithinLimit } from "../src/json.js";
 import { FakeSocket } from "./fake-socket.js";
 
 test("numbers that JSON would lose make the round trip", () => {
@@ -37,7 +37,7 @@ test("a key named __proto__ is data", () => {
 });
 
 test("a request past the limit is refused before it is sent", () => {
-  expect(() => encode({ text: "é".repeat(9 << 20) })).toThrow(/past the limit/);
+  expect(() => encodeWithinLimit({ text: "é".repeat(9 << 20) })).toThrow(/past the limit/);
 });
 
 test("what JSON would turn into something else is refused", () => {
@@ -117,4 +117,28 @@ test.each([
   expect(message).toEqual({ rows: [new Date(utc), { $date: "2027-01-05" }] });
   expect(encode(message)).toBe(text);
   expect(encode([new Date(utc)])).toBe(`[{"$datetime":"${utc}"}]`);
+});
+
+test("a Date that a node sent can't be changed, and a copy of it can", () => {
+  const { due } = decode('{"due":{"$datetime":"2027-01-05T12:00Z"},"n":1}');
+  for (const setter of ["setDate", "setTime", "setUTCHours", "setYear"]) {
+    expect(() => due[setter](1)).toThrow(TypeError);
+  }
+  expect(due).toStrictEqual(new Date("2027-01-05T12:00Z"));
+  const later = new Date(due);
+  later.setUTCDate(6);
+  expect(encode([later])).toBe('[{"$datetime":"2027-01-06T12:00:00.000Z"}]');
+});
+
+test("a commit leaves room for the field that is added as it is sent", async () => {
+  const socket = new FakeSocket("ws://a:1/v1/ws");
+  const client = connect("a:1", { openSocket: () => socket });
+  socket.open();
+  socket.receive({ op: "hello", protocol: 1, cluster: "c", revision: 1, features: ["follows"] });
+  const save = (length) =>
+    client.commit({ do: [{ put: ["Doc", 1], set: { text: "x".repeat(length) } }] }).catch((e) => e);
+  void save(0);
+  const refused = save((16 << 20) - JSON.stringify(socket.sent[0]).length + 1);
+  client.close();
+  expect([(await refused).code, socket.sent.length]).toEqual(["too_large", 1]);
 });

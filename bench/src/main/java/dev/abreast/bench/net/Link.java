@@ -185,6 +185,7 @@ public final class Link {
       }
       if (response instanceof Response.Push || response instanceof Response.Committed) {
         failuresInARow = 0;
+        nodes.worked();
         progressNanos.lazySet(readNanos);
       }
       owner.onResponse(response, json.length, readNanos);

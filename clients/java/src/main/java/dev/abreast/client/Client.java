@@ -40,8 +40,8 @@ import org.jspecify.annotations.Nullable;
  * with an {@link AbreastException}. A request past the size limit throws one at once.
  */
 public final class Client implements AutoCloseable {
-  /** Room for the fields that name a commit, which are added as it is sent. */
-  private static final int KEY_BYTES = 100;
+  /** Leaves room for the fields that are added to a request as it is sent, or sent again. */
+  static final int MOST_GIVEN_BYTES = Limits.REQUEST_BYTES - 256;
 
   private final Session session;
   private final Runnable release;
@@ -183,11 +183,11 @@ public final class Client implements AutoCloseable {
   /** Encodes on the caller's thread, so that a request that cannot be sent fails there. */
   static byte[] encode(Request request) {
     byte[] json = RequestJson.encode(request);
-    if (json.length + KEY_BYTES > Limits.REQUEST_BYTES) {
+    if (json.length > MOST_GIVEN_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
-          "the request has up to %d bytes, past the limit of %d"
-              .formatted(json.length + KEY_BYTES, Limits.REQUEST_BYTES));
+          "the request has %d bytes, past the limit of %d"
+              .formatted(json.length, MOST_GIVEN_BYTES));
     }
     return json;
   }

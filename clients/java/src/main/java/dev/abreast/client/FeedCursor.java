@@ -1,18 +1,17 @@
 package dev.abreast.client;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
-import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -31,11 +30,11 @@ final class FeedCursor extends Subscription {
   private final Function<Response.Revision, ? extends CompletionStage<?>> handler;
   private final ArrayDeque<Response.Revision> waiting = new ArrayDeque<>();
 
-  /** The search for a node that has the next revision, once one has lacked it. */
-  private @Nullable HistorySearch search;
+  /** Finds a node that has the next revision, if one lacks it. */
+  private HistorySearch search;
 
-  /** The node that gave the last revision, and all known since. Hints leave out a silent one. */
-  private final Set<URI> sources = new LinkedHashSet<>();
+  /** The changes of the next revision that have come so far, if it comes in parts. */
+  private final List<List<Change>> received = new ArrayList<>();
 
   private @Nullable String cluster;
 
@@ -63,6 +62,7 @@ final class FeedCursor extends Subscription {
           ErrorCode.BAD_REQUEST, "\"" + after + "\" is neither a revision nor the place of one");
     }
     this.handler = handler;
+    search = new HistorySearch(session);
     cluster = parts.group(1);
     revision = Long.parseLong(parts.group(2));
     mark = parts.group(3) == null ? Protocol.NONE : Long.parseLong(parts.group(3));
@@ -84,9 +84,13 @@ final class FeedCursor extends Subscription {
 
   @Override
   Request request(long id) {
-    noteSources();
+    search.noteSources();
+    received.clear();
     return new Request.Changes(
-        id, revision, session.link.hasFeature("marks") ? mark : Protocol.NONE);
+        id,
+        revision,
+        session.link.hasFeature("marks") ? mark : Protocol.NONE,
+        session.link.hasFeature("feed_parts"));
   }
 
   @Override
@@ -94,7 +98,10 @@ final class FeedCursor extends Subscription {
     markServed();
     try {
       if (response instanceof Response.Changed changed) {
-        changed.revisions().forEach(this::keep);
+        int left = changed.revisions().size();
+        for (Response.Revision next : changed.revisions()) {
+          keep(next, --left == 0 && changed.more());
+        }
       }
     } finally {
       handle();
@@ -113,30 +120,26 @@ final class FeedCursor extends Subscription {
       return OptionalLong.empty();
     }
     onRefused(refusal);
-    search = search == null ? new HistorySearch(session) : search;
-    noteSources();
-    return search.onRefusal(refusal, sources);
+    return search.onRefusal(refusal);
   }
 
-  private void noteSources() {
-    sources.addAll(session.link.addresses());
-    sources.add(Objects.requireNonNull(session.link.state().node()));
-  }
-
-  private void keep(Response.Revision next) {
+  private void keep(Response.Revision next, boolean goesOn) {
     if (next.revision() != revision + 1) {
       throw new ProtocolViolation(
           "the change feed went from revision " + revision + " to " + next.revision());
     }
+    received.add(next.changes());
+    if (goesOn) {
+      return;
+    }
+    List<Change> changes = received.stream().flatMap(List::stream).toList();
+    received.clear();
     revision++;
     mark = next.mark();
-    search = null;
-    if (sources.size() > 1) {
-      sources.removeIf(node -> !node.equals(session.link.state().node()));
-    }
-    weight += 1 + next.changes().size();
+    search = HistorySearch.afterRevision(session);
+    weight += 1 + changes.size();
     String place = cluster + ":" + revision + (mark == Protocol.NONE ? "" : "@" + mark);
-    waiting.add(new Response.Revision(revision, next.timeMillis(), mark, next.changes(), place));
+    waiting.add(new Response.Revision(revision, next.timeMillis(), mark, changes, place));
   }
 
   private void handle() {

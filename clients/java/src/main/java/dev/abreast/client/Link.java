@@ -155,6 +155,7 @@ final class Link {
   void confirmWorking() {
     failures = 0;
     silences = 0;
+    nodes.worked();
   }
 
   /** Leaves a node that has refused something. */
@@ -206,7 +207,9 @@ final class Link {
       settle(spare, spare.hello);
       return;
     }
-    long backoffMillis = Backoff.RECONNECT.delayMillis(failures++, environment.random());
+    // A move to a chosen address is no failure, and whoever chose it limits how often.
+    long backoffMillis =
+        Backoff.RECONNECT.delayMillis(to == null ? failures++ : 0, environment.random());
     redial =
         environment.schedule(
             Math.max(0, leastWaitMillis) + backoffMillis,
@@ -314,6 +317,8 @@ final class Link {
       refusedAtMillis = environment.monotonicMillis();
     }
     refusers.add(node);
+    // Long waits for each silent address would put the verdict off far past the timeout.
+    silences = 0;
     return nodes.all().allMatch(refusers::contains);
   }
 

@@ -4,7 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a query that may have killed a node from being carried straight to the next. */
 final class QueryQuarantine {
-  /** Exhausting a node takes time. A request that it had for less was merely in flight. */
+  /**
+   * Exhausting a node takes time. A request that it had for less may merely have been in flight.
+   */
   private static final long LONG_WORK_MILLIS = 500;
 
   /** Long enough for a supervisor to start a node again. */
@@ -15,7 +17,10 @@ final class QueryQuarantine {
   private final Environment environment;
   private @Nullable Long workingSinceMillis;
   private int losses;
-  private String lostNode = "";
+
+  /** The last node that was lost with the queries, since one answered them. */
+  private @Nullable String lostNode;
+
   private long heldUntilMillis;
 
   QueryQuarantine(Environment environment) {
@@ -31,15 +36,17 @@ final class QueryQuarantine {
   void onAnswered() {
     workingSinceMillis = null;
     losses = 0;
+    lostNode = null;
   }
 
   /** {@code loss} is null if the client chose to leave. */
   void onDisconnected(Link.@Nullable Loss loss) {
-    if (loss != null
-        && workingSinceMillis != null
-        && loss.heardAtMillis() - workingSinceMillis >= LONG_WORK_MILLIS) {
-      long holdMillis = FIRST_HOLD_MILLIS << Math.min(losses++, MOST_DOUBLINGS);
-      heldUntilMillis = environment.monotonicMillis() + holdMillis;
+    if (loss != null && workingSinceMillis != null && loss.heardAtMillis() > workingSinceMillis) {
+      boolean isAnotherNode = lostNode != null && !lostNode.equals(loss.name());
+      if (loss.heardAtMillis() - workingSinceMillis >= LONG_WORK_MILLIS || isAnotherNode) {
+        long holdMillis = FIRST_HOLD_MILLIS << Math.min(losses++, MOST_DOUBLINGS);
+        heldUntilMillis = environment.monotonicMillis() + holdMillis;
+      }
       lostNode = loss.name();
     }
     workingSinceMillis = null;

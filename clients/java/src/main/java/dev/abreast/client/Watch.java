@@ -8,6 +8,7 @@ import dev.abreast.model.Member;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,6 +51,9 @@ final class Watch extends Subscription {
 
   /** Whether the current attempt has brought the state up to date, lag aside. */
   private boolean caughtUp;
+
+  /** At least what the members take as JSON, with the modify that is on its way. */
+  private long mostBytes = Integer.MAX_VALUE;
 
   private Response.@Nullable Lagging lag;
   private long lagHeardAtMillis;
@@ -191,7 +195,35 @@ final class Watch extends Subscription {
     }
   }
 
+  /**
+   * A resume sends all the members in one request. Says whether a modify keeps that possible, and
+   * refuses it if not.
+   */
+  private boolean admit(Modify modify) {
+    long added = bytesOf(modify.set());
+    if (mostBytes + added > Client.MOST_GIVEN_BYTES) {
+      mostBytes = bytesOf(members);
+    }
+    mostBytes += added;
+    long bytes = mostBytes > Client.MOST_GIVEN_BYTES ? bytesOf(modified(modify)) : mostBytes;
+    if (bytes <= Client.MOST_GIVEN_BYTES) {
+      return true;
+    }
+    String message =
+        "the group's members would have %d bytes, past the limit of %d"
+            .formatted(bytes, Client.MOST_GIVEN_BYTES);
+    modify.done().completeExceptionally(new AbreastException(ErrorCode.TOO_LARGE, message));
+    return false;
+  }
+
+  private static long bytesOf(Map<String, Member> members) {
+    return RequestJson.encode(new Request.Modify(0, members, List.of())).length;
+  }
+
   private void sendModify() {
+    while (isServed() && !modifies.isEmpty() && !admit(modifies.element())) {
+      modifies.remove();
+    }
     Modify next = modifies.peek();
     if (next != null && isServed()) {
       markWorking();

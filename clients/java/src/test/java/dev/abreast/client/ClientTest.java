@@ -107,6 +107,23 @@ class ClientTest {
   }
 
   @Test
+  void aModifyIsRefusedIfAResumeCouldNotNameAllTheMembers() {
+    var world = new FakeEnvironment(1);
+    Client client = Client.builder(List.of("a:1")).environment(world).connect();
+    var large = new Member("Q", Map.of("text", "x".repeat(9 << 20)));
+    Group group = client.watch(Map.of("a", large), _ -> {});
+    var socket = world.accept();
+    greet(socket, List.of());
+    socket.listener.onMessage(ResponseJson.encode(new Response.Subscribed(1)));
+    var beside = group.modify(Map.of("b", large), List.of());
+    var instead = group.modify(Map.of("b", large), List.of("a"));
+    world.advance(1);
+    assertThatThrownBy(() -> beside.getNow(null)).hasMessageContaining("past the limit");
+    assertThat(instead).isNotDone();
+    assertThat(socket.sent).hasSize(2);
+  }
+
+  @Test
   void urlsAreReadAsPeopleWriteThem() {
     for (String url : List.of("a:1", "HTTP://a:1/", "ws://a:1/v1/ws")) {
       assertThat(NodeDirectory.parse(url)).contains(URI.create("http://a:1"));

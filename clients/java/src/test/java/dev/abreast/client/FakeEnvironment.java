@@ -88,6 +88,18 @@ final class FakeEnvironment implements Environment {
     return socket;
   }
 
+  /** Opens the client's next dial of this node, and says whether one came in time. */
+  boolean reach(String node, long mostMillis) {
+    BooleanSupplier isDialled =
+        () -> newest(false) != null && newest(false).node.toString().equals(node);
+    advanceUntil(isDialled, mostMillis);
+    if (!isDialled.getAsBoolean()) {
+      return false;
+    }
+    accept();
+    return true;
+  }
+
   @Override
   public void execute(Runnable task) {
     schedule(0, task);

@@ -85,6 +85,7 @@ class ProtocolCasesTest {
     final List<CompletableFuture<String>> unanswered = new ArrayList<>();
     GroupState lastState;
     String lastPlace;
+    long lastChanges;
     CompletableFuture<Void> handling;
     ConnectionState told;
 
@@ -185,6 +186,15 @@ class ProtocolCasesTest {
           match(subject, url);
           assertThat(url).isNotEqualTo(bound(step.get("not")));
         }
+        case "reach" ->
+            assertThat(world.reach((String) subject, (Long) step.get("within"))).isTrue();
+        case "replaced" -> {
+          long end = world.monotonicMillis() + (Long) step.get("for");
+          var hello = new Response.Hello(1, "other", "n", 2, List.of());
+          while (world.reach((String) subject, end - world.monotonicMillis())) {
+            world.socket().listener.onMessage(ResponseJson.encode(hello));
+          }
+        }
         case "greet" -> {
           var hello = new HashMap<>(step);
           hello.putAll(Map.of("op", "hello", "protocol", 1, "revision", subject));
@@ -204,6 +214,7 @@ class ProtocolCasesTest {
     void handle(Response.Revision next) {
       fed.add(next.revision());
       lastPlace = next.place();
+      lastChanges = next.changes().size();
     }
 
     CompletionStage<Void> handleSlowly(Response.Revision next) {
@@ -238,6 +249,7 @@ class ProtocolCasesTest {
         case "fed" -> {
           assertThat(fed).isEqualTo(step.get("revisions"));
           assertThat(lastPlace).isEqualTo(step.getOrDefault("place", lastPlace));
+          assertThat(lastChanges).isEqualTo(step.getOrDefault("changes", lastChanges));
           fed.clear();
         }
         case "connection" -> {

@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The graph with its recent history. Any thread may call any method. Those that write take turns on
@@ -210,13 +210,18 @@ public final class Graph implements AutoCloseable {
    */
   public List<Change> effectsOf(long revision) {
     List<Change> changes = new ArrayList<>();
-    effectsOf(revision, MemoryCharge.NONE, changes::add);
+    effectsOf(revision, 0, MemoryCharge.NONE, changes::add);
     return changes;
   }
 
-  /** The same changes, one at a time. They mean nothing if this throws. */
-  public void effectsOf(long revision, MemoryCharge charge, Consumer<Change> changes) {
-    Effects.visit(store, revision, charge, changes);
+  /**
+   * The same changes, one at a time, until one gets false. They mean nothing if this throws.
+   *
+   * @param from 0, or what an earlier call for this graph and revision returned
+   * @return where to go on from, or 0 if nothing is left
+   */
+  public long effectsOf(long revision, long from, MemoryCharge charge, Predicate<Change> changes) {
+    return Effects.visit(store, revision, from, charge, changes);
   }
 
   /**

@@ -39,6 +39,7 @@ public final class Console {
 
   private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
+  private @Nullable AllClear allClear;
   private boolean noticeQueued;
   private boolean unflushed;
   private boolean closed;
@@ -115,6 +116,20 @@ public final class Console {
     // A stalled coordinator is also why its groups are behind.
     long sinceMillis = Math.max(groupMillis, lane.stalledMillis()) + outlet.delayMillis();
     return Math.max(nodeMillis, Math.max(0, nodeMillis - HEALTHY_LAG_MILLIS) + sinceMillis);
+  }
+
+  /** One of its groups has been told that it lags. */
+  public void onNotice() {
+    allClear = allClear == null ? new AllClear() : allClear;
+    allClear.onNotice(lane.nowMillis());
+  }
+
+  /** Lets the client take groups that have caught up for live, though nothing is pushed to them. */
+  public void endLagIfDue() {
+    if (allClear != null && isWritable() && allClear.takeTurn(lane.nowMillis())) {
+      checkLag();
+      keepAlive();
+    }
   }
 
   /** Ends every group and read with no message, since the connection is gone. */

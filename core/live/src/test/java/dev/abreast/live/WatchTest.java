@@ -176,6 +176,17 @@ final class WatchTest {
   }
 
   @Test
+  void aGroupThatHasCaughtUpIsToldAliveThoughItsConnectionIsNeverSilent() {
+    screen.delayMillis = 1500;
+    node.pass(4000);
+    assertThat(screen.read()).isNotEmpty().hasOnlyElementsOfType(Response.Lagging.class);
+
+    screen.delayMillis = 0;
+    node.pass(3500);
+    assertThat(screen.read()).isNotEmpty().hasOnlyElementsOfType(Response.Alive.class);
+  }
+
+  @Test
   void aGroupThatAsksForAGapGetsOneMergedPushAfterItAndIsNotToldThatItLags() {
     Screen calm = node.connect();
     calm.send(

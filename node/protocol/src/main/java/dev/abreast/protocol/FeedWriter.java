@@ -3,6 +3,7 @@ package dev.abreast.protocol;
 import dev.abreast.model.Change;
 import dev.abreast.model.MemoryCharge;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes a {@code changed} message a change at a time, so that no revision is held as objects. */
@@ -14,12 +15,15 @@ public final class FeedWriter {
   }
 
   /**
-   * The message that holds what {@code revisions} writes.
+   * The message that holds what {@code revisions} writes. That says whether its last revision goes
+   * on in the next message.
    *
-   * @throws dev.abreast.model.AbreastException {@code too_large} past the limit of a push
+   * @throws dev.abreast.model.AbreastException {@code too_large} past {@code mostBytes}
    */
-  public static byte[] message(long id, MemoryCharge charge, Consumer<FeedWriter> revisions) {
+  public static byte[] message(
+      long id, long mostBytes, MemoryCharge charge, Predicate<FeedWriter> revisions) {
     return JsonOutput.object(
+        mostBytes,
         charge,
         out -> {
           out.writeStringProperty("op", "changed");
@@ -28,10 +32,13 @@ public final class FeedWriter {
         });
   }
 
-  void revisions(Consumer<FeedWriter> revisions) {
+  void revisions(Predicate<FeedWriter> revisions) {
     out.writeArrayPropertyStart("revisions");
-    revisions.accept(this);
+    boolean more = revisions.test(this);
     out.writeEndArray();
+    if (more) {
+      out.writeBooleanProperty("more", true);
+    }
   }
 
   /** Adds a revision. {@code changes} must give each of them to its argument. */

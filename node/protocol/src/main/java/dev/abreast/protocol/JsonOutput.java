@@ -31,7 +31,11 @@ final class JsonOutput {
   }
 
   static byte[] write(MemoryCharge charge, Consumer<JsonGenerator> writer) {
-    var bytes = new BoundedBytes(charge);
+    return write(Limits.PUSH_BYTES, charge, writer);
+  }
+
+  private static byte[] write(long mostBytes, MemoryCharge charge, Consumer<JsonGenerator> writer) {
+    var bytes = new BoundedBytes(mostBytes, charge);
     try (var out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
       writer.accept(out);
     }
@@ -44,7 +48,12 @@ final class JsonOutput {
   }
 
   static byte[] object(MemoryCharge charge, Consumer<JsonGenerator> fields) {
+    return object(Limits.PUSH_BYTES, charge, fields);
+  }
+
+  static byte[] object(long mostBytes, MemoryCharge charge, Consumer<JsonGenerator> fields) {
     return write(
+        mostBytes,
         charge,
         out -> {
           out.writeStartObject();
@@ -87,11 +96,13 @@ final class JsonOutput {
    * generator hands over its buffer when that is full, so most messages are one piece.
    */
   private static final class BoundedBytes extends OutputStream {
+    private final long mostBytes;
     private final MemoryCharge charge;
     private final List<byte[]> pieces = new ArrayList<>(1);
     private int length;
 
-    BoundedBytes(MemoryCharge charge) {
+    BoundedBytes(long mostBytes, MemoryCharge charge) {
+      this.mostBytes = mostBytes;
       this.charge = charge;
     }
 
@@ -102,10 +113,9 @@ final class JsonOutput {
 
     @Override
     public void write(byte[] bytes, int offset, int count) {
-      if (length + count > Limits.PUSH_BYTES) {
+      if (length + count > mostBytes) {
         throw new AbreastException(
-            ErrorCode.TOO_LARGE,
-            "the message is past the limit of " + Limits.PUSH_BYTES + " bytes");
+            ErrorCode.TOO_LARGE, "the message is past the limit of " + mostBytes + " bytes");
       }
       charge.add(count);
       pieces.add(Arrays.copyOfRange(bytes, offset, offset + count));

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Nodes hint at others that have room, so hints come before the addresses that the caller gave.
  * Behind a load balancer, hinted addresses may be out of reach. So once a hint has failed and none
  * has ever worked, the caller's addresses come first, and get every second attempt.
+ *
+ * <p>Until some node does useful work, no address is tried twice before all have been tried. A
+ * silent one takes long to fail, so the caller's addresses don't wait for all of those again.
  */
 public final class NodeDirectory {
   private static final long SHUNNED_MILLIS = 10_000;
@@ -34,6 +37,9 @@ public final class NodeDirectory {
   private boolean hintWorked;
   private boolean hintFailed;
   private boolean seedFailedLast;
+
+  /** The time of the first failure since a node last did useful work. */
+  private @Nullable Long troubleAtMillis;
 
   public NodeDirectory(
       List<URI> seeds, boolean followHints, LongSupplier monotonicMillis, RandomGenerator random) {
@@ -75,7 +81,7 @@ public final class NodeDirectory {
             .distinct()
             .limit(MOST_HINTS)
             .toList();
-    failedAtMillis.keySet().removeIf(node -> !isShunned(node));
+    failedAtMillis.keySet().removeIf(node -> !isShunned(node, troubleOrNowMillis()));
   }
 
   private static boolean isTls(URI node) {
@@ -86,7 +92,13 @@ public final class NodeDirectory {
     hintWorked |= !seeds.contains(node);
   }
 
+  /** Some node has done useful work. */
+  public void worked() {
+    troubleAtMillis = null;
+  }
+
   public void failed(URI node) {
+    troubleAtMillis = troubleOrNowMillis();
     failedAtMillis.put(node, monotonicMillis.getAsLong());
     seedFailedLast = seeds.contains(node);
     hintFailed |= !seedFailedLast;
@@ -97,14 +109,18 @@ public final class NodeDirectory {
   }
 
   public URI next() {
-    return besides(null).orElseGet(this::longestShunned);
+    return besides(null, troubleOrNowMillis()).orElseGet(this::longestShunned);
   }
 
   /** Another node that has not failed lately. */
   public Optional<URI> besides(@Nullable URI other) {
+    return besides(other, monotonicMillis.getAsLong());
+  }
+
+  private Optional<URI> besides(@Nullable URI other, long atMillis) {
     for (List<URI> nodes : doubtsHints() ? List.of(seeds) : List.of(hints, seeds)) {
       List<URI> untried =
-          nodes.stream().filter(node -> !node.equals(other) && !isShunned(node)).toList();
+          nodes.stream().filter(node -> !node.equals(other) && !isShunned(node, atMillis)).toList();
       if (!untried.isEmpty()) {
         return Optional.of(draw(untried));
       }
@@ -113,7 +129,8 @@ public final class NodeDirectory {
   }
 
   private URI longestShunned() {
-    return (doubtsHints() && !seedFailedLast ? seeds.stream() : all())
+    boolean seedIsDue = doubtsHints() || !seeds.stream().allMatch(this::isShunned);
+    return (seedIsDue && !seedFailedLast ? seeds.stream() : all())
         .min(Comparator.comparing(node -> failedAtMillis.getOrDefault(node, Long.MIN_VALUE)))
         .orElseThrow();
   }
@@ -139,8 +156,16 @@ public final class NodeDirectory {
     return nodes.get(random.nextInt(nodes.size()));
   }
 
+  private long troubleOrNowMillis() {
+    return troubleAtMillis == null ? monotonicMillis.getAsLong() : troubleAtMillis;
+  }
+
   private boolean isShunned(URI node) {
+    return isShunned(node, monotonicMillis.getAsLong());
+  }
+
+  private boolean isShunned(URI node, long atMillis) {
     Long failedAt = failedAtMillis.get(node);
-    return failedAt != null && monotonicMillis.getAsLong() - failedAt < SHUNNED_MILLIS;
+    return failedAt != null && atMillis - failedAt < SHUNNED_MILLIS;
   }
 }

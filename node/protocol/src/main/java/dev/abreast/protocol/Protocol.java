@@ -19,7 +19,15 @@ public final class Protocol {
 
   /** What this release's nodes can do that 0.2.0's can't, as {@code hello} names it. */
   public static final List<String> FEATURES =
-      List.of("parts", "follows", "queries_in_commits", "every_ms", "names", "stage", "marks");
+      List.of(
+          "parts",
+          "follows",
+          "queries_in_commits",
+          "every_ms",
+          "names",
+          "stage",
+          "marks",
+          "feed_parts");
 
   /** The longest gap between pushes that a group may ask for. */
   public static final long MOST_EVERY_MILLIS = 60_000;

@@ -86,10 +86,14 @@ public sealed interface Request {
   /** Ends a group or a change feed. */
   record Unsubscribe(long id) implements Request {}
 
-  /** Starts a feed of every revision later than {@code after}, whose mark may be given. */
-  record Changes(long id, long after, long mark) implements Request {
+  /**
+   * Starts a feed of every revision later than {@code after}, whose mark may be given.
+   *
+   * @param inParts whether the client takes a long revision in several messages
+   */
+  record Changes(long id, long after, long mark, boolean inParts) implements Request {
     public Changes(long id, long after) {
-      this(id, after, Protocol.NONE);
+      this(id, after, Protocol.NONE, false);
     }
   }
 

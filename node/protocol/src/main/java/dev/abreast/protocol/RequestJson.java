@@ -191,6 +191,9 @@ public final class RequestJson {
     } else if (request instanceof Request.Changes changes) {
       JsonOutput.field(out, "after", changes.after());
       JsonOutput.optional(out, "mark", changes.mark());
+      if (changes.inParts()) {
+        out.writeBooleanProperty("parts", true);
+      }
     } else if (request instanceof Request.Explain explain) {
       members(out, "members", explain.members());
     } else if (request instanceof Request.Invalid invalid) {

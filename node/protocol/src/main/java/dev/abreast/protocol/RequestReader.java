@@ -35,7 +35,7 @@ final class RequestReader {
           "sync", List.of("min"),
           "modify", List.of("set", "drop"),
           "unsubscribe", List.of(),
-          "changes", List.of("after", "mark"),
+          "changes", List.of("after", "mark", "parts"),
           "explain", List.of("members"),
           "auth", List.of("token"));
 
@@ -62,6 +62,7 @@ final class RequestReader {
   private long mark = Protocol.NONE;
   private long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
   private long everyMillis;
+  private boolean inParts;
   private @Nullable String fingerprint;
   private String token = "";
 
@@ -136,6 +137,7 @@ final class RequestReader {
       case "after" -> after = in.natural();
       case "mark" -> mark = in.natural();
       case "wait_ms" -> waitMillis = Math.min(in.natural(), Integer.MAX_VALUE);
+      case "parts" -> inParts = in.bool();
       case "every_ms" -> {
         everyMillis = in.natural();
         if (everyMillis > Protocol.MOST_EVERY_MILLIS) {
@@ -180,7 +182,7 @@ final class RequestReader {
       case "unsubscribe" -> new Request.Unsubscribe(id);
       case "changes" -> {
         require("after");
-        yield new Request.Changes(id, after, mark);
+        yield new Request.Changes(id, after, mark, inParts);
       }
       case "explain" -> {
         require("members");

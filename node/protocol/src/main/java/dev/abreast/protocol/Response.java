@@ -138,8 +138,16 @@ public sealed interface Response {
   /** A group or a change feed has ended, as the client asked. */
   record Unsubscribed(long id) implements Response {}
 
-  /** The next revisions of a change feed, consecutive and ascending. */
-  record Changed(long id, List<Revision> revisions) implements Response {}
+  /**
+   * The next revisions of a change feed, consecutive and ascending.
+   *
+   * @param more whether the last of them goes on in the next message
+   */
+  record Changed(long id, List<Revision> revisions, boolean more) implements Response {
+    public Changed(long id, List<Revision> revisions) {
+      this(id, revisions, false);
+    }
+  }
 
   /**
    * What one commit did, as changes that would do the same again.

@@ -156,6 +156,7 @@ public final class ResponseJson {
             for (Response.Revision one : changed.revisions()) {
               feed.revision(one.revision(), one.timeMillis(), one.mark(), one.changes()::forEach);
             }
+            return changed.more();
           });
     } else if (response instanceof Response.Explained explained) {
       JsonOutput.field(out, "plans", explained.plans());

@@ -55,6 +55,7 @@ final class ResponseReader {
   private @Nullable Map<String, MemberUpdate> members;
   private List<Rows> returned = List.of();
   private List<Response.Revision> revisions = List.of();
+  private boolean more;
   private final List<Change> changes = new ArrayList<>(0);
   private Map<String, @Nullable Object> plans = Map.of();
   private @Nullable String code;
@@ -104,6 +105,7 @@ final class ResponseReader {
       case "members" -> members = in.map(MemberJson::read);
       case "results" -> returned = MemberJson.readResults(in);
       case "revisions" -> revisions = in.list(ResponseReader::feedRevision);
+      case "more" -> more = in.bool();
       case "do" -> CommitReader.changes(in, changes::add);
       case "plans" -> plans = in.<@Nullable Object>map(ValueJson::readResult);
       case "code" -> code = in.string();
@@ -164,7 +166,7 @@ final class ResponseReader {
       case "lagging" -> new Response.Lagging(id, millis);
       case "node_lag" -> new Response.NodeLag(millis);
       case "unsubscribed" -> new Response.Unsubscribed(id);
-      case "changed" -> new Response.Changed(id, revisions);
+      case "changed" -> new Response.Changed(id, revisions, more);
       case "explained" -> new Response.Explained(id, plans);
       case "error" -> {
         ErrorCode known = MemberJson.code(required(code, "code"), ErrorCode.UNSUPPORTED);

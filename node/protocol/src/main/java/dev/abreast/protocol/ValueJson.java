@@ -8,6 +8,7 @@ import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,6 +16,8 @@ import tools.jackson.core.JsonGenerator;
 public final class ValueJson {
   /** Up to here, every integer survives a browser's JSON parser. */
   static final long PLAIN_LIMIT = 1L << 53;
+
+  private static final Set<String> ENTITY_FIRST_KEYS = Set.of("label", "type", "vertices");
 
   private ValueJson() {}
 
@@ -24,7 +27,8 @@ public final class ValueJson {
   }
 
   /**
-   * Reads a value as a client sees it: an object shaped like a vertex, an edge or a path is one.
+   * Reads a value as a client sees it: an object written as a vertex, an edge or a path is one. A
+   * result's map has its keys sorted, and those never do, so the first key tells them apart.
    *
    * @throws dev.abreast.model.AbreastException {@code bad_request} if the JSON is broken
    */
@@ -150,6 +154,9 @@ public final class ValueJson {
     Object wrapped = Wrapped.recognize(object);
     if (wrapped != null) {
       return wrapped;
+    }
+    if (object.isEmpty() || !ENTITY_FIRST_KEYS.contains(object.keySet().iterator().next())) {
+      return object;
     }
     if (object.get("properties") instanceof Map<?, ?> map) {
       @SuppressWarnings("unchecked") // JSON objects have string keys.

@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -148,6 +149,21 @@ class ResponseJsonTest {
     for (List<Integer> remove : List.of(List.of(1, 0), List.of(1, 1), List.of(0, 3))) {
       assertThatThrownBy(() -> new MemberUpdate.Edit(remove, List.of(), 1).applyTo(rows))
           .isInstanceOf(ProtocolViolation.class);
+    }
+  }
+
+  @Test
+  void aMapWithTheFieldsOfAVertexAnEdgeOrAPathStaysAMap() {
+    List<Object> end = List.of("Truck", 17L);
+    var vertex = new Vertex(new VertexId("Truck", 17), Map.of());
+    List<Map<String, Object>> maps =
+        List.of(
+            Map.of("label", "Truck", "id", 17L, "properties", Map.of()),
+            Map.of("label", "A", "id", 1L, "labels", List.of("A", "B"), "properties", Map.of()),
+            Map.of("type", "ON", "from", end, "to", end, "properties", Map.of()),
+            Map.of("vertices", List.of(vertex), "edges", List.of()));
+    for (Map<String, Object> map : maps) {
+      assertThat(ValueJson.decode(ValueJson.encode(new TreeMap<>(map)))).isEqualTo(map);
     }
   }
 }

@@ -7,18 +7,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.client.ChangeFeed;
+import dev.abreast.client.Client;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Stage;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -130,6 +139,34 @@ class CrowdTest extends InShell {
     String members = IntStream.rangeClosed(1, 5).mapToObj(each::formatted).collect(joining(","));
     assertThat(http(port, "/v1/query", "{\"members\":{" + members + "}}").body())
         .contains("too_large");
+  }
+
+  @Test
+  void aRevisionPastOneMessageComesInPartsOnlyToAClientThatAsks() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Client client = Client.connect("127.0.0.1:" + port)) {
+      // Each of these characters takes six bytes of JSON.
+      var set = Update.setting(Map.of("text", "\1".repeat(2 << 20)));
+      List<Change> puts = new ArrayList<>();
+      long large = 0;
+      for (int part = 0; part < 6; part++) {
+        puts.add(new Change.Put(new VertexId("Note", part), set));
+        var stage = new Stage("notes", part, part == 5);
+        large = client.commit(Commit.of(puts.getLast()).asPart(stage)).get().revision();
+      }
+      client.commit(Commit.of()).get();
+      var fed = new LinkedBlockingQueue<List<Change>>();
+      ChangeFeed feed = client.changes(large - 1, revision -> fed.add(revision.changes()));
+      Shell.await(() -> fed.size() == 2 || feed.ended().isDone());
+      assertThat(fed.stream().map(List::size)).containsExactly(6, 0);
+      assertThat(fed.element().equals(puts)).isTrue();
+
+      try (Wire old = new Wire(port)) {
+        old.expect("hello");
+        old.send("{\"op\":\"changes\",\"id\":1,\"after\":" + (large - 1) + "}");
+        assertThat(old.expect("error").path("code").asString()).isEqualTo("too_large");
+      }
+    }
   }
 
   @Test

@@ -59,7 +59,7 @@ public final class Entities {
 
   /**
    * The value as a client gets it: handles become model values with their properties, and a map's
-   * keys are sorted, so that equal values are sent alike.
+   * keys are sorted, so that equal values are sent alike, and a map never reads as a vertex.
    */
   public static @Nullable Object export(@Nullable Object value, GraphReader graph) {
     return switch (value) {

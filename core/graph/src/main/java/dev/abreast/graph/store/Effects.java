@@ -6,61 +6,112 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Update;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what a revision touched with the revision before, and states the difference as changes.
+ *
+ * <p>It goes through the touches twice, for vertices and then for edges, and states each subject at
+ * its first touch. A position in those two passes is all that it needs to go on later. It takes the
+ * touches a window at a time, so its memory doesn't grow with the revision.
  */
-public final class Effects implements ChangeLog.SubjectVisitor {
-  /** A place in one of the maps, as they grow. */
+public final class Effects {
+  private static final int WINDOW_TOUCHES = 1 << 17;
+
+  /** A place in the map, as it grows. */
   private static final int SUBJECT_BYTES = 64;
 
+  private final ChangeLog log;
+  private final long revision;
+  private final long touches;
   private final StoreSnapshot before;
   private final StoreSnapshot after;
 
-  // The mask of each subject. Only the properties in it are read.
-  private final Int2LongMap vertices = new Int2LongLinkedOpenHashMap(4);
-  private final Long2LongMap edges = new Long2LongLinkedOpenHashMap(4);
+  /** The mask of each subject that the window has yet to state. Only its properties are read. */
+  private final Long2LongMap masks = new Long2LongOpenHashMap(4);
 
   private final MemoryCharge charge;
-  private final Consumer<Change> changes;
+  private final Predicate<Change> changes;
+  private int chargedSubjects;
+  private boolean isWanted = true;
 
-  private Effects(
-      StoreSnapshot before, StoreSnapshot after, MemoryCharge charge, Consumer<Change> changes) {
+  private Effects(Store store, long revision, MemoryCharge charge, Predicate<Change> changes) {
+    this.revision = revision;
     this.charge = charge;
     this.changes = changes;
-    this.before = before;
-    this.after = after;
+    before = store.history.pin(revision - 1);
+    after = store.history.pin(revision);
+    log = store.touches;
+    touches = log.count(revision);
   }
 
-  public static void visit(
-      Store store, long revision, MemoryCharge charge, Consumer<Change> changes) {
-    var effects =
-        new Effects(store.history.pin(revision - 1), store.history.pin(revision), charge, changes);
-    store.touches.visitSubjects(revision - 1, revision, effects);
-    effects.vertices.forEach(effects::compareVertex);
-    effects.edges.forEach(effects::compareEdge);
+  /** Gives changes from a position on, until one gets false. Returns the next, or 0 at the end. */
+  public static long visit(
+      Store store, long revision, long from, MemoryCharge charge, Predicate<Change> changes) {
+    long next = new Effects(store, revision, charge, changes).visitFrom(from);
     // A handle from the revision before means something else once that has left history.
     store.horizon.checkRevision(revision - 1);
+    return next;
   }
 
-  @Override
-  public void vertex(int vertex, int label, long mask, long revision) {
-    charge.add(vertices.containsKey(vertex) ? 0 : SUBJECT_BYTES);
-    vertices.put(vertex, vertices.get(vertex) | mask);
+  private long visitFrom(long from) {
+    long next = from;
+    while (isWanted && next < 2 * touches) {
+      next =
+          next < touches ? visitWindow(next, false) : touches + visitWindow(next - touches, true);
+    }
+    return next < 2 * touches ? next : 0;
   }
 
-  @Override
-  public void edge(long edge, long mask, long revision) {
-    charge.add(edges.containsKey(edge) ? 0 : SUBJECT_BYTES);
-    edges.put(edge, edges.get(edge) | mask);
+  private long visitWindow(long from, boolean edges) {
+    long to = Math.min(touches, from + WINDOW_TOUCHES);
+    log.visitRange(revision, from, to, edges, this::add);
+    if (masks.isEmpty()) {
+      return to;
+    }
+    log.visitRange(revision, 0, from, edges, (subject, _) -> forget(subject));
+    log.visitRange(revision, to, touches, edges, this::widen);
+    return log.visitRange(revision, from, to, edges, (subject, _) -> compare(subject, edges));
+  }
+
+  private boolean add(long subject, long mask) {
+    masks.put(subject, masks.get(subject) | mask);
+    if (masks.size() > chargedSubjects) {
+      chargedSubjects++;
+      charge.add(SUBJECT_BYTES);
+    }
+    return true;
+  }
+
+  private boolean forget(long subject) {
+    masks.remove(subject);
+    return true;
+  }
+
+  private boolean widen(long subject, long mask) {
+    return !masks.containsKey(subject) || add(subject, mask);
+  }
+
+  private boolean compare(long subject, boolean isEdge) {
+    if (!masks.containsKey(subject)) {
+      return true;
+    }
+    long mask = masks.remove(subject);
+    if (isEdge) {
+      compareEdge(subject, mask);
+    } else {
+      compareVertex((int) subject, mask);
+    }
+    return isWanted;
+  }
+
+  private void give(Change change) {
+    isWanted = changes.test(change);
   }
 
   private void compareVertex(int vertex, long mask) {
@@ -70,12 +121,12 @@ public final class Effects implements ChangeLog.SubjectVisitor {
           difference(before.vertexProperties(vertex, mask), after.vertexProperties(vertex, mask));
       Map<String, Boolean> labels = changedLabels(vertex);
       if (!existed || !update.set().isEmpty() || !labels.isEmpty()) {
-        changes.accept(
+        give(
             new Change.Put(
                 after.vertexId(vertex), new Update(update.set(), Map.of(), false, false, labels)));
       }
     } else if (existed) {
-      changes.accept(new Change.Delete(before.vertexId(vertex)));
+      give(new Change.Delete(before.vertexId(vertex)));
     }
   }
 
@@ -92,11 +143,11 @@ public final class Effects implements ChangeLog.SubjectVisitor {
       Update update =
           difference(before.edgeProperties(edge, mask), after.edgeProperties(edge, mask));
       if (!existed || !update.set().isEmpty()) {
-        changes.accept(new Change.Link(after.edgeId(edge), update));
+        give(new Change.Link(after.edgeId(edge), update));
       }
     } else if (existed && after.hasVertex(after.from(edge)) && after.hasVertex(after.to(edge))) {
       EdgeId id = before.edgeId(edge);
-      changes.accept(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
+      give(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
     }
   }
 

@@ -24,6 +24,11 @@ public final class ChangeLog {
     default void key(long key, int vertex, long revision) {}
   }
 
+  /** Receives touches of one kind of subject, and says whether to go on. */
+  public interface TouchVisitor {
+    boolean touch(long vertexOrEdge, long mask);
+  }
+
   private final Store store;
   private final PagedLog log;
   private long stepStart;
@@ -84,6 +89,33 @@ public final class ChangeLog {
       }
     }
     store.horizon.checkRevision(after);
+  }
+
+  /** How many touches a revision made. */
+  public long count(long revision) {
+    long bytes = store.history.touchesEnd(revision) - store.history.touchesEnd(revision - 1);
+    store.horizon.checkRevision(revision - 1);
+    return bytes / TOUCH_BYTES;
+  }
+
+  /**
+   * Visits the edges, or else the vertices, in a range of a revision's touches, which count from 0.
+   * Returns the first touch that it has not passed.
+   */
+  public long visitRange(long revision, long from, long to, boolean edges, TouchVisitor visitor) {
+    long start = store.history.touchesEnd(revision - 1);
+    store.horizon.checkRevision(revision - 1);
+    for (long touch = from; touch < to; touch++) {
+      long subject = log.get(start + touch * TOUCH_BYTES);
+      long mask = log.get(start + touch * TOUCH_BYTES + Long.BYTES);
+      store.horizon.checkRevision(revision - 1);
+      boolean isWanted =
+          edges ? subject >= 0 : subject < 0 && TreeNode.high(subject & ~VERTEX) != READY_KEY;
+      if (isWanted && !visitor.touch(edges ? subject : (int) subject, mask)) {
+        return touch + 1;
+      }
+    }
+    return to;
   }
 
   public void visitChanges(long after, long upTo, ChangeVisitor visitor) {

@@ -45,6 +45,7 @@ final class Notices {
   void tell(long lagMillis) {
     toldMillis = lane.nowMillis();
     knowsOfLag = true;
+    console.onNotice();
     lane.engine.context.counters.laggingNotices.increment();
     console.send(new Response.Lagging(id, lagMillis));
   }

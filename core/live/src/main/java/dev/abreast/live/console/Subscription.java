@@ -329,6 +329,7 @@ public final class Subscription {
   /** Does what is due with time: a notice of lag, or a push that nothing else would cause. */
   public void sweep(long nodeRevision) {
     checkLag();
+    console.endLagIfDue();
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
       return;
     }

@@ -3,14 +3,11 @@ package dev.abreast.server.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Outlet;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
-import dev.abreast.model.MemoryCharge;
-import dev.abreast.protocol.FeedWriter;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -18,8 +15,6 @@ import dev.abreast.protocol.ResponseJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class ChangeFeeds {
   private static final int MAX_FEEDS = 16;
 
-  /** A message ends at the first revision that takes it past about this length. */
-  private static final int FULL_MESSAGE_BYTES = 256 << 10;
-
   /** A feed that has nothing to send looks again this often, which costs commits nothing. */
   private static final long POLL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -44,7 +36,12 @@ final class ChangeFeeds {
     final long id;
     final long openedNanos;
     final long mark;
+    final boolean inParts;
     long sent;
+
+    /** Where the next revision goes on, or 0 if none of it has been sent. */
+    long position;
+
     boolean isAccepted;
 
     /** Other threads read it, so that they skip the work of a feed that has ended. */
@@ -55,13 +52,11 @@ final class ChangeFeeds {
       id = request.id();
       sent = request.after();
       mark = request.mark();
+      inParts = request.inParts();
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Message(byte[] json, long lastRevision) {}
-
-  private static final Message NOTHING = new Message(new byte[0], 0);
+  private static final FeedReading.Message NOTHING = new FeedReading.Message(new byte[0], 0, 0);
 
   private final Map<Long, Feed> feeds = new HashMap<>();
   private final Outlet outlet;
@@ -145,11 +140,11 @@ final class ChangeFeeds {
     } else if (refusal != null) {
       end(feed, refusal);
     } else if (last > feed.sent && outlet.isWritable()) {
-      long after = feed.sent;
+      var reading = new FeedReading(graph, feed.id, feed.sent, feed.position, feed.inParts);
       backend
           .background()
           .readFeed(
-              charge -> feed.isOpen ? read(graph, feed.id, after, last, charge) : NOTHING,
+              charge -> feed.isOpen ? reading.read(last, charge) : NOTHING,
               thread,
               (message, problem) -> deliver(feed, message, problem));
     } else {
@@ -175,37 +170,7 @@ final class ChangeFeeds {
             .formatted(feed.sent));
   }
 
-  /** The revisions after one, up to {@code last} or until the message is full. */
-  private static Message read(Graph graph, long id, long after, long last, MemoryCharge charge) {
-    var reached = new AtomicLong(after);
-    Consumer<FeedWriter> revisions =
-        out -> {
-          while (reached.get() < last && out.length() < FULL_MESSAGE_BYTES) {
-            long revision = reached.incrementAndGet();
-            Snapshot then = graph.pin(revision);
-            out.revision(
-                revision,
-                then.timeMillis(),
-                then.mark(),
-                changes -> graph.effectsOf(revision, charge, changes));
-          }
-        };
-    try {
-      return new Message(FeedWriter.message(id, charge, revisions), reached.get());
-    } catch (AbreastException e) {
-      if (e.failure().code() != ErrorCode.TOO_LARGE) {
-        throw e;
-      } else if (reached.get() == after + 1) {
-        throw new AbreastException(
-            ErrorCode.TOO_LARGE,
-            "the changes of revision %d don't fit: %s".formatted(after + 1, e.getMessage()));
-      }
-      // Only the last revision can be large, and the others are little to charge.
-      return read(graph, id, after, reached.get() - 1, MemoryCharge.NONE);
-    }
-  }
-
-  private void deliver(Feed feed, Message message, @Nullable Throwable problem) {
+  private void deliver(Feed feed, FeedReading.Message message, @Nullable Throwable problem) {
     if (!feed.isOpen) {
       return;
     }
@@ -218,6 +183,7 @@ final class ChangeFeeds {
     }
     accept(feed);
     feed.sent = message.lastRevision();
+    feed.position = message.position();
     send(message.json());
     advance(feed);
   }
