@@ -32,25 +32,30 @@ class SubjectSharesTest {
 
   @Test
   void itLeavesTimeForOthersAndStillGetsMostOfIt() {
-    int alone = 0;
-    int beside = 0;
-    for (int i = 0; i < 400; i++, now += 10) {
-      alone += apply(CommitCodec.encode(LONG)) instanceof Committed ? 1 : 0;
+    int alone = flood(400, Envelope.withSubject(CommitCodec.encode(LONG), "ann"));
+    apply("bob", LONG);
+
+    int beside = flood(200, Envelope.withSubject(CommitCodec.encode(LONG), "ann"));
+    for (int i = 0; i < 4; i++) {
+      beside += flood(50, Envelope.withSubject(CommitCodec.encode(LONG), "ann"));
+      assertThat(apply("bob", LONG)).isInstanceOf(Committed.class);
     }
-    now += 10_000;
-    for (int i = 0; i < 400; i++, now += 10) {
-      beside += apply("ann", LONG) instanceof Committed ? 1 : 0;
-      if (i > 200 && i % 50 == 0) {
-        assertThat(apply("bob", LONG)).isInstanceOf(Committed.class);
-      }
-    }
-    assertThat(alone).isLessThan(400);
     assertThat(beside).isBetween(alone / 2, alone - 1);
+  }
+
+  @Test
+  void whileNobodyElseWantsTheLogsTimeItGetsAsMuchAsABackEnd() {
+    int backEnd = flood(200, CommitCodec.encode(LONG));
+    now += 10_000;
+    assertThat(flood(200, Envelope.withSubject(CommitCodec.encode(LONG), "ann")))
+        .isEqualTo(backEnd)
+        .isLessThan(200);
   }
 
   @Test
   void itsDebtLastsThroughARestartAndOneWaitIsEnough() throws IOException {
     untilRefused(_ -> LONG);
+    apply("bob", LONG);
     Outcome wait = apply("ann", LONG);
     restart();
     assertThat(apply("ann", LONG)).isEqualTo(wait);
@@ -114,6 +119,15 @@ class SubjectSharesTest {
   void aRetryIsKnownWhetherOrNotItNamesItsSubject() {
     Outcome first = apply(CommitCodec.encode(named("w", 1)));
     assertThat(apply("ann", named("w", 1))).isEqualTo(first);
+  }
+
+  /** Sends a commit every 10 ms, and counts those that apply. */
+  private int flood(int times, byte[] commit) {
+    int applied = 0;
+    for (int i = 0; i < times; i++, now += 10) {
+      applied += apply(commit) instanceof Committed ? 1 : 0;
+    }
+    return applied;
   }
 
   private void passHalfADay() {

@@ -32,8 +32,16 @@ final class SubjectShares {
                   + " many commits")
           .retryAfter(1000);
 
-  /** Time is split into this many parts for each subject in debt, and one that they all leave. */
+  /**
+   * Time is split into this many parts for each subject in debt. While it is contested, there is
+   * one more, which they all leave.
+   */
   private static final int PARTS_OF_TIME = 3;
+
+  /**
+   * For how long it is contested, once a long commit has come while another subject was in debt.
+   */
+  private static final long CONTEST_MILLIS = 60_000;
 
   /** What subjects took in this period and the last, which covers all that they can still hold. */
   private static final class Recent {
@@ -62,6 +70,7 @@ final class SubjectShares {
   private final SubjectTally debts = new SubjectTally();
   private final Recent outcomeBytes = new Recent(RetryTable.OUTCOME_MILLIS);
   private final Recent nameBytes = new Recent(WriterNames.LIFE_MILLIS);
+  private long contestLeftMillis;
 
   SubjectShares(Registers registers) {
     this.registers = registers;
@@ -71,6 +80,7 @@ final class SubjectShares {
   void load() {
     Bytes in = new Bytes(0).wrap(registers.get(Register.SUBJECTS));
     if (in.hasMore()) {
+      contestLeftMillis = in.readLong();
       for (SubjectTally tally : tallies()) {
         tally.read(in);
       }
@@ -81,6 +91,7 @@ final class SubjectShares {
   void save(boolean isForVoter) {
     Bytes out = new Bytes();
     if (isForVoter) {
+      out.writeLong(contestLeftMillis);
       for (SubjectTally tally : tallies()) {
         tally.write(out);
       }
@@ -102,6 +113,7 @@ final class SubjectShares {
   void age(long fromMillis, long toMillis, long passedMillis) {
     outcomeBytes.age(fromMillis, toMillis);
     nameBytes.age(fromMillis, toMillis);
+    contestLeftMillis = Math.max(0, contestLeftMillis - passedMillis);
     for (long steps = passedMillis * STEPS_PER_MILLI; debts.size() > 0; ) {
       long each = Math.min(steps * PARTS_OF_TIME / parts(), debts.smallest());
       if (each == 0) {
@@ -113,10 +125,15 @@ final class SubjectShares {
   }
 
   private long parts() {
-    return (long) PARTS_OF_TIME * debts.size() + 1;
+    return (long) PARTS_OF_TIME * debts.size() + (contestLeftMillis > 0 ? 1 : 0);
   }
 
+  /** A commit that was held back stops at exactly the free steps, and counts as long too. */
   void spend(long subject, long steps) {
+    boolean areOthersInDebt = debts.size() > (debts.of(subject) > 0 ? 1 : 0);
+    if (steps >= LogShare.FREE_STEPS && areOthersInDebt) {
+      contestLeftMillis = CONTEST_MILLIS;
+    }
     add(debts, subject, steps - LogShare.FREE_STEPS);
   }
 
