@@ -3,6 +3,7 @@ package dev.abreast.live;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.console.Arrears;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Reads;
 import dev.abreast.live.read.Waits;
@@ -31,6 +32,7 @@ public final class LiveEngine {
   public final Context context;
   public final Coordinator coordinator;
   public final Reads reads;
+  public final Arrears arrears;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
   private volatile LongConsumer delayObserver = _ -> {};
 
@@ -40,6 +42,7 @@ public final class LiveEngine {
     var indexes = new IndexBuilder(context);
     coordinator = new Coordinator(context, waits, indexes);
     reads = new Reads(context, waits, indexes);
+    arrears = new Arrears(context);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */

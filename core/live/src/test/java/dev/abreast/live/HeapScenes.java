@@ -30,6 +30,9 @@ final class HeapScenes {
   @SuppressWarnings("ImmutableEnumChecker") // A method reference has no state.
   enum Scene {
     STORM(HeapScenes::storm),
+    STALLED_CONSOLES(scenes -> scenes.consolesFallBehind(0)),
+    THROTTLED_CONSOLES(scenes -> scenes.consolesFallBehind(60_000)),
+    UNSENT_SNAPSHOTS(HeapScenes::unsentSnapshots),
     ROW_ERRORS(HeapScenes::rowErrors),
     NAMED_LIST(HeapScenes::namedList),
     LONG_IDS(HeapScenes::longIds),
@@ -45,6 +48,9 @@ final class HeapScenes {
       this.play = play;
     }
   }
+
+  private static final String PRICES =
+      "MATCH (r:Rate {id: 1}), (i:Item) RETURN i.id, i.text + toString(r.rate)";
 
   private final TestNode node = new TestNode(HeapGauge.OPTIONS);
   private final Lane lane = node.engine.lane(node.laneThreads.getFirst());
@@ -65,6 +71,44 @@ final class HeapScenes {
     }
     runChecking(10);
     assertThat(clients.stream().filter(client -> client.pushes > 0)).hasSizeGreaterThan(10);
+  }
+
+  private void consolesFallBehind(long everyMillis) {
+    load(2000, i -> put("Item", i, "text", "x".repeat(1000)));
+    changeRate();
+    for (int i = 0; i < 30; i++) {
+      var client = new Client();
+      client.send("subscribe", "'every_ms':%d,".formatted(everyMillis) + members(1, text(PRICES)));
+      node.settle();
+      client.isWritable = everyMillis > 0;
+      changeRate();
+      node.pass(500);
+    }
+    gauge.check(true);
+    clients.forEach(Client::resume);
+    node.pass(everyMillis + 500);
+    assertThat(clients).allMatch(client -> client.pushes == 2 && client.refusals.isEmpty());
+  }
+
+  private void unsentSnapshots() {
+    commit(put("Map", 0, "svg", "x".repeat(120)));
+    load(6000, i -> put("Item", i, "n", 1L));
+    var client = new Client();
+    client.stallsAfterPush = true;
+    client.isWritable = false;
+    for (int i = 0; i < 80; i++) {
+      client.watch("MATCH (m:Map {id: 0}), (:Item) RETURN m.svg, " + i);
+      node.settle();
+    }
+    // The pushes are all begun while the connection still has room.
+    client.resume();
+    node.pass(1000);
+    gauge.check(true);
+    client.stallsAfterPush = false;
+    client.resume();
+    node.settle();
+    assertThat(client.refusals).isEmpty();
+    assertThat(client.pushes).isEqualTo(80);
   }
 
   private void rowErrors() {

@@ -12,6 +12,8 @@ import dev.abreast.model.Limits;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.PushWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +132,29 @@ final class Cursor {
   void recognize(Cut cut) {
     if (inStep && cut.revision() == revision) {
       versions = cut.versions();
+    }
+  }
+
+  /** The versions that it holds and a cut has replaced. */
+  List<Version> replacedIn(Cut cut) {
+    List<Version> replaced = new ArrayList<>();
+    for (int slot = 0; versions != null && slot < names.length; slot++) {
+      Version held = versions[slot];
+      if (held != null && held != cut.versions()[slot]) {
+        replaced.add(held);
+      }
+    }
+    return replaced;
+  }
+
+  /** Lets go of those, so that their members go whole in the next push. */
+  void forgetReplacedIn(Cut cut) {
+    if (versions != null) {
+      @Nullable Version[] kept = new Version[names.length];
+      for (int slot = 0; slot < kept.length; slot++) {
+        kept[slot] = versions[slot] == cut.versions()[slot] ? versions[slot] : null;
+      }
+      versions = kept;
     }
   }
 

@@ -13,6 +13,7 @@ import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.Shares;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.AbreastException;
@@ -20,7 +21,10 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +70,7 @@ public final class Subscription {
   private boolean starting = true;
   private boolean behind;
   private boolean ended;
+  private boolean isInArrears;
 
   /** From a modify until the next cut goes out: since when the console has been out of date. */
   private long owedSinceMillis = NOT_OWED;
@@ -195,6 +200,7 @@ public final class Subscription {
     owedSinceMillis = lane.nowMillis() - ownLagMillis(old);
     coordinator.close(old);
     longPush = null;
+    leaveArrears();
     dropBinding();
   }
 
@@ -241,14 +247,67 @@ public final class Subscription {
   private void sendNext(Cursor at, Mailbox from) {
     if (!console.isWritable()) {
       console.block(this);
+      if (longPush != null) {
+        noteArrears(at, from);
+      }
     } else if (longPush == null) {
+      leaveArrears();
       takeCut(at, from);
     } else if (longPush.bodies != null) {
+      leaveArrears();
       Cut cut = longPush.cut;
       byte[][] bodies = longPush.bodies;
       longPush = null;
       send(cut, bodies, at, from);
       deliver();
+    }
+  }
+
+  /** Tells the node what it keeps while its next push waits. */
+  private void noteArrears(Cursor at, Mailbox from) {
+    Cut waiting = from.peek();
+    Cut newest = waiting == null && longPush != null ? longPush.cut : waiting;
+    if (newest == null) {
+      return;
+    }
+    List<Version> old = at.replacedIn(newest);
+    List<byte[]> bodies = List.of();
+    if (longPush != null) {
+      old.addAll(List.of(longPush.cut.versions()));
+      bodies =
+          longPush.bodies == null
+              ? bodies
+              : Stream.of(longPush.bodies).filter(Objects::nonNull).toList();
+    }
+    isInArrears = true;
+    lane.engine.arrears.put(
+        this,
+        new Arrears.Kept(
+            old, List.of(newest.versions()), bodies, () -> onLane(this::giveUpArrears)));
+  }
+
+  private void giveUpArrears() {
+    if (!isInArrears
+        || cursor == null
+        || mailbox == null
+        || (longPush != null && longPush.bodies == null)) {
+      return;
+    }
+    if (longPush != null) {
+      mailbox.putBack(longPush.cut, longPush.dueSinceMillis);
+      longPush = null;
+    }
+    Cut newest = mailbox.peek();
+    if (newest != null) {
+      cursor.forgetReplacedIn(newest);
+    }
+    leaveArrears();
+  }
+
+  private void leaveArrears() {
+    if (isInArrears) {
+      isInArrears = false;
+      lane.engine.arrears.remove(this);
     }
   }
 
@@ -330,6 +389,11 @@ public final class Subscription {
   public void sweep(long nodeRevision) {
     checkLag();
     console.endLagIfDue();
+    if (cursor != null
+        && mailbox != null
+        && (blocked || (throttle != null && throttle.hasHeldBack()))) {
+      noteArrears(cursor, mailbox);
+    }
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
       return;
     }
@@ -421,6 +485,7 @@ public final class Subscription {
     }
     dropBinding();
     release(reservedBytes);
+    leaveArrears();
     if (opening != null) {
       var _ = opening.end();
     }

@@ -5,7 +5,7 @@ package dev.abreast.live.cut;
  *
  * @param first the earliest revision since the previous cut at which the group may have changed, or
  *     {@link #UNCHANGED}
- * @param versions of the members in order, and then of their parts
+ * @param versions of the members in order
  */
 @SuppressWarnings("ArrayRecordComponent")
 public // Never compared, and a list would cost a cache miss.

@@ -256,9 +256,10 @@ public final class Group {
       return null;
     }
     long since = sent == null ? 0 : changed ? first : Cut.UNCHANGED;
-    sent = versions;
+    // Nothing would count the old results of parts.
+    sent = versions.length == members ? versions : Arrays.copyOf(versions, members);
     sentRevision = openRevision;
-    return new Cut(openRevision, openTimeMillis, openMark, since, versions);
+    return new Cut(openRevision, openTimeMillis, openMark, since, sent);
   }
 
   private boolean differInData(Version[] versions, Version[] sent) {

@@ -54,6 +54,17 @@ public final class Mailbox {
     return taken;
   }
 
+  /** The cut that waits, if any. */
+  public synchronized @Nullable Cut peek() {
+    return cut;
+  }
+
+  /** Undoes a {@link #take}. */
+  public synchronized void putBack(Cut taken, long sinceMillis) {
+    cut = cut == null ? taken : cut.after(taken);
+    dueSinceMillis = sinceMillis;
+  }
+
   /** When the node learnt of the oldest revision in the cut that this thread took last. */
   public long takenSinceMillis() {
     return takenSinceMillis;

@@ -1,0 +1,113 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.cut.Version;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * What is kept for groups whose next push must wait: results that their views have left behind, and
+ * pushes that are encoded but not sent. Past its room, those that have waited longest lose theirs,
+ * and are later sent the members concerned whole. Any thread may call it.
+ */
+public final class Arrears {
+  /** A count is followed by a pause this many times as long. */
+  private static final int PAUSE_FACTOR = 10;
+
+  private static final long LONGEST_PAUSE_MILLIS = 1000;
+
+  /** What one group keeps. Nobody changes the lists. */
+  static final class Kept {
+    private final List<Version> old;
+    private final List<Version> newest;
+    private final List<byte[]> bodies;
+    private final Runnable giveUp;
+
+    /** As if it shared nothing. */
+    private final long mostBytes;
+
+    /** {@code newest} are the views' own, and {@code giveUp} runs on any thread. */
+    Kept(List<Version> old, List<Version> newest, List<byte[]> bodies, Runnable giveUp) {
+      this.old = old;
+      this.newest = newest;
+      this.bodies = bodies;
+      this.giveUp = giveUp;
+      mostBytes =
+          old.stream().mapToLong(version -> version.result.bytes()).sum()
+              + bodies.stream().mapToLong(body -> body.length).sum();
+    }
+
+    private long bytesBesides(Set<Object> counted) {
+      return old.stream().mapToLong(version -> version.result.bytesBesides(counted)).sum()
+          + bodies.stream().filter(counted::add).mapToLong(body -> body.length).sum();
+    }
+  }
+
+  private final Context context;
+
+  /** By group, the one that has waited longest first. */
+  private final SequencedMap<Subscription, Kept> byGroup = new LinkedHashMap<>();
+
+  private long mostBytes;
+  private boolean isCounting;
+  private long nextCountMillis = Long.MIN_VALUE;
+
+  public Arrears(Context context) {
+    this.context = context;
+  }
+
+  /** Notes what a group keeps now. It stays at its place in the order. */
+  synchronized void put(Subscription group, Kept kept) {
+    Kept before = byGroup.put(group, kept);
+    mostBytes += kept.mostBytes - (before == null ? 0 : before.mostBytes);
+    trim();
+  }
+
+  synchronized void remove(Subscription group) {
+    Kept before = byGroup.remove(group);
+    mostBytes -= before == null ? 0 : before.mostBytes;
+  }
+
+  /** Versions share most of their rows, so only a count tells whether there is too much. */
+  private void trim() {
+    if (mostBytes > roomBytes() && !isCounting && context.nowMillis() >= nextCountMillis) {
+      isCounting = true;
+      context.host.workers().execute(this::count);
+    }
+  }
+
+  private void count() {
+    long startMillis = context.nowMillis();
+    List<Kept> all;
+    synchronized (this) {
+      all = List.copyOf(byGroup.values());
+    }
+    Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.forEach(kept -> kept.newest.forEach(version -> version.result.bytesBesides(counted)));
+    long roomBytes = roomBytes();
+    for (Kept kept : all.reversed()) {
+      if (roomBytes >= 0) {
+        roomBytes -= kept.bytesBesides(counted);
+      }
+      if (roomBytes < 0) {
+        kept.giveUp.run();
+      }
+    }
+    synchronized (this) {
+      long nowMillis = context.nowMillis();
+      nextCountMillis =
+          nowMillis + Math.min(LONGEST_PAUSE_MILLIS, PAUSE_FACTOR * (nowMillis - startMillis));
+      isCounting = false;
+    }
+  }
+
+  /** Half of what views leave, and some even when they leave nothing. */
+  private long roomBytes() {
+    long limitBytes = context.options.memoryBytes();
+    return Math.max(limitBytes / 8, (limitBytes - context.memory.bytes()) / 2);
+  }
+}
