@@ -69,7 +69,11 @@ public record Backend(
   /** Starts on a client's commit. */
   public CommitEncoder encoder(CommitCodec codec, Grant grant) {
     return new CommitEncoder(
-        codec, grant, engine.context.graph.definitions(), engine.context.graph.level());
+        codec,
+        grant,
+        engine.context.graph.definitions(),
+        engine.context.graph.level(),
+        replication::requestEmptyCommit);
   }
 
   /**

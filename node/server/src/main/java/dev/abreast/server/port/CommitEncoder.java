@@ -53,6 +53,7 @@ public final class CommitEncoder {
   private final Caller caller;
   private final Definitions definitions;
   private final FeatureLevel level;
+  private final Runnable askForLevel;
   private final Map<String, @Nullable Object> claimsUsed = new HashMap<>(0);
 
   /** The call of a named write, which is then the only change. */
@@ -69,10 +70,19 @@ public final class CommitEncoder {
   /** Why a commit that uses names was refused. Newer definitions might allow it. */
   private @Nullable Failure refusal;
 
-  /** No other may use the codec until {@link #finish} has returned. */
+  /**
+   * No other may use the codec until {@link #finish} has returned.
+   *
+   * @param askForLevel has the cluster make a revision, since only that tells a replica of a rise
+   */
   public CommitEncoder(
-      CommitCodec codec, Grant grant, Definitions definitions, FeatureLevel level) {
+      CommitCodec codec,
+      Grant grant,
+      Definitions definitions,
+      FeatureLevel level,
+      Runnable askForLevel) {
     this.level = level;
+    this.askForLevel = askForLevel;
     this.codec = codec;
     this.grant = grant;
     this.caller = grant.caller();
@@ -216,6 +226,7 @@ public final class CommitEncoder {
     if (level == FeatureLevel.TWO
         && guard instanceof Guard.ByQuery byQuery
         && Program.parse(byQuery.query().query(), false).ordersElements()) {
+      askForLevel.run();
       throw new AbreastException(
           new Failure(
                   ErrorCode.OVERLOADED,

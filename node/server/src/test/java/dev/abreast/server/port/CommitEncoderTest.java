@@ -45,10 +45,13 @@ class CommitEncoderTest {
                       new Definitions.Entry(
                           new Definition.Query(new Member("RETURN 1"), true), 1))));
 
+  private int levelAsks;
+
   @Test
   void aFinishedCommitKeepsOnlyTheBytesThatItIsCountedBy() {
     var encoder =
-        new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, FeatureLevel.NEWEST);
+        new CommitEncoder(
+            new CommitCodec(), Grant.UNRESTRICTED, NAMES, FeatureLevel.NEWEST, () -> {});
     Reference<Object> unused = finishWithUnusedParameter(encoder);
 
     System.gc();
@@ -106,7 +109,8 @@ class CommitEncoderTest {
 
   private static Outcome book(Graph graph, Map<String, @Nullable Object> claims) {
     Grant console = new Grant(Role.CONSOLE, "ann", new Caller(claims, true), Long.MAX_VALUE);
-    var encoder = new CommitEncoder(new CommitCodec(), console, graph.definitions(), graph.level());
+    var encoder =
+        new CommitEncoder(new CommitCodec(), console, graph.definitions(), graph.level(), () -> {});
     encoder.add(new Change.Cypher(Member.named("write", Map.of())));
     encoder.finish(Commit.of().withRetryKey(new RetryKey("desk", 1)));
     return graph.apply(0, List.of(encoder.bytes())).outcomes().getFirst();
@@ -122,6 +126,7 @@ class CommitEncoderTest {
       assertThat(encodeGuard(test, FeatureLevel.THREE)).isNotEmpty();
     }
     assertThat(encodeGuard("a <> b AND a.n < b.n", FeatureLevel.TWO)).isNotEmpty();
+    assertThat(levelAsks).as("each refusal asks whether the level has risen").isEqualTo(2);
   }
 
   @Test
@@ -136,14 +141,14 @@ class CommitEncoderTest {
 
   private static long subjectInLog(Role role, String subject, FeatureLevel level) {
     var grant = new Grant(role, subject, new Caller(Map.of(), role == Role.CONSOLE), 0);
-    var encoder = new CommitEncoder(new CommitCodec(), grant, NAMES, level);
+    var encoder = new CommitEncoder(new CommitCodec(), grant, NAMES, level, () -> {});
     encoder.add(new Change.Cypher(Member.named("write", Map.of())));
     return Envelope.subjectOf(encoder.finish(Commit.of()).bytes());
   }
 
-  private static byte[] encodeGuard(String test, FeatureLevel level) {
+  private byte[] encodeGuard(String test, FeatureLevel level) {
     Guard guard = new Guard.None(new Member("MATCH (a)-->(b) WHERE " + test + " RETURN a"));
-    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, level)
+    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, level, () -> levelAsks++)
         .finish(new Commit(List.of(guard), List.of()))
         .bytes();
   }
@@ -162,7 +167,7 @@ class CommitEncoderTest {
     Stream.of(keys).forEach(key -> params.put(key, 1L));
     var encoder =
         new CommitEncoder(
-            new CommitCodec(), Grant.UNRESTRICTED, graph.definitions(), graph.level());
+            new CommitCodec(), Grant.UNRESTRICTED, graph.definitions(), graph.level(), () -> {});
     encoder.add(
         seq % 2 == 1
             ? new Change.Cypher(Member.named("write", params))
