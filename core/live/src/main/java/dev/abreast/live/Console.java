@@ -176,7 +176,7 @@ public final class Console {
   }
 
   private void subscribe(Request.Subscribe request) {
-    Failure refusal = account.isForGuards ? null : lane.engine.reasonToRefuseGroups();
+    Failure refusal = account.isForGuards ? null : lane.engine.reasonToRefuseGroups(account);
     if (refusal != null) {
       send(Refusals.answer(lane.engine.context, request.id(), refusal));
       return;

@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.live.budget.LateGroups;
 import dev.abreast.view.watch.Router;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -8,7 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Counters {
   public final AtomicInteger groups = new AtomicInteger();
   public final AtomicInteger groupsStarting = new AtomicInteger();
-  public final AtomicInteger groupsBehind = new AtomicInteger();
+  public final LateGroups groupsBehind = new LateGroups();
   public final AtomicInteger views = new AtomicInteger();
   public final AtomicInteger viewsAway = new AtomicInteger();
   public final AtomicInteger reads = new AtomicInteger();

@@ -26,9 +26,6 @@ public final class LiveEngine {
 
   private static final long STALLED_MILLIS = 1000;
 
-  /** Fewer groups than this that are behind say nothing about the node. */
-  private static final int FEW_GROUPS = 100;
-
   public final Context context;
   public final Coordinator coordinator;
   public final Reads reads;
@@ -117,9 +114,8 @@ public final class LiveEngine {
     return Math.max(context.cluster.lagMillis(), coordinator.stalledMillis());
   }
 
-  @Nullable Failure reasonToRefuseGroups() {
+  @Nullable Failure reasonToRefuseGroups(Account client) {
     int groups = context.counters.groups.get();
-    int behind = context.counters.groupsBehind.get();
     if (context.isCutOff()) {
       return Refusals.unavailable();
     } else if (groups >= context.options.maxGroups()) {
@@ -127,7 +123,7 @@ public final class LiveEngine {
     } else if (context.memory.isFull()) {
       return Refusals.outOfMemory();
     } else if (coordinator.stalledMillis() > STALLED_MILLIS
-        || (behind > FEW_GROUPS && behind > groups / 2)) {
+        || context.counters.groupsBehind.areTooManyFor(client, groups)) {
       return Refusals.overloaded("this node cannot keep the groups that it has fresh");
     }
     return null;

@@ -3,8 +3,12 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** One console's subject that takes all it can of what a node has for everyone. */
 final class SharesTest {
   private static final Member SMALL = Member.named("echo", Map.of("text", ""));
+  private static final Member SLOW = Member.named("slow");
   private static final Member LONG = Member.named("echo", Map.of("text", "x".repeat(2000)));
 
   @Test
@@ -42,6 +47,43 @@ final class SharesTest {
       ann.console.close();
       assertThat(ann.console.account.groupBytes).hasValue(0);
       assertThat(ann.console.account.groups).hasValue(0);
+    }
+  }
+
+  @Test
+  void itsOwnSlowGroupsKeepNobodyElseOut() {
+    try (var node = defined(TestNode.OPTIONS)) {
+      var ann = new Page(node, true);
+      assertThat(ann.open(300, SLOW)).isEqualTo(300);
+      fallBehind(node);
+
+      assertThat(new Page(node, true).isTurnedAway()).isFalse();
+      assertThat(ann.isTurnedAway()).isTrue();
+    }
+  }
+
+  @Test
+  void theSlowGroupsOfManySubjectsStillCloseTheNode() {
+    try (var node = defined(TestNode.OPTIONS)) {
+      for (int subject = 0; subject < 10; subject++) {
+        new Page(node, true).open(30, SLOW);
+      }
+      fallBehind(node);
+
+      assertThat(new Page(node, true).isTurnedAway()).isTrue();
+    }
+  }
+
+  private static void fallBehind(TestNode node) {
+    node.workers.paused = true;
+    node.slowLane.paused = true;
+    byte[] change =
+        CommitCodec.encode(Commit.of(new Change.Put(new VertexId("Hub", 1), Update.NONE)));
+    node.engine.context.graph.apply(TestNode.START_MILLIS, List.of(change));
+    node.engine.onRevision();
+    node.settle();
+    for (int i = 0; i < 30; i++) {
+      node.pass(100);
     }
   }
 
@@ -85,8 +127,12 @@ final class SharesTest {
   private static TestNode defined(LiveOptions options) {
     var node = new TestNode(options);
     var echo = new Definition.Query(new Member("RETURN size($text)"), true);
+    var slow =
+        new Definition.Query(
+            new Member("MATCH (h:Hub) UNWIND range(h.id, 20000) AS i RETURN sum(i)"), true);
     node.engine.context.graph.apply(
-        TestNode.START_MILLIS, List.of(CommitCodec.defining(Map.of("echo", echo), false)));
+        TestNode.START_MILLIS,
+        List.of(CommitCodec.defining(Map.of("echo", echo, "slow", slow), false)));
     node.engine.onRevision();
     return node;
   }
@@ -97,6 +143,7 @@ final class SharesTest {
     private final TestNode node;
     private long nextId;
     private int snapshots;
+    private String last = "";
 
     Page(TestNode node, boolean isConsole) {
       this.node = node;
@@ -114,6 +161,12 @@ final class SharesTest {
       return snapshots;
     }
 
+    boolean isTurnedAway() {
+      last = "";
+      console.handle(new Request.Subscribe(nextId++, Map.of("m", SMALL)));
+      return last.contains("cannot keep");
+    }
+
     @Override
     public boolean isWritable() {
       return true;
@@ -121,8 +174,8 @@ final class SharesTest {
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
-      String message = new String(bytes, offset, length, StandardCharsets.UTF_8);
-      snapshots += message.contains("\"snapshot\"") ? 1 : 0;
+      last = new String(bytes, offset, length, StandardCharsets.UTF_8);
+      snapshots += last.contains("\"snapshot\"") ? 1 : 0;
     }
 
     @Override

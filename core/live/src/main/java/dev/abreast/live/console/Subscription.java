@@ -42,6 +42,10 @@ public final class Subscription {
   public final long id;
   public final Console console;
   private final Account account;
+
+  /** Whether that is the account of a console's subject, which has only a share of the node. */
+  private final boolean hasShare;
+
   private final Lane lane;
   private final Context context;
   private final Coordinator coordinator;
@@ -85,6 +89,7 @@ public final class Subscription {
     context = lane.engine.context;
     coordinator = lane.engine.coordinator;
     account = console.account;
+    hasShare = console.caller().isConfined();
     account.groups.incrementAndGet();
     context.counters.groups.incrementAndGet();
     context.counters.groupsStarting.incrementAndGet();
@@ -93,7 +98,7 @@ public final class Subscription {
 
   public void open(Request.Subscribe request) {
     long freeBefore = context.options.maxGroups() - context.counters.groups.get() + 1L;
-    if (console.caller().isConfined() && !Shares.allows(account.groups.get() - 1L, freeBefore)) {
+    if (hasShare && !Shares.allows(account.groups.get() - 1L, freeBefore)) {
       fail(Refusals.overloaded("this token's subject has its share of this node's groups"));
       return;
     }
@@ -458,7 +463,7 @@ public final class Subscription {
   private void noteBehind(boolean now) {
     if (now != behind) {
       behind = now;
-      context.counters.groupsBehind.addAndGet(now ? 1 : -1);
+      context.counters.groupsBehind.note(hasShare ? account : null, now);
     }
   }
 
@@ -508,7 +513,7 @@ public final class Subscription {
   /** Takes room for the members of a request, if there is some. The group's end gives it back. */
   boolean reserve(long bytes) {
     boolean fits =
-        (!console.caller().isConfined() || context.requests.isWithinShare(account.groupBytes.get()))
+        (!hasShare || context.requests.isWithinShare(account.groupBytes.get()))
             && context.requests.reserve(bytes);
     if (fits) {
       reservedBytes += bytes;
