@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * clock, and a leader whose own is far from the voters' median uses the median.
  *
  * <p>That takes a majority that runs and agrees. Without one, the clock counts that is nearest to
- * the last agreed time, run on by the monotonic clock. If there has been none, the earliest counts
- * that the newest revision doesn't show to be slow. Any thread may call.
+ * the last agreed time, run on by the monotonic clock. If there has been none, most of those that
+ * run count, or else the earliest that the newest revision doesn't show to be slow. Any thread may
+ * call.
  */
 final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
@@ -74,12 +75,18 @@ final class ClusterClock {
     long[] agreeing =
         Arrays.stream(running).filter(one -> Math.abs(one - median) <= TOLERANCE_MILLIS).toArray();
     long best;
-    if (isSettled(agreeing.length > voters.size() / 2, median, now)) {
+    if (voters.size() == 1) {
+      // One clock is no agreement, and the list may be from before the cluster grew.
+      agreedOffsetMillis = null;
+      best = own;
+    } else if (isSettled(agreeing.length > voters.size() / 2, median, now)) {
       best = median;
       departedMillis = null;
       // The steadiest of them, so that a clock which drifts away doesn't take the record along.
       agreedOffsetMillis =
           nearest(agreeing, agreedOffsetMillis == null ? median : now + agreedOffsetMillis) - now;
+    } else if (agreedOffsetMillis == null && agreeing.length > Math.max(1, running.length / 2)) {
+      best = median;
     } else {
       long[] known = clocks(voters, own, now, Long.MAX_VALUE);
       best =

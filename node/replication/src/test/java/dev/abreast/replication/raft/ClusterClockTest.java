@@ -57,6 +57,22 @@ final class ClusterClockTest {
     assertThat(errorAfter(10, -DAY)).isEqualTo(-DAY);
   }
 
+  @Test
+  void aClockThatWasAloneHasAgreedWithNobody() {
+    var fast = new ClusterClock(() -> START + passed + DAY, () -> passed);
+    assertThat(fast.millis(VOTERS.subList(0, 1), START)).isEqualTo(START + DAY);
+    fast.hear(OTHER, START);
+    assertThat(fast.millis(VOTERS, START)).isEqualTo(START);
+  }
+
+  @Test
+  void twoOfThreeThatRunOverruleASlowOneThoughTwoMoreAreDown() {
+    var five = List.of(VOTERS.getFirst(), OTHER, THIRD, new Address("d", 1), new Address("e", 1));
+    clock.hear(OTHER, START);
+    clock.hear(THIRD, START - 30_000);
+    assertThat(clock.millis(five, START - DAY)).isEqualTo(START);
+  }
+
   /** How far off the time is after hearing the other voter once a second. */
   private long errorAfter(int seconds, long otherError) {
     long time = 0;
