@@ -17,16 +17,29 @@ the brim with rows of its own learns of a single step more. So even a cheap filt
 - The test found a wrong guess: two branches that wait for each other had one rank, so the load's filters ran beside the role's. A branch that only rejects now goes first.
 - Tracing the way to each of 900 variables took 6 to 10 s on a busy machine, which the log can't afford. Past 32 variables in a clause, every condition waits for all of them.
 
+## Probes, and the permission in an `OR`
+
+Waiting is the wrong tool for a permission that lies beyond the row: if it turns out to be a second half of the query, waiting builds a product. From feature level 4 the planners
+[probe](bugs/admitted-leaks-tell-a-price.md) it instead. They ask whether the rest of the pattern has any match under its ties to the claims, which adds no row.
+
+- The first design told a permission from a second half by the text: the number of hops, and whether the filter was costly. On paper each such rule made some ordinary query pay for a wide probe
+  on every row. Width itself tells them apart, since a load has one owner and a depot has many trucks. It is a count, which may show. A commit gives up after a fixed number of edges, and a view goes by its statistics.
+- With 16 edges for each row, some generated writes that paired 750 loads with trucks no longer fitted a commit's budget. So a commit allows 4.
+- The probe is not in the checked tree, because there its errors would count. It is made from the plan, and a condition that fails in it accepts.
+- The test on two graphs found two wrong guesses. A shared part trusts the vertex that it starts from, so "one hop from a trusted vertex" was no proof of ownership. And a plan may bind the owner first
+  and leave only the closing edge for later, so a part with no new vertex needs a probe too.
+- Putting a subquery first in its `AND` is not enough under an `OR`, since a view runs every subquery of a condition before any of it. So the permission is copied into a condition of its own.
+
 ## What remains, and why
 
 - **Counts.** A plan has to come to a row to reject it, so the number of rows shows in time and total work. An index narrows that number to the rows with a value or in a range.
   Refusing the index would make `(l:Load {ref: $ref, carrier: $auth.carrier})` read all of a carrier's loads, which a commit's budget doesn't allow.
 - **The permission's own operands** are read on hidden rows, since nothing else can tell that they are hidden.
 - **A side branch that ends at a named vertex with no id** can't be told from a second half of the query, as in `(d)<--(l {late: true}), (d)<--(t {idle: true})`. If each waited for the
-  other, the product of both would be built before either was filtered. So only costly conditions wait for it, and only if it is nearer to the claims than their own row
-  (see [the bug](bugs/auth-query-builds-product.md) that waiting for more caused). A plain comparison on a row that only such a branch rejects can
-  show in the total work, to a caller who fills the budget exactly.
+  other, the product of both would be built before either was filtered (see [the bug](bugs/auth-query-builds-product.md) that this caused). A probe checks its edges and its ties to the claims, if it is narrow.
+  Its other conditions are left out, since each half would otherwise run its filters on the other's hidden rows. Only costly conditions wait for those, and only if the branch is nearer to the claims than their own row.
+- **A plain filter on a row that a key or one edge from the user accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each.
 - **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
   For the same reason, a flag is tested before a subquery that is the only permission.
-- **Permissions under an `OR`, and values that mix claims with parameters,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).
+- **Values that mix claims with parameters, and rows that an earlier clause has compared with the user,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).
 - **A negative cost** on an allowed step could make a path cheapest from any distance, so no answer is right without looking at it.

@@ -8,9 +8,9 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * When the conditions of a clause that depends on a token's claims may be tested. Their order
@@ -57,11 +58,23 @@ public final class Permission {
   private final List<Expr> conditions;
   private final List<Hop> hops;
   private final Set<Expr> trusted;
+  private final Edition edition;
   private final Ties ties;
   private final IdentityHashMap<Expr, Test> tests = new IdentityHashMap<>();
+  private final Set<Expr> narrowing = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final Map<Variable, Set<Variable>> nearer = new HashMap<>();
+
+  /** The vertices that a condition names by id. */
+  private final Set<Variable> named = new HashSet<>();
 
   private Permission(
-      List<Expr> conditions, List<PatternVertex> nodes, List<Hop> hops, List<Expr> trusted) {
+      List<Expr> conditions,
+      List<PatternVertex> nodes,
+      List<Hop> hops,
+      List<Expr> trusted,
+      Edition edition) {
+    this.edition = edition;
     this.conditions = conditions;
     this.hops = hops;
     this.trusted = Set.copyOf(trusted);
@@ -74,6 +87,9 @@ public final class Permission {
       List<Expr> keys = conditions.stream().filter(each -> kind(each, own) == Kind.KEY).toList();
       Set<Expr> joined = Reach.from(this::isTrusted, hops, keys);
       conditions.forEach(each -> tests.put(each, test(each, own, joined)));
+      if (edition.atLeast(Edition.THIRD)) {
+        deferNarrowing();
+      }
       hastenFlags(joined);
     }
   }
@@ -81,7 +97,8 @@ public final class Permission {
   private void tie(List<PatternVertex> nodes) {
     Set<Variable> many = new HashSet<>();
     nodes.stream().filter(node -> !node.bound()).forEach(node -> many.add(node.variable()));
-    conditions.forEach(condition -> many.removeAll(namedById(condition)));
+    conditions.forEach(condition -> named.addAll(namedById(condition)));
+    many.removeAll(named);
     many.forEach(ties::mayBeMany);
     hops.forEach(ties::add);
     // These branches, as one to the user's role, are there only to reject rows. To wait for any
@@ -103,12 +120,40 @@ public final class Permission {
   }
 
   public static Permission of(Clause.Match match) {
-    return new Permission(match.conditions(), match.nodes(), match.hops(), match.trusted());
+    return of(match, Edition.NEWEST);
+  }
+
+  public static Permission of(Clause.Match match, Edition edition) {
+    return new Permission(
+        match.conditions(), match.nodes(), match.hops(), match.trusted(), edition);
   }
 
   /** That of conditions with no pattern. */
   public static Permission of(List<Expr> conditions, List<Expr> trusted) {
-    return new Permission(conditions, List.of(), List.of(), trusted);
+    return of(conditions, trusted, Edition.NEWEST);
+  }
+
+  public static Permission of(List<Expr> conditions, List<Expr> trusted, Edition edition) {
+    return new Permission(conditions, List.of(), List.of(), trusted, edition);
+  }
+
+  /** Whether its plans have a {@link Lookahead}. In a coarse clause, all conditions wait. */
+  boolean looksAhead() {
+    return isNeeded() && edition.atLeast(Edition.THIRD) && !ties.isCoarse();
+  }
+
+  /** The variables that a condition reads, and that are not trusted. */
+  Set<Variable> reads(Expr condition) {
+    return tests.getOrDefault(condition, AT_ONCE).reads;
+  }
+
+  boolean isSteered(Expr condition) {
+    return tests.getOrDefault(condition, AT_ONCE).kind.compareTo(Kind.STEERED_TIE) >= 0;
+  }
+
+  /** Whether it only adds filters to the alternatives of the condition before it. */
+  boolean narrowsAnother(Expr condition) {
+    return narrowing.contains(condition);
   }
 
   /** Whether the clause depends on claims at all. */
@@ -210,6 +255,39 @@ public final class Permission {
     return new Test(kind, reads, awaited(reads, isCostly), rank + 5 * distance);
   }
 
+  /** The checker puts the permission that is in an OR before it. The OR itself is then a filter. */
+  @SuppressWarnings("EnumOrdinal") // The order is the meaning.
+  private void deferNarrowing() {
+    for (int i = 1; i < conditions.size(); i++) {
+      Expr wider = conditions.get(i - 1);
+      Expr condition = conditions.get(i);
+      if (condition instanceof Expr.Or && !condition.equals(wider) && narrows(condition, wider)) {
+        Kind kind = isCostly(condition) ? Kind.COSTLY_FILTER : Kind.FILTER;
+        int rank = kind.ordinal() * RANKS_PER_KIND + rank(condition) % RANKS_PER_KIND;
+        tests.put(
+            condition,
+            new Test(kind, reads(condition), waitsFor(condition), Math.max(rank, rank(wider) + 1)));
+        narrowing.add(condition);
+      }
+    }
+  }
+
+  /** Whether one condition is another with more operands in its ANDs. */
+  private static boolean narrows(Expr narrow, Expr wide) {
+    if (narrow instanceof Expr.Or(var some) && wide instanceof Expr.Or(var others)) {
+      return some.size() == others.size()
+          && IntStream.range(0, some.size()).allMatch(i -> narrows(some.get(i), others.get(i)));
+    }
+    if (narrow instanceof Expr.And(var all) && wide instanceof Expr.And(var kept)) {
+      int found = 0;
+      for (Expr operand : all) {
+        found += found < kept.size() && narrows(operand, kept.get(found)) ? 1 : 0;
+      }
+      return found == kept.size();
+    }
+    return narrow.equals(wide);
+  }
+
   private static boolean isCostlyTie(Kind kind) {
     return kind == Kind.COSTLY_TIE || kind == Kind.COSTLY_STEERED_TIE;
   }
@@ -222,7 +300,14 @@ public final class Permission {
   private void hastenFlags(Set<Expr> joined) {
     if (tests.values().stream().anyMatch(test -> isCostlyTie(test.kind))) {
       Set<Expr> excluded = new HashSet<>(joined);
-      conditions.forEach(each -> excluded.addAll(namedById(each)));
+      excluded.addAll(named);
+      for (Expr condition : conditions) {
+        if (edition.atLeast(Edition.THIRD)
+            && condition instanceof Expr.Binary(var operator, Expr left, _)
+            && operator == BinaryOperator.IN) {
+          excluded.addAll(subjectOfId(left));
+        }
+      }
       int rank = Kind.COSTLY_TIE.ordinal() * RANKS_PER_KIND - 1;
       tests.replaceAll((condition, test) ->
           test.kind == Kind.FILTER
@@ -250,8 +335,31 @@ public final class Permission {
       return reads.isEmpty() ? Set.of() : ties.variables();
     }
     Set<Variable> all = new HashSet<>();
-    reads.forEach(each -> all.addAll(isCostly ? ties.before(each) : ties.between(each)));
+    reads.forEach(each -> all.addAll(isCostly ? before(each) : ties.between(each)));
     return all;
+  }
+
+  /**
+   * Leaves out the near end of another half, such as the depot of some trucks. A plan may have to
+   * go through that whole half to come to it.
+   */
+  private Set<Variable> before(Variable variable) {
+    if (!edition.atLeast(Edition.THIRD)) {
+      return ties.before(variable);
+    }
+    return nearer.computeIfAbsent(
+        variable,
+        _ -> {
+          Set<Variable> kept = new HashSet<>(ties.before(variable));
+          Set<Expr> own = new HashSet<>(named);
+          own.addAll(trusted);
+          own.addAll(ties.between(variable));
+          own.add(variable);
+          Set<Expr> joined = Reach.from(own::contains, hops, List.of());
+          kept.removeAll(
+              Reach.from(each -> !kept.contains(each) && !joined.contains(each), hops, List.of()));
+          return kept;
+        });
   }
 
   private Kind kind(Expr condition, Set<Variable> own) {
@@ -291,21 +399,24 @@ public final class Permission {
   }
 
   /** The variables, if any, to which a condition leaves a single id. */
-  private List<Variable> namedById(Expr condition) {
-    List<Variable> named = new ArrayList<>();
-    if (condition instanceof Expr.Binary binary && binary.operator() == BinaryOperator.EQUAL) {
-      for (Expr side : condition.children()) {
-        if (side instanceof Expr.Property(Variable owner, String name)
-            && name.equals(Entities.ID)
-            && !trusted.contains(owner)) {
-          named.add(owner);
-        }
-      }
-    }
-    return named;
+  public static List<Variable> subjectsOfId(Expr condition) {
+    return condition instanceof Expr.Binary binary && binary.operator() == BinaryOperator.EQUAL
+        ? condition.children().stream().flatMap(side -> subjectOfId(side).stream()).toList()
+        : List.of();
   }
 
-  private boolean readsTrusted(Expr condition) {
+  private static List<Variable> subjectOfId(Expr side) {
+    return side instanceof Expr.Property(Variable owner, String name) && name.equals(Entities.ID)
+        ? List.of(owner)
+        : List.of();
+  }
+
+  /** Those of them that are not trusted. */
+  List<Variable> namedById(Expr condition) {
+    return subjectsOfId(condition).stream().filter(each -> !trusted.contains(each)).toList();
+  }
+
+  boolean readsTrusted(Expr condition) {
     return Parts.of(condition).anyMatch(this::isTrusted);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Ties {
   /** Tracing takes a walk for each variable, and the log waits while it plans. */
-  private static final int MOST_TRACED = 32;
+  static final int MOST_TRACED = 32;
 
   /** Farther than any hops lead. A condition may let many rows through, unless it gives an id. */
   private static final int FAR = 1000;

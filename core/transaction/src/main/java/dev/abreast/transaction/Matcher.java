@@ -27,7 +27,10 @@ final class Matcher {
   private final Reader reader;
   private final List<Move> moves;
   private final Row row;
-  private final List<Row> found;
+
+  /** Null in a probe, which only asks whether there may be a match. */
+  private final @Nullable List<Row> found;
+
   private final int stage;
   private final List<Edge> used = new ArrayList<>();
 
@@ -36,11 +39,16 @@ final class Matcher {
    */
   private @Nullable QueryError pending;
 
-  private Matcher(Run run, Clause.Match match, Row row, List<Row> found) {
+  /** How many more edges a probe may list, and whether it has found a match or given up. */
+  private int edgesLeft;
+
+  private boolean mayMatch;
+
+  private Matcher(Run run, List<Move> moves, int stage, Row row, @Nullable List<Row> found) {
     this.run = run;
     this.reader = run.reader;
-    this.moves = run.program.movesOf(match);
-    this.stage = match.stage();
+    this.moves = moves;
+    this.stage = stage;
     this.row = row;
     this.found = found;
   }
@@ -55,7 +63,7 @@ final class Matcher {
         return;
       }
     }
-    new Matcher(run, match, row, found).from(0);
+    new Matcher(run, run.program.movesOf(match), match.stage(), row, found).from(0);
   }
 
   private static boolean fits(PatternVertex node, Vertex vertex, Reader reader) {
@@ -63,6 +71,9 @@ final class Matcher {
   }
 
   private void from(int index) {
+    if (mayMatch) {
+      return;
+    }
     QueryError before = pending;
     int next = index;
     boolean isAccepted = true;
@@ -71,7 +82,9 @@ final class Matcher {
     }
     if (isAccepted && next < moves.size()) {
       move(next);
-    } else if (isAccepted) {
+    } else if (isAccepted && found == null) {
+      mayMatch = true;
+    } else if (isAccepted && found != null) {
       run.note(pending);
       found.add(row.copy(run.budget));
     }
@@ -100,6 +113,15 @@ final class Matcher {
             0);
       }
       case Move.Test _ -> from(index);
+      case Move.Probe probe -> {
+        run.budget.tick(1L + probe.moves().size());
+        var ahead = new Matcher(run, probe.moves(), stage, row, null);
+        ahead.edgesLeft = probe.edges();
+        ahead.from(0);
+        if (ahead.mayMatch) {
+          from(index + 1);
+        }
+      }
     }
   }
 
@@ -152,7 +174,7 @@ final class Matcher {
       arrive(index, expand, at, edges);
     }
     int most = length == null ? 1 : length.max();
-    if (edges == most) {
+    if (edges == most || mayMatch) {
       return;
     }
     Vertex goal =
@@ -162,19 +184,32 @@ final class Matcher {
     for (String type : hop.types().isEmpty() ? ANY_TYPE : hop.types()) {
       if (isEither || isForwards) {
         for (Edge edge :
-            goal == null ? reader.edges(at, type, true) : reader.edgesBetween(at, type, goal)) {
+            goal == null ? edges(at, type, true) : reader.edgesBetween(at, type, goal)) {
           cross(index, expand, edge, edge.to(), edges);
         }
       }
       if (isEither || !isForwards) {
         for (Edge edge :
-            goal == null ? reader.edges(at, type, false) : reader.edgesBetween(goal, type, at)) {
+            goal == null ? edges(at, type, false) : reader.edgesBetween(goal, type, at)) {
           if (!isEither || !edge.from().equals(at)) {
             cross(index, expand, edge, edge.from(), edges);
           }
         }
       }
     }
+  }
+
+  private List<Edge> edges(Vertex at, @Nullable String type, boolean outgoing) {
+    if (found != null) {
+      return reader.edges(at, type, outgoing);
+    }
+    List<Edge> few = reader.fewEdges(at, type, outgoing, edgesLeft);
+    if (few == null) {
+      mayMatch = true;
+      return List.of();
+    }
+    edgesLeft -= few.size();
+    return few;
   }
 
   private void cross(int index, Move.Expand expand, Edge edge, Vertex to, int edges) {

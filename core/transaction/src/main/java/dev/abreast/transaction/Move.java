@@ -4,11 +4,15 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
+import java.util.List;
 
 /** One step in matching a pattern. {@link MoveOrder} puts them in order. */
 sealed interface Move {
   /** Tests a condition, all of whose variables are bound by now. */
   record Test(Expr condition) implements Move {}
+
+  /** Rejects a row for which these moves find nothing, unless they have too many edges to try. */
+  record Probe(List<Move> moves, int edges) implements Move {}
 
   /** Binds a node to each vertex that has its label. */
   record Scan(PatternVertex node) implements Move {}

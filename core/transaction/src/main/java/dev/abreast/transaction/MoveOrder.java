@@ -2,6 +2,7 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Lookahead;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -10,6 +11,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * tested as soon as it can be, and as its {@link Permission} allows.
  */
 final class MoveOrder {
+  /**
+   * For each of many rows. More would cost a commit's small budget several times what a filter
+   * does.
+   */
+  private static final int PROBED_EDGES = 4;
+
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final Set<Variable> unbound = new HashSet<>();
   private final List<Hop> hops;
@@ -37,12 +45,21 @@ final class MoveOrder {
   /** The variables that each condition, and each of its operands, reads. */
   private final IdentityHashMap<Expr, Set<Variable>> reads = new IdentityHashMap<>();
 
+  /** The moves that bind variables. */
   private final List<Move> moves = new ArrayList<>();
 
-  private MoveOrder(Clause.Match match) {
+  /** The tests at the start, and after each of those moves. */
+  private final List<List<Ranked>> tests = new ArrayList<>();
+
+  private record Ranked(Move move, int rank) {}
+
+  /** The variables still to be bound at the start, and after each of those moves. */
+  private final List<Set<Variable>> pending = new ArrayList<>();
+
+  private MoveOrder(Clause.Match match, Edition edition) {
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
-    permission = Permission.of(match);
+    permission = Permission.of(match, edition);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     match.nodes().stream()
         .filter(node -> !node.bound())
@@ -50,29 +67,67 @@ final class MoveOrder {
     hops.stream().filter(hop -> !hop.bound()).forEach(hop -> unbound.add(hop.edge()));
   }
 
-  static List<Move> of(Clause.Match match) {
+  static List<Move> of(Clause.Match match, Edition edition) {
     if (match.hops().stream().anyMatch(hop -> hop.search() != null)) {
       throw UnsupportedCypher.searchInCommit();
     }
-    MoveOrder order = new MoveOrder(match);
-    order.addTests();
-    while (!order.unbound.isEmpty() || !order.hops.isEmpty()) {
-      order.moves.add(order.next());
-      order.addTests();
+    MoveOrder order = new MoveOrder(match, edition).complete();
+    for (var probe :
+        new Lookahead(match, order.permission).probes(order.pending, false, PROBED_EDGES)) {
+      order.add(probe, new MoveOrder(probe.pattern(), edition).complete().inOrder());
     }
-    return List.copyOf(order.moves);
+    return order.inOrder();
+  }
+
+  private MoveOrder complete() {
+    addTests();
+    while (!unbound.isEmpty() || !hops.isEmpty()) {
+      moves.add(next());
+      addTests();
+    }
+    return this;
+  }
+
+  /** Only edges can be counted before they are paid for, so a probe lists no label or index. */
+  private void add(Lookahead.Probe probe, List<Move> own) {
+    if (own.stream()
+        .noneMatch(move ->
+            move instanceof Move.Scan || (move instanceof Move.Seek seek && !isOneId(seek)))) {
+      int step = 0;
+      while (!Collections.disjoint(probe.after(), pending.get(step))) {
+        step++;
+      }
+      tests.get(step).add(new Ranked(new Move.Probe(own, probe.visits()), probe.rank()));
+    }
+  }
+
+  private static boolean isOneId(Move.Seek seek) {
+    return seek.isById() && !seek.isList();
+  }
+
+  private List<Move> inOrder() {
+    List<Move> all = new ArrayList<>();
+    for (int step = 0; step < tests.size(); step++) {
+      if (step > 0) {
+        all.add(moves.get(step - 1));
+      }
+      tests.get(step).stream()
+          .sorted(Comparator.comparingInt(Ranked::rank))
+          .forEach(test -> all.add(test.move));
+    }
+    return List.copyOf(all);
   }
 
   private void addTests() {
-    Set<Variable> pending = new HashSet<>(unbound);
-    hops.forEach(hop -> pending.add(hop.edge()));
-    List<Expr> ready = new ArrayList<>();
+    Set<Variable> left = new HashSet<>(unbound);
+    hops.forEach(hop -> left.add(hop.edge()));
+    List<Ranked> ready = new ArrayList<>();
     conditions.removeIf(condition ->
         isKnown(condition)
-            && Collections.disjoint(permission.waitsFor(condition), pending)
-            && ready.add(condition));
-    ready.sort(Comparator.comparingInt(permission::rank));
-    ready.forEach(condition -> moves.add(new Move.Test(condition)));
+            && Collections.disjoint(permission.waitsFor(condition), left)
+            && ready.add(new Ranked(new Move.Test(condition), permission.rank(condition))));
+    pending.add(left);
+    tests.add(ready);
   }
 
   private Move next() {

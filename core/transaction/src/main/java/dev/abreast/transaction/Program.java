@@ -128,8 +128,9 @@ public final class Program {
 
   private void plan(Clause clause) {
     switch (clause) {
+      case Clause.Match match when plans.containsKey(match) -> {}
       case Clause.Match match -> {
-        plans.put(match, MoveOrder.of(match));
+        plans.put(match, MoveOrder.of(match, edition));
         for (Move move : movesOf(match)) {
           if (move instanceof Move.Seek seek && !seek.isById()) {
             indexes.add(seek.index());
@@ -138,7 +139,7 @@ public final class Program {
         match.conditions().forEach(this::plan);
       }
       case Clause.Filter filter -> {
-        tests.put(filter, Permission.of(filter.conditions(), filter.trusted()).ordered());
+        tests.put(filter, Permission.of(filter.conditions(), filter.trusted(), edition).ordered());
         filter.conditions().forEach(this::plan);
       }
       case Clause.Let let -> let.bindings().forEach(binding -> plan(binding.value()));

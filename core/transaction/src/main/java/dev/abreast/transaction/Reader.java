@@ -222,6 +222,16 @@ final class Reader implements GraphReader {
             outgoing ? Reader::compareOut : Reader::compareIn));
   }
 
+  /** The same, or null if there are more than a few. */
+  @Nullable List<Edge> fewEdges(Vertex vertex, @Nullable String type, boolean outgoing, int few) {
+    List<Edge> edges = data.edges(vertex, type, outgoing, few);
+    if (edges == null) {
+      budget.tick(8L + few);
+      return null;
+    }
+    return current(sorted(edges, outgoing ? Reader::compareOut : Reader::compareIn));
+  }
+
   List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
     return current(sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut));
   }

@@ -12,10 +12,15 @@ import java.util.stream.LongStream;
 /** Random queries of the tenant "bolt" about loads, with each way of writing its permission. */
 final class TenantQueries {
   private static final String ME = "(u:User {id: $auth.sub})";
+  private static final String OWN = "EXISTS { " + ME + "-[:MAY_SEE]->()<-[:AT]-(l) }";
+
+  /** It leads to the other tenant's loads too. */
+  private static final String NEAR = ME + "-[:KNOWS]->(d)<-[:AT]-LOAD";
 
   /**
    * {@code LOAD} stands for the load's pattern, {@code TESTS} for a WHERE that is not at the end,
-   * and {@code test} for the part of the permission that is written among the other conditions.
+   * and {@code test} for the part of the permission that is written among the other conditions. A
+   * {@code FILTER} in that is one more of those.
    */
   private record Form(String match, String test) {}
 
@@ -70,7 +75,30 @@ final class TenantQueries {
           new Form("UNWIND $auth.carriers AS c MATCH (:Carrier {id: c})-[:OWNS]->LOAD", ""),
           new Form(
               "MATCH " + ME + "-[:MAY_SEE]->(x) WITH collect(x) AS mine MATCH LOAD-[:AT]->(d)",
-              "d IN mine"));
+              "d IN mine"),
+          new Form("MATCH " + NEAR + "<-[:OWNS]-(c:Carrier {name: $auth.carrier})", ""),
+          new Form("MATCH " + NEAR + "<-[:OWNS]-(c:Carrier)", "c.name IN $auth.carriers"),
+          new Form("MATCH " + NEAR + "<-[:OWNS]-(c)", "toLower(c.name) = u.carrier"),
+          new Form("MATCH " + NEAR + "<-[:OWNS]-(c)-[:RUNS]->(e {owner: $auth.carrier})", ""),
+          new Form(
+              "MATCH " + NEAR + "<-[:OWNS]-(c)",
+              "EXISTS { (c)-[:RUNS]->()<-[:MAY_SEE]-(:User {id: $auth.sub}) }"),
+          new Form(
+              "MATCH " + ME + "-[:KNOWS]->(d) MATCH (d)<-[:AT]-LOAD<-[:OWNS]-(c:Carrier)",
+              "c.name = $auth.carrier"),
+          new Form("MATCH " + NEAR + ", (d)<-[:RUNS]-(c:Carrier {name: $auth.carrier})", ""),
+          new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
+          new Form("MATCH LOAD", "((FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),
+          new Form("MATCH LOAD WITH l", "($auth.sub = 'root' OR (FILTER AND " + OWN + "))"),
+          new Form(
+              "MATCH " + ME + ", LOAD",
+              "((FILTER AND (u)-[:MAY_SEE]->()<-[:AT]-(l)) OR (FILTER AND u.admin))"),
+          new Form(
+              "MATCH LOAD",
+              "((l.price >= $least AND l.open) OR (FILTER AND any(c IN $auth.carriers WHERE c = l.carrier)))"),
+          new Form("MATCH LOAD", "EXISTS { " + ME + "-[m:KNOWS]->()<-[:AT]-(l) WHERE m.active }"));
+
+  private static final String BY_IDS = "l.id IN [$id, 'bolt-1']";
 
   private static final List<String> FILTERS =
       List.of(
@@ -96,20 +124,33 @@ final class TenantQueries {
           "l.id, COUNT { (l)-[:HAS]->() }");
 
   private final Random random;
+  private int turn;
 
   TenantQueries(long seed) {
     random = new Random(seed);
+    turn = random.nextInt(FORMS.size());
+  }
+
+  /** How many queries it takes to come to each form. */
+  static int forms() {
+    return FORMS.size();
   }
 
   Member next() {
-    Form form = pick(FORMS);
-    List<String> tests = new ArrayList<>(List.of(form.test));
+    Form form = FORMS.get(turn++ % FORMS.size());
+    List<String> tests = new ArrayList<>(List.of(form.test.replace("FILTER", pick(FILTERS))));
     String load = pick(List.of("(l:Load)", "(l:Load {id: $id})", "(l:Load {id: $id})"));
     if (load.equals("(l:Load)") && !form.match.contains("LOAD WITH") && random.nextBoolean()) {
-      tests.add("l.id IN [$id, 'bolt-1']");
+      tests.add(BY_IDS);
     }
     for (int i = random.nextInt(3); i >= 0; i--) {
       tests.add(pick(FILTERS));
+    }
+    // Over a whole label, a flag goes before a subquery, and the work tells how many rows have it.
+    if ((load.contains("$id") || tests.contains(BY_IDS))
+        && !form.match.contains("LOAD WITH")
+        && random.nextBoolean()) {
+      tests.add("l.late");
     }
     if (form.match.contains("[e:") && random.nextBoolean()) {
       tests.add("e.bay > $least");

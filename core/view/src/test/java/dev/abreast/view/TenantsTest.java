@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * the budget to the brim could tell the graphs apart. {@code -Dseeds=N} runs more seeds.
  */
 final class TenantsTest {
-  private static final int QUERIES = 30;
+  private static final int QUERIES = TenantQueries.forms();
   private static final int LOADS = 40;
   private static final long LATER = 1_000_000_000;
 
@@ -91,6 +92,21 @@ final class TenantsTest {
     }
   }
 
+  @Test
+  void aLoopWaitsForThePermissionOfARowThatWasOnlyComparedWithTheUser() {
+    var query =
+        new Member(
+            "MATCH (u:User {id: $auth.sub}), (l:Load {id: 'acme-1'}) WHERE l.id <> u.id"
+                + " MATCH (u)-[:MAY_SEE]->()<-[:AT]-(l) WHERE any(t IN l.tags WHERE t > $least)"
+                + " RETURN l.id",
+            Map.of("auth.sub", "bolt", "least", 1L));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
   private static void same(Member query, World one, World other, Function<World, Object> answer) {
     assertThat(answer.apply(other))
         .as(() ->
@@ -125,7 +141,7 @@ final class TenantsTest {
       for (String tenant : List.of("bolt", "acme")) {
         changes.add(put("User", tenant, Map.of("carrier", tenant)));
         changes.add(put("Carrier", tenant, Map.of("name", tenant)));
-        changes.add(put("Depot", tenant, Map.of()));
+        changes.add(put("Depot", tenant, Map.of("owner", tenant)));
         changes.add(link("Carrier", tenant, "RUNS", "Depot", tenant, Map.of()));
         changes.add(link("User", tenant, "MAY_SEE", "Depot", tenant, Map.of()));
         for (int i = 0; i < LOADS; i++) {
@@ -222,6 +238,7 @@ final class TenantsTest {
       values.put("carrier", tenant);
       values.put(
           "price", isLarge && number % 4 == 0 ? "free" : (Object) (long) random.nextInt(100));
+      values.put("late", random.nextBoolean());
       values.put("due", random.nextBoolean() ? 0 : LATER);
       values.put("note", "x".repeat(isLarge ? 100_000 : random.nextInt(5)));
       values.put(

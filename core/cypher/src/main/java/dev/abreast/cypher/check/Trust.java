@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  */
 final class Trust {
   private final Checker checker;
+  private final Alternatives alternatives = new Alternatives();
   private final Set<Variable> firm = new HashSet<>();
 
   /** Those that are firm or steered. */
@@ -50,7 +51,7 @@ final class Trust {
     if (trusted.isEmpty()) {
       return match;
     }
-    List<Expr> conditions = match.conditions().stream().map(this::claimsFirst).toList();
+    List<Expr> conditions = prepared(match.conditions(), trusted);
     List<Expr> unsteered = conditions.stream().filter(each -> !isSteered(each, firstSlot)).toList();
     firm.addAll(own(Reach.from(this::isFirm, match.hops(), unsteered), firstSlot));
     derived.addAll(own(Reach.from(this::isDerived, match.hops(), conditions), firstSlot));
@@ -61,9 +62,34 @@ final class Trust {
   Clause.Filter filter(int stage, List<Expr> conditions, int firstSlot) {
     List<Expr> trusted = among(conditions.stream().flatMap(Parts::of), firstSlot);
     return new Clause.Filter(
-        stage,
-        trusted.isEmpty() ? conditions : conditions.stream().map(this::claimsFirst).toList(),
-        trusted);
+        stage, trusted.isEmpty() ? conditions : prepared(conditions, trusted), trusted);
+  }
+
+  /** The conditions of a clause, written so that a permission under an OR can go first. */
+  private List<Expr> prepared(List<Expr> written, List<Expr> trusted) {
+    List<Expr> conditions = written.stream().map(this::claimsFirst).toList();
+    if (!checker.edition.atLeast(Edition.THIRD)) {
+      return conditions;
+    }
+    Set<Expr> sources = new HashSet<>(trusted);
+    for (Expr condition : conditions) {
+      // Such as the user, whom a claim names.
+      if (Parts.freeVariables(condition).size() == 1
+          && Parts.of(condition).anyMatch(this::isClaim)) {
+        sources.addAll(Permission.subjectsOfId(condition));
+      }
+    }
+    return alternatives.withPermissions(conditions, test -> role(test, sources));
+  }
+
+  private Alternatives.Role role(Expr test, Set<Expr> sources) {
+    boolean isSteered = readsParameter(test);
+    if (Parts.inputs(test).stream().anyMatch(sources::contains)) {
+      return isSteered ? Alternatives.Role.STEERED_TIE : Alternatives.Role.TIE;
+    }
+    return isSteered || Permission.isCostly(test)
+        ? Alternatives.Role.FILTER
+        : Alternatives.Role.FIXED;
   }
 
   /** What is trusted in a clause whose own variables begin at this slot. */

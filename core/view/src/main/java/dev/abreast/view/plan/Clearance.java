@@ -1,17 +1,23 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.Lookahead;
 import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the plan of one clause has come with its {@link Permission}. A lookup reads and computes
@@ -19,6 +25,9 @@ import java.util.Set;
  * is kept as a plain value. What is wanted of it is then read by a later visit.
  */
 final class Clearance {
+  /** What a probe may visit for each of many rows. */
+  static final int PROBED_VISITS = 16;
+
   private final Permission permission;
   private final Flow flow;
 
@@ -29,6 +38,9 @@ final class Clearance {
   private final Set<Variable> doubtful = new LinkedHashSet<>();
 
   private final Set<Expr> indexed = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Each probe, by the EXISTS that stands for it among the conditions. */
+  private final IdentityHashMap<Expr, Lookahead.Probe> probes = new IdentityHashMap<>();
 
   private Clearance(Permission permission, Set<Variable> pending, Flow flow) {
     this.permission = permission;
@@ -53,6 +65,36 @@ final class Clearance {
     return clearance;
   }
 
+  /** The probes that a plan in this order needs and can afford, as further conditions. */
+  List<Expr> lookAhead(Clause.Match match, MoveOrder.Chosen order) {
+    List<Expr> tests = new ArrayList<>();
+    for (var probe :
+        new Lookahead(match, permission).probes(order.pending(), true, PROBED_VISITS)) {
+      if (MoveOrder.of(probe.pattern(), flow.draft).visits() <= probe.visits()) {
+        List<Clause> clauses = List.of(probe.pattern());
+        Set<Variable> own = MoveOrder.newVariables(probe.pattern());
+        Set<Variable> imports = new LinkedHashSet<>();
+        probe.pattern().nodes().forEach(node -> imports.add(node.variable()));
+        probe.pattern().conditions().forEach(each -> imports.addAll(Parts.freeVariables(each)));
+        imports.removeAll(own);
+        Expr test = new Expr.Exists(new Block(List.copyOf(imports), clauses, List.of(), List.of()));
+        probes.put(test, probe);
+        tests.add(test);
+        probe.shields().stream()
+            .filter(each -> !pending.contains(each))
+            .sorted(Comparator.comparingInt(Variable::slot))
+            .forEach(doubtful::add);
+      }
+    }
+    return tests;
+  }
+
+  /** The pattern of the probe that a condition stands for, if it does. */
+  Clause.@Nullable Match probedBy(Expr condition) {
+    Lookahead.Probe probe = probes.get(condition);
+    return probe == null ? null : probe.pattern();
+  }
+
   /** Notes that the next step binds a variable, or follows its hop. */
   void reach(Variable variable) {
     pending.remove(variable);
@@ -60,13 +102,17 @@ final class Clearance {
 
   /** Whether a condition has nothing more to wait for. */
   boolean allows(Expr condition) {
-    Set<Variable> awaited = permission.waitsFor(condition);
+    Lookahead.Probe probe = probes.get(condition);
+    Set<Variable> awaited = probe == null ? permission.waitsFor(condition) : probe.after();
     flow.draft.charge(awaited.size());
     return indexed.contains(condition) || Collections.disjoint(pending, awaited);
   }
 
   int rank(Expr condition) {
-    return indexed.contains(condition) ? 0 : permission.rank(condition);
+    Lookahead.Probe probe = probes.get(condition);
+    return probe != null
+        ? probe.rank()
+        : indexed.contains(condition) ? 0 : permission.rank(condition);
   }
 
   /**
@@ -110,7 +156,14 @@ final class Clearance {
     Set<Variable> leading = permission.leadingTo(variable);
     flow.draft.charge((long) leading.size() + untested.size());
     return !Collections.disjoint(pending, leading)
-        || untested.stream().anyMatch(each -> permission.guards(each, variable));
+        || untested.stream().anyMatch(each -> guards(each, variable));
+  }
+
+  private boolean guards(Expr condition, Variable variable) {
+    Lookahead.Probe probe = probes.get(condition);
+    return probe == null
+        ? permission.guards(condition, variable)
+        : probe.shields().contains(variable);
   }
 
   private static boolean isBound(Expr condition) {

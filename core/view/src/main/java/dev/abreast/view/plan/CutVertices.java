@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Lookahead;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -226,7 +227,11 @@ final class CutVertices {
         hops.head.stream()
             .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
     boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
-    if (!mayReuseEdge && !hasAnchor && keepsOrder) {
+    // The tail would trust the vertex, which a few edges may yet show to be another tenant's.
+    boolean cutsPermission =
+        new Lookahead(match, permission).mayReject(vertex, beyond)
+            && degree(vertex, first) <= Clearance.PROBED_VISITS;
+    if (!mayReuseEdge && !hasAnchor && keepsOrder && !cutsPermission) {
       nodes.tail.add(new PatternVertex(vertex, true, null));
       List<Clause> head = new ArrayList<>(clauses.subList(0, index));
       head.add(

@@ -13,6 +13,7 @@ import dev.abreast.view.operator.LookupStep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -52,12 +53,21 @@ final class Filters {
     clearance.passed(List.of(), waiting);
   }
 
-  /** Those of a match, and some {@code more} that its pattern implies. */
-  static Filters of(Clause.Match match, List<Expr> more, Flow flow) {
+  /**
+   * Those of a match, and some {@code more} that its pattern implies.
+   *
+   * @param order that of its moves, or null if it is a probe, which has no probes of its own
+   */
+  static Filters of(
+      Clause.Match match, List<Expr> more, MoveOrder.@Nullable Chosen order, Flow flow) {
     List<Expr> conditions = new ArrayList<>(match.conditions());
     conditions.addAll(more);
     Set<Variable> unbound = MoveOrder.newVariables(match);
-    return new Filters(match.stage(), conditions, unbound, Clearance.of(match, flow), flow);
+    Clearance clearance = Clearance.of(match, flow);
+    if (order != null) {
+      conditions.addAll(clearance.lookAhead(match, order));
+    }
+    return new Filters(match.stage(), conditions, unbound, clearance, flow);
   }
 
   static Filters of(Clause.Filter filter, Flow flow) {
@@ -117,7 +127,8 @@ final class Filters {
     Deque<List<Expr>> ranks =
         new ArrayDeque<>(
             waiting.stream()
-                .filter(each -> isReady(each) && clearance.allows(each))
+                .filter(each -> clearance.probedBy(each) != null || isReady(each))
+                .filter(clearance::allows)
                 .collect(Collectors.groupingBy(clearance::rank, TreeMap::new, Collectors.toList()))
                 .values());
     flow.testing = lookup;
@@ -159,9 +170,28 @@ final class Filters {
     reached.clear();
   }
 
+  /** Whether a condition has marked any row as failing. */
+  boolean canFail() {
+    return mark != Conditions.NO_MARK;
+  }
+
+  /** The first condition to be tested on a variable, if there is any and it is no key. */
+  @Nullable Expr firstOn(Variable variable) {
+    List<Expr> all =
+        waiting.stream()
+            .filter(each -> flow.draft.within(each).anyMatch(variable::equals))
+            .sorted(Comparator.comparingInt(clearance::rank))
+            .toList();
+    return all.isEmpty() || clearance.rank(all.getFirst()) == 0 ? null : all.getFirst();
+  }
+
+  boolean isBound(Variable variable) {
+    return !unbound.contains(variable);
+  }
+
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
   void raise() {
-    if (mark != Conditions.NO_MARK) {
+    if (canFail()) {
       flow.store(stage, Code.pure(Scalars.outcome(mark), mark).failingIf(true));
     }
   }
@@ -209,7 +239,10 @@ final class Filters {
 
   /** A condition also fails, with a {@link QueryError}, if its value is no boolean. */
   private Code compile(Expr condition) {
-
+    Clause.Match probed = clearance.probedBy(condition);
+    if (probed != null) {
+      return Subqueries.probe((Expr.Subquery) condition, probed, flow);
+    }
     return new Expressions(flow).compile(condition).code().failingIf(!Syntax.isBoolean(condition));
   }
 

@@ -142,15 +142,23 @@ final class MoveOrder {
             || anchors.stream().anyMatch(anchor -> anchor.seek.property().equals(Entities.ID));
   }
 
-  static List<Move> of(Clause.Match match, Draft draft) {
+  /**
+   * An order of moves.
+   *
+   * @param pending the variables still to be bound at the start, and after each move
+   * @param visits a guess at how many vertices and edges it visits for each row
+   */
+  record Chosen(List<Move> moves, List<Set<Variable>> pending, double visits) {}
+
+  static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
     return order.new Attempt()
         .options().stream()
             .limit(FIRST_MOVES_TRIED)
             .map(first -> order.new Attempt().complete(first))
             .min(Comparator.comparingDouble(attempt -> attempt.cost))
-            .map(attempt -> attempt.moves)
-            .orElse(List.of());
+            .orElseGet(() -> order.new Attempt())
+            .chosen();
   }
 
   /** The variables that the clause binds. */
@@ -251,6 +259,24 @@ final class MoveOrder {
     final List<Hop> hops = new ArrayList<>(match.hops());
     double rows = 1;
     double cost;
+    double visits;
+
+    Chosen chosen() {
+      Set<Variable> left = newVariables(match);
+      match.hops().forEach(hop -> left.add(hop.edge()));
+      List<Set<Variable>> pending = new ArrayList<>();
+      for (int step = 0; permission.isNeeded() && step <= moves.size(); step++) {
+        if (step > 0) {
+          Move move = moves.get(step - 1);
+          left.remove(target(move));
+          if (move instanceof Move.Follow follow) {
+            left.remove(follow.hop().edge());
+          }
+        }
+        pending.add(Set.copyOf(left));
+      }
+      return new Chosen(moves, pending, visits);
+    }
 
     Attempt complete(Option first) {
       take(first);
@@ -386,6 +412,7 @@ final class MoveOrder {
     private void take(Option option) {
       moves.add(option.move);
       cost += rows * (option.visits + option.kept);
+      visits += rows * option.visits;
       rows *= option.kept;
       unbound.remove(target(option.move));
       if (option.move instanceof Move.Follow follow) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
@@ -33,6 +34,7 @@ final class Patterns {
   private final Clause.Match match;
   private final Flow flow;
   private final Expressions expressions;
+  private final MoveOrder.Chosen order;
   private final Filters filters;
   private final List<Used> used = new ArrayList<>();
 
@@ -42,7 +44,7 @@ final class Patterns {
   /** The handle of an edge that the match has taken, or a list of them. */
   private record Used(List<String> types, Code handles) {}
 
-  private Patterns(Clause.Match match, Flow flow) {
+  private Patterns(Clause.Match match, Flow flow, boolean looksAhead) {
     this.match = match;
     this.flow = flow;
     this.expressions = new Expressions(flow);
@@ -51,22 +53,31 @@ final class Patterns {
         .filter(this::isSpread)
         .forEach(node ->
             conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
-    this.filters = Filters.of(match, conditions, flow);
+    this.order = MoveOrder.of(match, flow.draft);
+    this.filters = Filters.of(match, conditions, looksAhead ? order : null, flow);
   }
 
   static void plan(Clause.Match match, Flow flow) {
-    new Patterns(match, flow).plan();
+    var patterns = new Patterns(match, flow, true);
+    patterns.plan();
+    patterns.filters.raise();
+  }
+
+  /** Keeps a row for which a condition fails, and says whether one can. */
+  static boolean planLeniently(Clause.Match match, Flow flow) {
+    var patterns = new Patterns(match, flow, false);
+    patterns.plan();
+    return patterns.filters.canFail();
   }
 
   private void plan() {
     filters.append(null, "", testsOfBoundNodes());
-    for (Move move : MoveOrder.of(match, flow.draft)) {
+    for (Move move : order.moves()) {
       site = move.site();
       switch (move) {
         case Move.Scan(PatternVertex node) when isSpread(node) -> scanSpread(node);
         case Move.Range range when isSpread(range.node()) -> scanSpread(range.node());
-        case Move.Scan(PatternVertex node) ->
-            find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
+        case Move.Scan(PatternVertex node) -> scan(node);
         case Move.Seek seek -> seek(seek);
         case Move.Range range -> seek(range);
         case Move.EndOf(PatternVertex node, Hop hop) -> endOf(node, hop);
@@ -76,7 +87,20 @@ final class Patterns {
         case Move.Follow follow -> walk(follow, requireNonNull(follow.hop().length()));
       }
     }
-    filters.raise();
+  }
+
+  private void scan(PatternVertex node) {
+    Variable vertex = node.variable();
+    Grant grant = match.trusted().isEmpty() ? null : Grant.of(node, match, filters, flow.draft);
+    if (grant == null) {
+      find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
+      return;
+    }
+    if (!Subqueries.candidates(grant.pattern(), grant.imports(), vertex, flow)) {
+      filters.drop(grant.condition());
+    }
+    site = null;
+    find(node, SeekStep.visit(handle(node), label(node)), "visit " + Text.of(node));
   }
 
   private List<Code> testsOfBoundNodes() {

@@ -22,6 +22,29 @@ final class Subqueries {
   static void apply(Clause.Apply apply, Flow flow) {
     Flow inner = flow.subquery(false);
     JoinStep join = open(apply.body(), apply.optional() ? "optionally" : "call", flow, inner);
+    new Clauses(inner).plan(apply.body().clauses());
+    export(apply, join, flow, inner);
+  }
+
+  /**
+   * Binds a variable to each vertex, once, that a pattern may accept.
+   *
+   * @return whether a condition of the pattern can fail. Such a row counts as accepted
+   */
+  static boolean candidates(
+      Clause.Match pattern, List<Variable> imports, Variable vertex, Flow flow) {
+    List<Clause> distinct =
+        List.of(new Clause.Aggregate(pattern.stage(), List.of(vertex), List.of(), List.of()));
+    var body = new Block(imports, distinct, List.of(vertex), List.of());
+    Flow inner = flow.subquery(false);
+    JoinStep join = open(body, "find what the permission accepts", flow, inner);
+    boolean canFail = Patterns.planLeniently(pattern, inner);
+    new Clauses(inner).plan(distinct);
+    export(new Clause.Apply(pattern.stage(), body, false), join, flow, inner);
+    return canFail;
+  }
+
+  private static void export(Clause.Apply apply, JoinStep join, Flow flow, Flow inner) {
     for (Variable column : apply.body().columns()) {
       flow.bind(column, exported(column, apply, inner));
     }
@@ -37,6 +60,19 @@ final class Subqueries {
     }
     Flow inner = flow.subquery(true);
     JoinStep join = open(body, Text.of(subquery), flow, inner);
+    new Clauses(inner).plan(body.clauses());
+    return outcome(subquery, join, flow, inner);
+  }
+
+  /** The EXISTS of a {@link dev.abreast.cypher.Lookahead.Probe}. */
+  static Code probe(Expr.Subquery subquery, Clause.Match pattern, Flow flow) {
+    Flow inner = flow.subquery(true);
+    JoinStep join = open(subquery.body(), "look ahead to the permission", flow, inner);
+    var _ = Patterns.planLeniently(pattern, inner);
+    return outcome(subquery, join, flow, inner).code();
+  }
+
+  private static Typed outcome(Expr.Subquery subquery, JoinStep join, Flow flow, Flow inner) {
     join.setYields(yields(subquery, inner));
     int slot = inner.newSlot();
     close(join, flow, inner);
@@ -54,7 +90,6 @@ final class Subqueries {
     flow.append(new ForkStep(join), text + (imports.isEmpty() ? "" : " for each " + imports) + ":");
     inner.heads = flow.tails;
     inner.tails = flow.tails;
-    new Clauses(inner).plan(body.clauses());
     return join;
   }
 

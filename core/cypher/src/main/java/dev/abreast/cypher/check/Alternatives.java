@@ -1,0 +1,82 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Finds the permission in a condition with an OR. {@code (filter AND mine) OR admin} accepts a row
+ * only if {@code mine OR admin} does, so that becomes a condition of its own, to be tested first.
+ */
+final class Alternatives {
+  /** How likely an operand of an AND is to be a permission, the likeliest first. */
+  enum Role {
+    /** It reads the claims, and none of the caller's parameters. */
+    TIE,
+    STEERED_TIE,
+    /** It reads neither, and has no loop, as in {@code l.public}. */
+    FIXED,
+    FILTER
+  }
+
+  /** In a whole query. A copy may hold subqueries with copies, which would double at each depth. */
+  private static final int MOST_COPIED_PARTS = 4096;
+
+  private long copied;
+
+  /** The conditions, with its permission before each OR that holds more than that. */
+  List<Expr> withPermissions(List<Expr> conditions, Function<Expr, Role> roles) {
+    List<Expr> all = new ArrayList<>();
+    for (Expr written : conditions) {
+      boolean hasPermission = written instanceof Expr.Or && isTie(written, roles);
+      Expr condition = hasPermission ? inOrder(written, roles) : written;
+      if (hasPermission && copied < MOST_COPIED_PARTS) {
+        Expr permission = permissionIn(condition, roles);
+        if (!permission.equals(condition)) {
+          copied += Parts.of(permission).count();
+          all.add(permission);
+        }
+      }
+      all.add(condition);
+    }
+    return List.copyOf(all);
+  }
+
+  private static boolean isTie(Expr test, Function<Expr, Role> roles) {
+    return roles.apply(test).compareTo(Role.STEERED_TIE) <= 0;
+  }
+
+  /** An AND under an OR is evaluated in order, so its operands go by their roles. */
+  private static Expr inOrder(Expr test, Function<Expr, Role> roles) {
+    Stream<Expr> operands = test.children().stream().map(each -> inOrder(each, roles));
+    return switch (test) {
+      case Expr.Or _ -> new Expr.Or(operands.toList());
+      case Expr.And _ ->
+          new Expr.And(
+              operands
+                  .map(each -> Map.entry(roles.apply(each), each))
+                  .sorted(Map.Entry.comparingByKey())
+                  .map(Map.Entry::getValue)
+                  .toList());
+      default -> test;
+    };
+  }
+
+  private static Expr permissionIn(Expr test, Function<Expr, Role> roles) {
+    if (!(test instanceof Expr.Or || test instanceof Expr.And)) {
+      return test;
+    }
+    List<Expr> operands = test.children().stream().map(each -> permissionIn(each, roles)).toList();
+    if (test instanceof Expr.Or) {
+      return new Expr.Or(operands);
+    }
+    Role best = operands.stream().map(roles).min(Comparator.naturalOrder()).orElseThrow();
+    // It stays an AND, whose operands are tested for being booleans as they were.
+    return new Expr.And(operands.stream().filter(each -> roles.apply(each) == best).toList());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.watch.Interest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Checking the permission first leaves a cheap query cheap. */
+final class CheapPermissionTest {
+  private static final int DEPOTS = 100;
+  private static final int EACH = 1000;
+
+  @Test
+  void aSubqueryThatIsTheOnlyPermissionDoesNotRunForTheWholeLabel() {
+    Member query =
+        query(
+            "MATCH (l:Load) WHERE l.ref ENDS WITH '00' AND EXISTS {"
+                + " (:User {id: $auth.sub})-[:MAY_SEE]->()-[:ROUTE*0..2]->()<-[:AT]-(l) }");
+    try (Graph graph = depots()) {
+      assertThat(workOf(query, graph, 9)).isLessThan(EACH);
+    }
+  }
+
+  @Test
+  void aLoopDoesNotWaitForThePermissionOfTheOtherHalf() {
+    Member query =
+        query(
+            "MATCH (l:Load)-[:AT]->(a), (t:Truck)-[:AT]->(b)"
+                + " WHERE a.carrier = $auth.sub AND b.carrier = $auth.sub"
+                + " AND l.ref =~ 'R[24]' AND t.ref =~ 'R[68]' AND l.ref < t.ref");
+    try (Graph graph = depots()) {
+      assertThat(workOf(query, graph, 4)).isLessThan(EACH * EACH / 10);
+      assertThat(graph.apply(10_000, Commit.of(new Change.Cypher(query))))
+          .isInstanceOfSatisfying(
+              Committed.class,
+              done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(4L)));
+    }
+  }
+
+  private static Member query(String match) {
+    return new Member(match + " RETURN count(*)", Map.of("auth.sub", "bolt"));
+  }
+
+  private static long workOf(Member query, Graph graph, long count) {
+    var planner =
+        new Planner(new ViewLimits(1000, 1 << 30, 1 << 28), Tuning.DEFAULT, new Interest());
+    View view = planner.read(planner.key(query), graph.pinNewest());
+    view.begin(null, graph.pinNewest(), 0, Map.of());
+    while (!view.proceed(1000)) {}
+    assertThat(((Rows) view.result().toMemberResult()).rows()).containsExactly(List.of(count));
+    return view.work();
+  }
+
+  /** A ring of depots, of which every other one is bolt's. Its user may see the first. */
+  private static Graph depots() {
+    var user = new VertexId("User", "bolt");
+    List<Change> changes = new ArrayList<>(List.of(new Change.Put(user, Update.NONE)));
+    for (int i = 0; i < DEPOTS; i++) {
+      changes.add(
+          new Change.Put(
+              depot(i), Update.setting(Map.of("carrier", i % 2 == 0 ? "bolt" : "acme"))));
+    }
+    changes.add(link(user, "MAY_SEE", depot(0)));
+    for (int i = 0; i < DEPOTS; i++) {
+      changes.add(link(depot(i), "ROUTE", depot(i + 1)));
+    }
+    for (int i = 0; i < EACH; i++) {
+      for (VertexId vertex : List.of(new VertexId("Load", i), new VertexId("Truck", i))) {
+        changes.add(new Change.Put(vertex, Update.setting(Map.of("ref", "R" + i))));
+        changes.add(link(vertex, "AT", depot(i)));
+      }
+    }
+    Graph graph = new Graph();
+    graph.apply(0, new Commit(List.of(), changes));
+    return graph;
+  }
+
+  private static VertexId depot(int number) {
+    return new VertexId("Depot", number % DEPOTS);
+  }
+
+  private static Change link(VertexId from, String type, VertexId to) {
+    return new Change.Link(new EdgeId(from, type, to), Update.NONE);
+  }
+}
