@@ -108,6 +108,16 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
+  void aCountOfBatchesThatWereCutOtherwiseIsNotGoneOnFrom() throws Exception {
+    Files.writeString(shell.folder.resolve("q.csv"), "\"1\",\"NULL\"\n\"2\",\"b\"\n");
+    // As release 0.4.0 names this input.
+    commit(
+        "{'put':['_Import','03b8a5d2-e1de-3f8b-8d73-4f3980fcaa17'],'set':{'batches':1,'files':[],'line':0,'run':'r'}}");
+    load("--nodes=A=q.csv", "--header=q.csv=id,name", "--null=NULL").result();
+    assertThat(rows("MATCH (a:A) RETURN count(a)")).isEqualTo("[[2]]");
+  }
+
+  @Test
   void aBookmarkOfTheFirstFormThatCountsCsvIsRefused() throws Exception {
     write("rows.csv", 2, i -> i == 0 ? "id" : "1");
     String[] input = {"--nodes=Truck=rows.csv", "pay.jsonl"};

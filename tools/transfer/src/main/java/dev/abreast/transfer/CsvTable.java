@@ -31,6 +31,8 @@ final class CsvTable {
   /**
    * @param givenHeader the names of the columns, or empty if the first file starts with them
    */
+  private boolean quotesUnlikeHeader;
+
   CsvTable(List<TextFile> files, List<String> givenHeader, Dialect dialect) {
     this.files = files;
     this.givenHeader = givenHeader;
@@ -43,6 +45,11 @@ final class CsvTable {
       syntax = findSyntax();
     }
     return new Reading(syntax, onHeader, onRow).run();
+  }
+
+  /** Once it has been read: whether a file quotes every field, though the header doesn't. */
+  boolean quotesUnlikeHeader() {
+    return quotesUnlikeHeader;
   }
 
   private Syntax findSyntax() throws IOException {
@@ -131,6 +138,7 @@ final class CsvTable {
       beganWithComments |= file.equals(files.getFirst()) && preamble.comments() > 0;
       isAtTopOfPart = true;
       isFileQuoted = !header.isEmpty() && (isHeaderQuoted || quotesEveryField(file, preamble));
+      quotesUnlikeHeader |= isFileQuoted && !isHeaderQuoted;
       places = IntStream.range(0, header.size()).toArray();
       syntax.read(
           file,

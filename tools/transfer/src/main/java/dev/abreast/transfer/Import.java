@@ -65,6 +65,7 @@ public final class Import {
   private final EdgeCensus edges;
   private final List<Source> sources = new ArrayList<>();
   private final List<CsvSource> edgeSources = new ArrayList<>();
+  private final List<CsvTable> tables = new ArrayList<>();
   private final Reach reach = new Reach();
 
   /** For each table of vertices. */
@@ -117,6 +118,10 @@ public final class Import {
     for (Source source : sources.subList(vertexSources.size(), sources.size())) {
       changes += source.check();
     }
+    // That decides which fields count, and so the batches. An earlier release cut them otherwise.
+    if (tables.stream().anyMatch(CsvTable::quotesUnlikeHeader)) {
+      fingerprint.append("\nall quoted");
+    }
   }
 
   private void addEdges(Csv csv) throws IOException {
@@ -133,15 +138,15 @@ public final class Import {
   }
 
   private void addEdges(ForeignKey key) throws IOException {
-    List<Csv> tables =
+    List<Csv> labelled =
         input.vertices().stream()
             .filter(csv -> List.of(csv.name().split(":")).contains(key.label()))
             .toList();
-    if (tables.isEmpty()) {
+    if (labelled.isEmpty()) {
       throw new IllegalArgumentException(
           "--foreign-key names %s, but there is no --nodes %1$s=FILE".formatted(key.label()));
     }
-    for (Csv csv : tables) {
+    for (Csv csv : labelled) {
       addEdges(
           open(key.toString(), csv),
           key.type(),
@@ -307,7 +312,8 @@ public final class Import {
     for (Path path : csv.files()) {
       files.add(open(use, path));
     }
-    return new CsvTable(files, csv.header(), input.dialect());
+    tables.add(new CsvTable(files, csv.header(), input.dialect()));
+    return tables.getLast();
   }
 
   private TextFile open(String use, Path path) throws IOException {
