@@ -27,12 +27,11 @@ final class CsvTable {
   private final List<String> givenHeader;
   private final Dialect dialect;
   private @Nullable Syntax syntax;
+  private boolean quotesUnlikeHeader;
 
   /**
    * @param givenHeader the names of the columns, or empty if the first file starts with them
    */
-  private boolean quotesUnlikeHeader;
-
   CsvTable(List<TextFile> files, List<String> givenHeader, Dialect dialect) {
     this.files = files;
     this.givenHeader = givenHeader;
