@@ -46,7 +46,8 @@ final class ReplicaRoom {
   }
 
   private boolean takes(GraphStats held, long moreBytes) {
-    return held.memoryBytes() - held.historyBytes() + moreBytes <= options.memoryBytes()
+    // What is to come may only overwrite, so it is no reason to stop a graph that fits.
+    return held.memoryBytes() - held.historyBytes() <= options.memoryBytes()
         || moreBytes <= spareBytes.getAsLong();
   }
 }

@@ -10,7 +10,12 @@ final class LagExcuse {
   private static final int SLOWER = 3;
 
   private boolean isOpen;
-  private long sinceNanos;
+  private boolean isInSpell;
+  private long spellBeganNanos;
+
+  /** The lag that the leader's longest busy spell accounts for. Spells don't add up. */
+  private long mostLagNanos;
+
   private volatile long untilNanos;
 
   LagExcuse(long nowNanos) {
@@ -18,15 +23,20 @@ final class LagExcuse {
   }
 
   void onTick(long nowNanos, boolean isLeaderBusy, long lagNanos) {
-    if (isLeaderBusy && !isOpen && lagNanos < Timing.LOST) {
+    boolean keptUp = lagNanos < Timing.LOST;
+    if (isLeaderBusy && !isInSpell && (isOpen || keptUp)) {
       isOpen = true;
-      sinceNanos = nowNanos - lagNanos;
+      spellBeganNanos = keptUp ? nowNanos - lagNanos : nowNanos;
     }
-    if (isLeaderBusy && isOpen) {
-      untilNanos =
-          nowNanos + Math.min(Timing.LOST + SLOWER * (nowNanos - sinceNanos), Timing.LONGEST_ENTRY);
-    } else if (lagNanos < Timing.BEHIND || !holds(nowNanos)) {
+    isInSpell = isLeaderBusy && isOpen;
+    if (isInSpell) {
+      long spellNanos = nowNanos - spellBeganNanos;
+      long graceNanos = Math.min(Timing.LOST + SLOWER * spellNanos, Timing.LONGEST_ENTRY);
+      mostLagNanos = Math.max(mostLagNanos, spellNanos + graceNanos);
+      untilNanos = nowNanos + Math.max(graceNanos, untilNanos - nowNanos);
+    } else if (lagNanos < Timing.BEHIND || lagNanos > mostLagNanos || !holds(nowNanos)) {
       isOpen = false;
+      mostLagNanos = 0;
       untilNanos = nowNanos;
     }
   }

@@ -410,7 +410,7 @@ public final class RaftNode implements AutoCloseable {
       } else if (opened != null && request instanceof VoterStatus other) {
         growthCheck.hear(other);
       } else if (opened != null && request instanceof RaftMessages.Welcome welcome) {
-        workers.execute(() -> reply.accept(store(welcome)));
+        workers.execute(() -> reply.accept(store(welcome, status(opened))));
       } else if (request instanceof RaftMessages.SettingAside) {
         reply.accept(setAside.answer());
       } else if (running != null) {
@@ -433,9 +433,13 @@ public final class RaftNode implements AutoCloseable {
     }
 
     /** The id goes first, since an epoch means nothing to another cluster. */
-    private Object store(RaftMessages.Welcome welcome) {
+    private Object store(RaftMessages.Welcome welcome, VoterStatus own) {
       try {
         config.folder().adopt(welcome.clusterId());
+        // Such a log can lead alone, and only its lower epoch shows that it has been outgrown.
+        if (own.voters().equals(List.of(config.self())) && own.epoch() < welcome.epoch()) {
+          return RaftMessages.refusal("its folder is from when it was the only voter");
+        }
         config.folder().raiseEpoch(welcome.epoch());
         return RaftMessages.Done.DONE;
       } catch (IOException e) {

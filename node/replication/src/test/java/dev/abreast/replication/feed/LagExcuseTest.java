@@ -34,6 +34,30 @@ class LagExcuseTest {
     assertThat(replica.feed.waitingFor()).contains("catch up");
   }
 
+  @Test
+  void laterSlowCommitsDoNotExcuseAReplicaThatFallsEverFurtherBehind() {
+    SimNode replica = replicaThatApplies(1_000_000);
+
+    for (int i = 0; i < 6; i++) {
+      cluster.raft.beBusy(2_000);
+      cluster.network.run(8_000);
+    }
+
+    assertThat(replica.feed.waitingFor()).contains("catch up");
+  }
+
+  @Test
+  void aReplicaStaysReadyThroughASlowCommitThatBeginsBeforeItHasAppliedTheLast() {
+    SimNode replica = replicaThatApplies(20_000);
+    cluster.network.run(1_000);
+    cluster.raft.beBusy(2_000);
+
+    for (int i = 0; i < 250; i++) {
+      cluster.network.run(100);
+      assertThat(replica.feed.waitingFor()).isNull();
+    }
+  }
+
   /** The leader takes 8 s over a commit, and then the replica takes this long. */
   private SimNode replicaThatApplies(long millis) {
     cluster.add(3).network.run(8_000);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import java.io.IOException;
 import java.util.List;
@@ -174,6 +175,23 @@ class LoneVoterTest extends PlayedVotersTestBase {
     await(node::leads);
 
     assertThat(System.nanoTime() - startNanos).isGreaterThan(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void aLeaderThatTriesToAddItDoesNotRaiseItsEpoch() throws Exception {
+    Played leader = play(2);
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+    node.close();
+    others.forEach(played -> played.up = false);
+    start();
+    leader.awaitRounds(1);
+
+    var welcome = new RaftMessages.Welcome(folder.clusterId(), 2);
+    Object answer = leader.send(leader.transport, welcome).join();
+
+    assertThat(folder.epoch()).isEqualTo(1);
+    assertThat(((ErrorResponse) answer).getErrorMsg()).contains("the only voter");
   }
 
   private Played playLoneLeader(int voters) throws IOException {
