@@ -15,6 +15,8 @@ import java.util.function.LongSupplier;
  * @param listen the client address that it binds; peers are served on the next two ports
  * @param advertise the client address that others know it by
  * @param voters the voters' advertised addresses; this node is a voter if it is among them
+ * @param overruledVoters the operator's list, if that lacks this node and so has given way to
+ *     {@code voters}. Otherwise it is empty
  * @param clockMillis the time of day that it stamps on revisions while it leads
  */
 public record ReplicationConfig(
@@ -24,6 +26,7 @@ public record ReplicationConfig(
     Address listen,
     Address advertise,
     List<Address> voters,
+    List<Address> overruledVoters,
     PeerSecurity security,
     GraphOptions graphOptions,
     LongSupplier clockMillis) {}

@@ -185,7 +185,7 @@ final class RunningNode implements Replication {
     return host.diverged()
         .thenApply(found -> withOwnList(found.voters()))
         .applyToEither(host.listedAsVoter(), voters -> voters)
-        .applyToEither(host.awaitedAsVoter().thenApply(this::withOwnList), voters -> voters);
+        .applyToEither(host.awaitedAsVoter(), voters -> voters);
   }
 
   private List<Address> withOwnList(List<Address> voters) {

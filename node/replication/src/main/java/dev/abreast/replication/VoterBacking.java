@@ -16,6 +16,7 @@ import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.raft.DivergedException;
 import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
+import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.replication.voter.Voter;
@@ -45,8 +46,7 @@ final class VoterBacking implements Backing, Consensus {
     feed = new VoterFeed(new SocketEnvironment(network), host, options, this);
     RaftConfig raft =
         new RaftConfig(
-                config.advertise(), config.listen(), config.voters(), folder, config.security())
-            .withClock(config.clockMillis());
+config.advertise(), config.listen(), config.voters(), config.overruledVoters(), folder, config.security(), config.clockMillis(), CheckpointSchedule.LEAST_LOG_BYTES);
     voter = Voter.start(raft, config.graphOptions(), new Events(host));
   }
 

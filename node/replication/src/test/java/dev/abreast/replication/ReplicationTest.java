@@ -331,7 +331,8 @@ class ReplicationTest {
     stop(hidden);
     start(voters.get(0));
 
-    List<Address> corrected = start(hidden, voters.subList(0, 2)).mustRestart().get();
+    List<Address> stale = List.of(voters.getFirst(), Ports.free(), Ports.free());
+    List<Address> corrected = start(hidden, stale).mustRestart().get();
 
     assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
   }
@@ -469,6 +470,7 @@ class ReplicationTest {
         address,
         address,
         voters,
+        List.of(),
         PeerSecurity.none(),
         options,
         System::currentTimeMillis);

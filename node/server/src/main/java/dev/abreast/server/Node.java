@@ -88,6 +88,7 @@ public final class Node implements AutoCloseable {
                 config.listen(),
                 config.advertise(),
                 config.voters(),
+                config.overruledVoters(),
                 peers,
                 config.history(),
                 clockMillis),

@@ -104,6 +104,7 @@ final class NodeCommand implements Callable<Integer> {
           "The largest graph that this node has room for (default: from its memory). The smallest voter's is the graph's limit.")
   private @Nullable Integer graphMib;
 
+  private List<Address> overruledVoters = List.of();
   private @Nullable Node node;
   private boolean stopped;
 
@@ -115,6 +116,7 @@ final class NodeCommand implements Callable<Integer> {
     List<Address> asReplica = voters.contains(self()) ? null : voters;
     for (Node running = restart(); running != null; running = restart()) {
       voters = running.awaitRestart(asReplica);
+      overruledVoters = asReplica != null && voters.contains(self()) ? asReplica : List.of();
     }
     return Exit.OK;
   }
@@ -173,6 +175,7 @@ final class NodeCommand implements Callable<Integer> {
         self,
         clientUrl,
         voters,
+        overruledVoters,
         security.read(),
         maxGroups,
         new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), historyBytes, capacityBytes));

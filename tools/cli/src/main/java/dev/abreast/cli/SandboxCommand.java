@@ -87,6 +87,7 @@ final class SandboxCommand implements Callable<Integer> {
             address,
             null,
             List.of(address),
+            List.of(),
             NodeConfig.Security.open(allowedOrigins),
             MOST_GROUPS,
             new GraphOptions(usual.historyMillis(), usual.historyBytes(), capacityBytes));

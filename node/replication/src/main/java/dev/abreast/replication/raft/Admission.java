@@ -187,7 +187,7 @@ final class Admission {
         redeem(token, status);
       }
       answers.put(config.self(), status);
-      acquaintances.addAll(config.voters());
+      config.lists().forEach(acquaintances::addAll);
       acquaintances.addAll(status.voters());
       acquaintances.remove(config.self());
       unanswered = acquaintances.size();
@@ -224,7 +224,7 @@ final class Admission {
 
     private void weigh() {
       RestartRules.Verdict verdict =
-          RestartRules.judge(config.self(), config.voters(), previous, answers);
+          RestartRules.judge(config.self(), config.lists(), previous, answers);
       if (over || (unanswered > 0 && !(verdict instanceof Admit))) {
         return;
       }

@@ -14,12 +14,15 @@ import java.util.function.LongSupplier;
  * @param listen the address to bind
  * @param voters the voters of a new cluster, this one among them. Later the log says who votes, and
  *     these are only whom to ask.
+ * @param overruledVoters the operator's list, if that lacks this node and so has given way to
+ *     {@code voters}. Otherwise it is empty
  * @param checkpointLogBytes the least log that is worth a checkpoint
  */
 public record RaftConfig(
     Address self,
     Address listen,
     List<Address> voters,
+    List<Address> overruledVoters,
     DataFolder folder,
     PeerSecurity security,
     LongSupplier clockMillis,
@@ -35,13 +38,15 @@ public record RaftConfig(
         self,
         listen,
         voters,
+        List.of(),
         folder,
         security,
         System::currentTimeMillis,
         CheckpointSchedule.LEAST_LOG_BYTES);
   }
 
-  public RaftConfig withClock(LongSupplier clock) {
-    return new RaftConfig(self, listen, voters, folder, security, clock, checkpointLogBytes);
+  /** Each list that may name the present voters. */
+  List<List<Address>> lists() {
+    return List.of(voters, overruledVoters);
   }
 }

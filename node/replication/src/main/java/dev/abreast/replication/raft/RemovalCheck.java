@@ -42,7 +42,7 @@ final class RemovalCheck {
     } else if (now - askedNanos >= TimeUnit.MILLISECONDS.toNanos(ASK_GAP_MILLIS)) {
       askedNanos = now;
       Set<Address> others = new LinkedHashSet<>(voters);
-      others.addAll(config.voters());
+      config.lists().forEach(others::addAll);
       others.addAll(orElse(List.of()));
       others.remove(config.self());
       others.forEach(voter -> ask(voter, own.get()));

@@ -44,11 +44,12 @@ final class RestartRules {
   /**
    * Judges two rounds, each of which includes the voter's own status.
    *
-   * @param configured the voters that it was started with
+   * @param lists those of voters that it was started with. Each is judged by itself, since together
+   *     they may name more voters than the cluster ever had
    */
   static Verdict judge(
       Address self,
-      List<Address> configured,
+      List<List<Address>> lists,
       Map<Address, VoterStatus> first,
       Map<Address, VoterStatus> second) {
     // The longest log knows the newest membership. On a tie, the voter's own word counts.
@@ -63,9 +64,10 @@ final class RestartRules {
       return outgrown(highest);
     }
     Set<Address> needed = new LinkedHashSet<>(voters);
+    for (List<Address> configured : lists) {
     if (mayBeOutgrown(highest, configured, second)) {
       needed.addAll(configured);
-    }
+    }}
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
     for (Address voter : needed) {

@@ -279,6 +279,7 @@ abstract class PlayedVotersTestBase {
                 self,
                 self,
                 voters,
+                List.of(),
                 folder,
                 PeerSecurity.none(),
                 System::currentTimeMillis,

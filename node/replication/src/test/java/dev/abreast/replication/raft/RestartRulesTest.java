@@ -6,6 +6,7 @@ import dev.abreast.replication.peer.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +29,10 @@ class RestartRulesTest {
     "abcd, abd, '', '', ''",
     "abcde, abcd, '', '', ''",
     "abcde, abcdf, '', a, ''",
+    // The operator's list counts beside one that was heard, but the two are not added up.
+    "ade/bcd, ade, '', '', ''",
+    "ade/bcdef, ade, '', '', bcf",
+    "ade/bcd, ade, '', e, bc",
   })
   void configuredVotersAreAskedIfAMinorityCouldHideAChange(
       String configured, String logged, String outgoing, String emptied, String unheard) {
@@ -49,7 +54,8 @@ class RestartRulesTest {
               2));
     }
 
-    var verdict = RestartRules.judge(voters("a").getFirst(), voters(configured), answers, answers);
+    var lists = Stream.of(configured.split("/", -1)).map(RestartRulesTest::voters).toList();
+    var verdict = RestartRules.judge(voters("a").getFirst(), lists, answers, answers);
 
     if (unheard.isEmpty()) {
       assertThat(verdict).isInstanceOf(RestartRules.Admit.class);

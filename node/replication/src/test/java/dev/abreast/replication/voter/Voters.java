@@ -86,6 +86,7 @@ final class Voters implements AutoCloseable {
               address,
               address,
               voters.stream().map(node -> node.address).toList(),
+              List.of(),
               folder,
               PeerSecurity.none(),
               () -> System.currentTimeMillis() + clockOffsetMillis,
