@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -67,10 +68,17 @@ public final class Graph implements AutoCloseable {
   /** The same, and quicker: {@code helpers} get the memory from the system meanwhile. */
   public static Graph read(ReadableByteChannel channel, GraphOptions options, Executor helpers)
       throws IOException {
-    CheckpointLoader loader = new CheckpointLoader(channel, options);
+    return read(channel, options, helpers, _ -> {});
+  }
+
+  /** The same, and {@code watch} often hears how much memory is in use. It may throw to stop. */
+  public static Graph read(
+      ReadableByteChannel channel, GraphOptions options, Executor helpers, LongConsumer watch)
+      throws IOException {
+    CheckpointLoader loader = new CheckpointLoader(channel, options, watch);
     try {
       return new Graph(loader.store, loader.load(helpers), options);
-    } catch (IOException failure) {
+    } catch (IOException | RuntimeException failure) {
       loader.store.close();
       throw failure;
     }

@@ -181,7 +181,13 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   }
 
   private void load() throws IOException {
-    Graph graph = files.load();
+    Graph graph;
+    try {
+      graph = files.load(room::whileLoading);
+    } catch (ReplicaRoom.OutgrownException e) {
+      stopAsOutgrown();
+      return;
+    }
     if (graph.revision() > 0) {
       LOG.info("Loaded the graph at revision {}", graph.revision());
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,10 +73,15 @@ final class ReplicaFiles implements AutoCloseable {
             () -> stored == null ? 0 : stored.graph().logicalBytes());
   }
 
-  /** As much of the graph as the files hold intact, which may be none of it. */
-  Graph load() throws IOException {
+  /**
+   * As much of the graph as the files hold intact, which may be none of it.
+   *
+   * @param watch often hears how much memory the checkpoint has taken, and may throw to stop
+   */
+  Graph load(LongConsumer watch) throws IOException {
     stored = null;
-    DamagedFileException damage = folder.checkpoints().readNewestIntact(this::load);
+    DamagedFileException damage =
+        folder.checkpoints().readNewestIntact(checkpoint -> load(checkpoint, watch));
     if (damage != null) {
       LOG.warn("{}. What it held will come from the feed.", damage.getMessage());
       folder.checkpoints().deleteFrom(Checkpoints.numberOf(damage.file()));
@@ -134,8 +140,8 @@ final class ReplicaFiles implements AutoCloseable {
     logWriter.close();
   }
 
-  private void load(Checkpoint checkpoint) throws IOException {
-    stored = StoredGraph.load(checkpoint, options);
+  private void load(Checkpoint checkpoint, LongConsumer watch) throws IOException {
+    stored = StoredGraph.load(checkpoint, options, watch);
     schedule.onCut(checkpoint.fileBytes());
   }
 

@@ -23,6 +23,12 @@ final class ReplicaRoom {
   private final GraphOptions options;
   private final LongSupplier spareBytes;
   private long uncheckedBytes = CHECK_EVERY_BYTES;
+  private long checkedLoadBytes;
+
+  /** Ends the loading of a checkpoint that there is no memory for. */
+  static final class OutgrownException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   ReplicaRoom(GraphOptions options, LongSupplier spareBytes) {
     this.options = options;
@@ -43,6 +49,17 @@ final class ReplicaRoom {
     GraphStats held = graph.stats();
     return copyBytes <= options.capacityBytes()
         || copyBytes - held.memoryBytes() <= spareBytes.getAsLong();
+  }
+
+  /** A checkpoint can take several times its size once loaded, so only loading it tells. */
+  void whileLoading(long memoryBytes) {
+    if (memoryBytes > options.memoryBytes()
+        && Math.abs(memoryBytes - checkedLoadBytes) >= CHECK_EVERY_BYTES) {
+      checkedLoadBytes = memoryBytes;
+      if (spareBytes.getAsLong() < 0) {
+        throw new OutgrownException();
+      }
+    }
   }
 
   private boolean takes(GraphStats held, long moreBytes) {

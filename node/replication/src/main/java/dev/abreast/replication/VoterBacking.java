@@ -46,7 +46,14 @@ final class VoterBacking implements Backing, Consensus {
     feed = new VoterFeed(new SocketEnvironment(network), host, options, this);
     RaftConfig raft =
         new RaftConfig(
-config.advertise(), config.listen(), config.voters(), config.overruledVoters(), folder, config.security(), config.clockMillis(), CheckpointSchedule.LEAST_LOG_BYTES);
+            config.advertise(),
+            config.listen(),
+            config.voters(),
+            config.overruledVoters(),
+            folder,
+            config.security(),
+            config.clockMillis(),
+            CheckpointSchedule.LEAST_LOG_BYTES);
     voter = Voter.start(raft, config.graphOptions(), new Events(host));
   }
 

@@ -410,6 +410,35 @@ class ReplicationTest {
   }
 
   @Test
+  void aReplicaStopsLoadingACheckpointThatOutgrowsItAndKeepsItsFiles() throws Exception {
+    voters.add(Ports.free());
+    Address address = Ports.free();
+    try (Graph graph = new Graph();
+        DataFolder files = DataFolder.open(data(address))) {
+      for (int i = 0; i < 80; i++) {
+        Update note = Update.setting(Map.of("note", "x".repeat(1 << 20)));
+        graph.apply(1, Commit.of(new Change.Put(new VertexId("Scan", i), note)));
+      }
+      files.adopt("id");
+      try (var state = graph.checkpoint(false)) {
+        files.checkpoints().write("id", new byte[0], state::writeTo);
+      }
+    }
+    ReplicationConfig small = config(address, voters, new GraphOptions(1_000, 1 << 20, 1 << 20));
+
+    Replication starved = RunningNode.start(small, new Deaf(), () -> -1);
+    nodes.put(address, starved);
+    await(() -> starved.hasGraph() || String.valueOf(starved.waitingFor()).contains("too small"));
+    assertThat(starved.hasGraph()).isFalse();
+    stop(address);
+
+    Replication larger = RunningNode.start(small, new Deaf(), () -> Long.MAX_VALUE);
+    nodes.put(address, larger);
+    await(larger::hasGraph);
+    assertThat(larger.graph().revision()).isEqualTo(80);
+  }
+
+  @Test
   void aNodeWithNoLeaderRefusesClearly() throws Exception {
     voters.add(Ports.free());
     Replication replica = start(Ports.free());

@@ -17,6 +17,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /** Builds a store from what {@link Checkpoint} wrote. */
 public final class CheckpointLoader {
@@ -25,6 +26,7 @@ public final class CheckpointLoader {
 
   private final Frames frames = new Frames();
   private final ReadableByteChannel channel;
+  private final LongConsumer watch;
   private final Entity entity = new Entity();
   private final EdgeLists lists = new EdgeLists(entity);
   private final Bytes names = new Bytes();
@@ -44,9 +46,11 @@ public final class CheckpointLoader {
 
   private int parentChecksum;
 
-  /** Reads the header. */
-  public CheckpointLoader(ReadableByteChannel channel, GraphOptions options) throws IOException {
+  /** Reads the header. {@code watch} hears the memory in use, before each small step. */
+  public CheckpointLoader(ReadableByteChannel channel, GraphOptions options, LongConsumer watch)
+      throws IOException {
     this.channel = channel;
+    this.watch = watch;
     Bytes header = readHeader();
     Head head = Checkpoint.readHead(header);
     clockMillis = header.readLong();
@@ -98,6 +102,7 @@ public final class CheckpointLoader {
   /** Every increment has all the names, registers and outcomes, so only the newest one's count. */
   private void loadFrames(boolean isNewest, Executor helpers) throws IOException {
     while (true) {
+      watch.accept(store.memory.bytesInUse());
       if (store.memory.needsPreparingToLoad()) {
         helpers.execute(store.memory.prepare());
       }
@@ -142,6 +147,7 @@ public final class CheckpointLoader {
     int[] cells = new int[BATCH];
     int[] hashes = new int[BATCH];
     for (int cell = 1; cell < entities.cells.limit(); ) {
+      watch.accept(store.memory.bytesInUse());
       int count = 0;
       for (; count < BATCH && cell < entities.cells.limit(); cell++) {
         if (entities.read(cell, Cells.NEWEST, entity).isAlive()) {

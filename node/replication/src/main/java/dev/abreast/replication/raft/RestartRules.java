@@ -65,9 +65,10 @@ final class RestartRules {
     }
     Set<Address> needed = new LinkedHashSet<>(voters);
     for (List<Address> configured : lists) {
-    if (mayBeOutgrown(highest, configured, second)) {
-      needed.addAll(configured);
-    }}
+      if (mayBeOutgrown(highest, configured, second)) {
+        needed.addAll(configured);
+      }
+    }
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
     for (Address voter : needed) {

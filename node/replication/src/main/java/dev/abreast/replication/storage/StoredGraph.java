@@ -5,6 +5,7 @@ import dev.abreast.graph.GraphOptions;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +22,12 @@ public final class StoredGraph {
   }
 
   public static StoredGraph load(Checkpoint checkpoint, GraphOptions options) throws IOException {
+    return load(checkpoint, options, _ -> {});
+  }
+
+  /** {@code watch} often hears how much memory the graph has taken, and may throw to stop. */
+  public static StoredGraph load(Checkpoint checkpoint, GraphOptions options, LongConsumer watch)
+      throws IOException {
     // Loading may run out of memory before the node can say anything else.
     if (checkpoint.fileBytes() > options.capacityBytes()) {
       LOG.warn(
@@ -30,7 +37,7 @@ public final class StoredGraph {
           checkpoint.fileBytes() >> 20);
     }
     StoredGraph loaded =
-        new StoredGraph(Graph.read(checkpoint, options, ForkJoinPool.commonPool()));
+        new StoredGraph(Graph.read(checkpoint, options, ForkJoinPool.commonPool(), watch));
     loaded.parent = checkpoint.number();
     return loaded;
   }
