@@ -14,7 +14,7 @@ The stream tells a column by name and type, and the catalog was as before.
 
 ## Fix
 
-Renaming keeps the order of columns. So a column that was altered lately must be at a place in the stream that its number allows. If a column before it was also dropped or is generated, two places may be allowed, and a swap between those still passes.
+Renaming keeps the order of columns. So a column that was altered lately must be at a place in the stream that its number allows. Where two places are allowed, [the rows decide](migration-undone-still-unseen.md).
 
 ## Test
 
@@ -22,4 +22,4 @@ Renaming keeps the order of columns. So a column that was altered lately must be
 
 ## Cost
 
-One query each time that PostgreSQL describes a table. `DROP EXPRESSION` on one column and a change to a later one, in one backlog, can stop the follower needlessly.
+One query each time that PostgreSQL describes a table.

@@ -14,9 +14,7 @@ The stream has only the name, and the catalog had a value of that name.
 
 ## Fix
 
-The bookmark lists the values that the stream may not have reached. The follower stops if a row has such a value whose entry is newer than the row's transaction, and another such value is newer too. One alone proves nothing, since a long transaction may use a value that was added after it began.
-
-It compares transactions' numbers, which is the order of their first writes. A migration that wrote before the row's transaction, and renamed after it, still passes.
+The bookmark lists the values that the stream may not have reached. If a column has two such values, [the rows decide](migration-undone-still-unseen.md). The first fix compared transactions' numbers instead, which was wrong in both directions.
 
 ## Test
 
@@ -24,4 +22,4 @@ It compares transactions' numbers, which is the order of their first writes. A m
 
 ## Cost
 
-The bookmark has a new property, `unreached`, which earlier releases ignore. A transaction that stays open while two values are added, and then uses one, can stop the follower needlessly.
+The bookmark has a new property, `unreached`, which earlier releases ignore.

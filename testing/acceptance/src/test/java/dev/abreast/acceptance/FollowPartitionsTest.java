@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.acceptance.Shell.Program;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,24 @@ class FollowPartitionsTest extends WithDatabase {
           + "ALTER TABLE trips ATTACH PARTITION late"
           + LATE;
 
+  private static final String LARGE =
+      "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)";
+  private static final String DOCS =
+      """
+      DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+      CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1), (2);
+      CREATE TABLE docs (id int PRIMARY KEY, body text, owner_id int REFERENCES owners, state int)
+        PARTITION BY RANGE (id);
+      CREATE TABLE all_docs PARTITION OF docs DEFAULT;
+      INSERT INTO docs SELECT id, %s, 1, 0 FROM generate_series(1, 2) id\
+      """
+          .formatted(LARGE);
+  private static final String DOCS_MAPPING =
+      """
+      {"tables": {"public.owners": {"label": "owners", "properties": {}}, "public.docs":
+        {"label": "docs", "properties": {"body": "body", "state": "state"}, "edges": {"owner_id": "OWNER"}}}}
+      """;
+
   @BeforeEach
   void startNode() throws Exception {
     shell.abreast("sandbox", "--port", port).awaitOutput("http://");
@@ -58,6 +78,45 @@ class FollowPartitionsTest extends WithDatabase {
         MAKE_LATE.replace("TABLE", "UNLOGGED TABLE")
             + "INSERT INTO trips VALUES (11); ALTER TABLE late SET LOGGED");
     expectStop(follower, "the new partition public.late");
+  }
+
+  @Test
+  void aLaterUpdateHidesNoLargeValueThatWasWrittenUnlogged() throws Exception {
+    String update = "UPDATE docs SET state = 1";
+    expectUnseen(unlogged("INSERT INTO docs VALUES (3, " + LARGE + ")"), update);
+    expectUnseen(unlogged("UPDATE docs SET body = body || '.'"), update);
+  }
+
+  @Test
+  void aForeignKeyThatIsOnlyAnEdgeIsNotClearedUnseen() throws Exception {
+    expectUnseen(unlogged("UPDATE docs SET owner_id = NULL"));
+  }
+
+  @Test
+  void aLaterInsertHidesNoUnloggedDelete() throws Exception {
+    expectUnseen(unlogged("DELETE FROM docs WHERE id = 1"), "INSERT INTO docs VALUES (1, NULL, 2)");
+    String insert = "INSERT INTO docs VALUES (3)";
+    expectUnseen(insert, unlogged("DELETE FROM docs WHERE id = 3"), insert);
+  }
+
+  @Test
+  void valuesThatDifferInOneBitAreToldApart() throws Exception {
+    expectUnseen("UPDATE docs SET body = '', state = 1", unlogged("UPDATE docs SET state = 3"));
+  }
+
+  @Test
+  void largeValuesThatStayThroughARewriteAreFollowed() throws Exception {
+    Program follower =
+        followDocsAfter(
+            "INSERT INTO docs VALUES (3, " + LARGE + "), (4, 'short')",
+            "UPDATE docs SET state = 1",
+            unlogged("SELECT"),
+            "UPDATE docs SET id = 5, owner_id = NULL WHERE id = 1",
+            "DELETE FROM docs WHERE id = 4; INSERT INTO docs VALUES (1, 'new', 2), (4, 'again', NULL)");
+    awaitRows(
+        follower,
+        "MATCH (d:docs) OPTIONAL MATCH (d)-->(o) RETURN size(d.body), o.id ORDER BY d.id",
+        "[[3, 2], [6400, 1], [6400, null], [5, null], [6400, null]]");
   }
 
   @Test
@@ -113,6 +172,28 @@ class FollowPartitionsTest extends WithDatabase {
     Program follower = follow().awaitOutput("Following");
     database.execute("UPDATE events SET id = 2");
     assertThat(follower.err()).contains("Left out: public.events");
+  }
+
+  private static String unlogged(String change) {
+    return "ALTER TABLE all_docs SET UNLOGGED;" + change + "; ALTER TABLE all_docs SET LOGGED";
+  }
+
+  private void expectUnseen(String... transactions) throws Exception {
+    expectStop(followDocsAfter(transactions), "a partition of public.docs has been rewritten");
+  }
+
+  private Program followDocsAfter(String... transactions) throws Exception {
+    database.execute(DOCS);
+    Path mapping = Files.writeString(shell.folder.resolve("docs.json"), DOCS_MAPPING);
+    follow("--recopy", "--mapping", mapping)
+        .awaitOutput("Following")
+        .process()
+        .destroyForcibly()
+        .waitFor();
+    for (String transaction : transactions) {
+      database.execute(transaction);
+    }
+    return follow();
   }
 
   private void whileDown(String... transactions) throws Exception {

@@ -3,7 +3,9 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,7 +104,7 @@ class FollowSchemaTest extends WithDatabase {
     String add = "ALTER TYPE mood ADD VALUE 'sad'";
     String use = "UPDATE trucks SET moods = '{sad}'";
     expectStopAfter(
-        "'sad' of public.trucks.moods",
+        "public.trucks.moods has other values",
         add,
         use,
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
@@ -114,6 +116,48 @@ class FollowSchemaTest extends WithDatabase {
       database.execute(change);
     }
     awaitRows(follow(), STEPS, "[[1]]");
+  }
+
+  @Test
+  void theOrderInWhichTransactionsBeganSaysNothingAboutAnEnum() throws Exception {
+    String add = "ALTER TYPE mood ADD VALUE 'sad';";
+    String use = "UPDATE trucks SET moods = '{sad}';";
+    followAnew().process().destroyForcibly().waitFor();
+    around(STEP, use, add + add.replace("sad", "glad"));
+    awaitRows(follow(), "MATCH (t:trucks) RETURN t.moods", "[[[sad]]]");
+  }
+
+  @Test
+  void anEnumsNameThatAnEarlierTransactionPassesOnStopsIt() throws Exception {
+    String add = "ALTER TYPE mood ADD VALUE 'sad';";
+    followAnew().process().destroyForcibly().waitFor();
+    around(
+        STEP,
+        "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue';" + add,
+        add,
+        "UPDATE trucks SET moods = '{sad}'");
+    expectStop(follow(), "public.trucks.moods has other values");
+  }
+
+  @Test
+  void aGeneratedOrDroppedColumnHidesNoLentName() throws Exception {
+    for (String first : List.of("", "ALTER TABLE fees DROP twice;")) {
+      followFeesAndStop();
+      database.execute(
+          first + "ALTER TABLE fees RENAME price TO old; ALTER TABLE fees ADD price int");
+      database.execute("UPDATE fees SET price = old * 100");
+      database.execute("ALTER TABLE fees DROP price; ALTER TABLE fees RENAME old TO price");
+      expectStop(follow(), "public.fees.price has");
+    }
+  }
+
+  @Test
+  void aColumnThatIsNoLongerGeneratedIsHarmless() throws Exception {
+    followFeesAndStop();
+    database.execute("UPDATE fees SET price = 11");
+    database.execute("ALTER TABLE fees ALTER twice DROP EXPRESSION, ALTER price SET NOT NULL");
+    database.execute("INSERT INTO fees VALUES (2, 0, 12)");
+    awaitRows(follow(), "MATCH (f:fees) RETURN f.price ORDER BY f.id", "[[11], [12]]");
   }
 
   @Test
@@ -188,6 +232,28 @@ class FollowSchemaTest extends WithDatabase {
     Program follower = follow("--recopy").awaitOutput("Following");
     awaitRows(follower, STEPS, "[[0]]");
     return follower;
+  }
+
+  private void followFeesAndStop() throws Exception {
+    database.execute(
+        """
+        DROP TABLE IF EXISTS fees;
+        CREATE TABLE fees (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED, price int);
+        INSERT INTO fees (id, price) VALUES (1, 10)\
+        """);
+    follow("--recopy").awaitOutput("Following").process().destroyForcibly().waitFor();
+  }
+
+  /** Runs other transactions between the first and the last statement of one. */
+  private void around(String first, String last, String... others) throws SQLException {
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN;" + first);
+      for (String other : others) {
+        database.execute(other);
+      }
+      statement.execute(last + "COMMIT");
+    }
   }
 
   private void expectStopAt(String change, String cause) throws Exception {

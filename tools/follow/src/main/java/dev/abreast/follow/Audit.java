@@ -1,6 +1,7 @@
 package dev.abreast.follow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.abreast.follow.CatalogWatch.Doubts;
 import dev.abreast.model.EdgeId;
@@ -8,14 +9,15 @@ import dev.abreast.model.VertexId;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +27,13 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes a snapshot of the database, and reads the stream from the graph's place up to that
  * snapshot without applying it. A new partition must then have as many rows as the stream gave it.
  * In a rewritten one each row must be as the stream left it, or else as the graph has it, and its
- * table must have lost none.
+ * table must have lost none. A column whose name, or that of one of its enum's values, may have
+ * meant another in the stream must have the values that the stream left.
  */
 final class Audit implements RowChanges {
   private static final long WAIT_MILLIS = 250;
   private static final int CHECK_TRANSACTIONS = 10_000;
   private static final int PAGE_CHARS = 4 << 20;
-
-  /** In place of a row's digest. */
-  private static final long DELETED = 0;
-
-  private static final long UNKNOWN = 1;
 
   private final Connection connection;
   private final CatalogWatch watch;
@@ -46,15 +44,15 @@ final class Audit implements RowChanges {
   private final Snapshot checked;
   private final Snapshot snapshot;
 
-  /** For each table to compare, the digest of every row that the stream has touched. */
-  private final Map<Table, Map<Object, Long>> streamed = new LinkedHashMap<>();
-
-  private final Set<Table> truncated = new HashSet<>();
+  /** For each table to compare. */
+  private final Map<Table, StreamedRows> streamed = new LinkedHashMap<>();
 
   /** For each new partition, the stream's inserts less its deletes. */
   private final Map<Long, Long> counts = new HashMap<>();
 
+  /** Rows by their keys in the graph. {@link Table#UNCHANGED} marks what is not to be compared. */
   private final Map<Object, @Nullable Object[]> page = new LinkedHashMap<>();
+
   private long pageChars;
 
   /**
@@ -77,8 +75,8 @@ final class Audit implements RowChanges {
     checked = watch.lastSnapshot();
     doubts.added().keySet().forEach(oid -> counts.put(oid, 0L));
     for (Table table : tables.values()) {
-      if (doubts.isOfAllRows() || isRewritten(table)) {
-        streamed.put(table, new HashMap<>());
+      if (doubts.isOfAllRows() || isRewritten(table) || !doubtedPlaces(table).isEmpty()) {
+        streamed.put(table, new StreamedRows(table));
       }
     }
     Set<Table> read = new HashSet<>(streamed.keySet());
@@ -116,8 +114,11 @@ final class Audit implements RowChanges {
     for (var count : counts.entrySet()) {
       requireCount(count.getKey(), count.getValue());
     }
-    for (Table table : streamed.keySet()) {
-      compare(table);
+    for (var entry : streamed.entrySet()) {
+      compareColumns(entry.getKey(), entry.getValue());
+      if (doubts.isOfAllRows() || isRewritten(entry.getKey())) {
+        compare(entry.getKey(), entry.getValue());
+      }
     }
     return checkedLsn;
   }
@@ -125,22 +126,18 @@ final class Audit implements RowChanges {
   @Override
   public void insert(Table table, @Nullable Object[] values) {
     count(1);
-    note(table, values, false);
+    note(table, rows -> rows.insert(values));
   }
 
   @Override
   public void update(Table table, @Nullable Object @Nullable [] old, @Nullable Object[] values) {
-    Table.fill(values, old);
-    if (old != null) {
-      note(table, old, true);
-    }
-    note(table, values, false);
+    note(table, rows -> rows.update(old, values));
   }
 
   @Override
   public void delete(Table table, @Nullable Object[] old) {
     count(-1);
-    note(table, old, true);
+    note(table, rows -> rows.delete(old));
   }
 
   @Override
@@ -148,9 +145,8 @@ final class Audit implements RowChanges {
     if (snapshot.shows(decoder.transaction())) {
       counts.replaceAll(
           (oid, count) -> table.relation.name().equals(doubts.added().get(oid)) ? 0L : count);
-      truncated.add(table);
-      streamed.computeIfPresent(table, (_, _) -> new HashMap<>());
     }
+    note(table, StreamedRows::truncate);
   }
 
   @Override
@@ -162,22 +158,11 @@ final class Audit implements RowChanges {
     }
   }
 
-  private void note(Table table, @Nullable Object[] values, boolean isDeleted) {
-    Map<Object, Long> rows = streamed.get(table);
+  private void note(Table table, Consumer<StreamedRows> change) {
+    StreamedRows rows = streamed.get(table);
     if (rows != null && snapshot.shows(decoder.transaction())) {
-      rows.put(table.key(values), isDeleted ? DELETED : digest(values));
+      change.accept(rows);
     }
-  }
-
-  private static long digest(@Nullable Object[] values) {
-    long digest = 1;
-    for (Object value : values) {
-      if (Table.isUnchanged(value)) {
-        return UNKNOWN;
-      }
-      digest = digest * 1_000_003 + (value == null ? -1 : value.hashCode());
-    }
-    return digest | 2;
   }
 
   private void requireCount(long oid, long count) throws SQLException {
@@ -187,12 +172,54 @@ final class Audit implements RowChanges {
     }
   }
 
-  private void compare(Table table) throws SQLException {
-    Map<Object, Long> touched = requireNonNull(streamed.get(table));
-    boolean isEmptied = truncated.contains(table);
+  private List<Integer> doubtedPlaces(Table table) {
+    Set<String> names = doubts.columns().getOrDefault(table.relation.name(), Set.of());
+    return IntStream.range(0, table.columns.size())
+        .filter(place -> names.contains(table.columns.get(place).name()))
+        .boxed()
+        .toList();
+  }
+
+  private void compareColumns(Table table, StreamedRows touched) throws SQLException {
+    List<Integer> places = doubtedPlaces(table);
+    AtomicLong missing = new AtomicLong(touched.count());
+    if (places.isEmpty() || missing.get() == 0) {
+      return;
+    }
+    Rows.read(
+        connection,
+        table,
+        row -> {
+          StreamedRows.Row sent = touched.get(table.key(row));
+          if (sent != null) {
+            missing.decrementAndGet();
+            for (int place : places) {
+              if (sent.differs(row, place)) {
+                throw otherValues(table.relation.name() + "." + table.columns.get(place).name());
+              }
+            }
+          }
+        });
+    if (missing.get() != 0) {
+      throw otherValues("the key of " + table.relation.name());
+    }
+  }
+
+  private static CannotFollow otherValues(String subject) {
+    return CannotFollow.withoutNewCopy(
+            subject
+                + " has other values than PostgreSQL sent, as after the name of a column or of an enum's value has passed to another")
+        .kept();
+  }
+
+  private void compare(Table table, StreamedRows touched) throws SQLException {
     if (isRewritten(table)) {
-      long count = touched.values().stream().filter(digest -> digest != DELETED).count();
-      count += isEmptied ? 0 : graph.count(table) - graph.count(List.copyOf(touched.keySet()));
+      require(!touched.hasInsertedTwice(), table);
+      long count = touched.count();
+      if (!touched.isTruncated()) {
+        require(graph.count(touched.keys(true)) == 0, table);
+        count += graph.count(table) - graph.count(touched.keys(false));
+      }
       require(count == Rows.count(connection, Slot.only(table.relation)), table);
     }
     Rows.readPartitions(
@@ -201,21 +228,39 @@ final class Audit implements RowChanges {
         doubts.isOfAllRows() ? Set.of() : doubts.rewritten().keySet(),
         row -> {
           Object key = table.key(row);
-          Long digest = touched.get(key);
-          if (digest != null) {
-            require(digest == UNKNOWN || digest == digest(row), table);
-            return;
-          }
-          require(!isEmptied, table);
-          page.put(key, row);
-          for (Object value : row) {
-            pageChars += value instanceof String text ? text.length() : 0;
-          }
-          if (page.size() == GraphReader.PAGE_IDS || pageChars > PAGE_CHARS) {
-            comparePage(table);
+          StreamedRows.Row sent = touched.get(key);
+          if (sent == null) {
+            require(!touched.isTruncated() && !touched.has(key), table);
+            compareWithGraph(table, key, row);
+          } else {
+            compareSent(table, sent, row);
           }
         });
     comparePage(table);
+  }
+
+  /** What the stream never sent of a row must be as the graph has it. */
+  private void compareSent(Table table, StreamedRows.Row sent, @Nullable Object[] row) {
+    boolean isWhole = true;
+    for (int place = 0; place < row.length; place++) {
+      require(!sent.differs(row, place), table);
+      isWhole &= sent.isSent(place);
+      row[place] = sent.isSent(place) ? Table.UNCHANGED : row[place];
+    }
+    if (!isWhole) {
+      require(sent.origin() != null, table);
+      compareWithGraph(table, requireNonNull(sent.origin()), row);
+    }
+  }
+
+  private void compareWithGraph(Table table, Object key, @Nullable Object[] row) {
+    page.put(key, row);
+    for (Object value : row) {
+      pageChars += value instanceof String text ? text.length() : 0;
+    }
+    if (page.size() == GraphReader.PAGE_IDS || pageChars > PAGE_CHARS) {
+      comparePage(table);
+    }
   }
 
   private boolean isRewritten(Table table) {
@@ -231,20 +276,34 @@ final class Audit implements RowChanges {
       Map<?, ?> properties = stored.get(key);
       require(properties != null && table.matches(row, properties), table);
     });
-    for (Table.Reference reference : table.references) {
-      List<VertexId> starts = page.keySet().stream().map(VertexId.class::cast).toList();
-      Collection<EdgeId> expected = new ArrayList<>();
-      for (VertexId from : starts) {
-        VertexId to = table.vertex(reference.to(), requireNonNull(page.get(from)));
-        if (to != null) {
-          expected.add(new EdgeId(from, reference.type(), to));
-        }
-      }
-      var found = graph.edgesAt(starts, true, reference.type(), reference.to().label());
-      require(new HashSet<>(found).containsAll(expected), table);
-    }
+    table.references.forEach(reference -> compareEdges(table, reference));
     page.clear();
     pageChars = 0;
+  }
+
+  /** Other edges may be the user's own, unless nothing else shows that a key has become null. */
+  private void compareEdges(Table table, Table.Reference reference) {
+    List<VertexId> starts = page.keySet().stream().map(VertexId.class::cast).toList();
+    Set<EdgeId> found =
+        new HashSet<>(graph.edgesAt(starts, true, reference.type(), reference.to().label()));
+    Set<VertexId> linked = found.stream().map(EdgeId::from).collect(toSet());
+    List<Integer> places = reference.to().parts().stream().map(Table.KeyPart::place).toList();
+    for (VertexId from : starts) {
+      var row = requireNonNull(page.get(from));
+      if (places.stream().anyMatch(place -> Table.isUnchanged(row[place]))) {
+        continue;
+      }
+      VertexId to = table.vertex(reference.to(), row);
+      if (to != null) {
+        require(found.contains(new EdgeId(from, reference.type(), to)), table);
+      } else if (isRewritten(table) && linked.contains(from)) {
+        require(
+            table.properties.stream()
+                .anyMatch(
+                    property -> places.contains(property.place()) && row[property.place()] == null),
+            table);
+      }
+    }
   }
 
   private void require(boolean holds, Table table) {

@@ -141,11 +141,6 @@ record CatalogAssumption(
     return entry == null ? table.isEmpty() : column.isEmpty() || isInKey || entry.names(column);
   }
 
-  /** The transaction that added an enum's value, or last renamed it. */
-  int writer() {
-    return (int) Long.parseLong(detail.substring(detail.indexOf('.') + 1));
-  }
-
   /** As the bookmark keeps it: what it is about, a tab, and the detail. */
   String line() {
     return kind.subject.formatted(table, column, label) + "\t" + detail;

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +67,14 @@ final class CatalogWatch {
    *
    * @param added the new partitions that have had rows, each with its table
    * @param rewritten the partitions that may have been unlogged for a time, each with its table
+   * @param columns for each table, those whose names or enum values may have been another's
    * @param isOfAllRows whether something else may have overwritten rows in the graph
    */
-  record Doubts(Map<Long, String> added, Map<Long, String> rewritten, boolean isOfAllRows) {}
+  record Doubts(
+      Map<Long, String> added,
+      Map<Long, String> rewritten,
+      Map<String, Set<String>> columns,
+      boolean isOfAllRows) {}
 
   private record NewPartition(
       String name, boolean isUnlogged, boolean isAttached, boolean hasHadRows) {}
@@ -88,10 +92,11 @@ final class CatalogWatch {
 
   private final Map<Long, String> tablesByOid = new HashMap<>();
   private final Map<Long, CatalogAssumption> partitionsByOid = new HashMap<>();
-  private final Map<EnumValue, CatalogAssumption> enumValues = new HashMap<>();
+  private final Set<EnumValue> enumValues = new HashSet<>();
   private final Unreached unreached;
   private final Map<Long, String> addedPartitions = new HashMap<>();
   private final Map<Long, String> rewrittenPartitions = new HashMap<>();
+  private final Map<String, Set<String>> doubtedColumns = new HashMap<>();
   private boolean doubtsAllRows;
   private boolean isAuditing;
   private List<CatalogAssumption> facts = List.of();
@@ -126,7 +131,10 @@ final class CatalogWatch {
 
   /** While there are any, a check doesn't let a transaction go to the graph. */
   boolean hasDoubts() {
-    return !addedPartitions.isEmpty() || !rewrittenPartitions.isEmpty() || doubtsAllRows;
+    return !addedPartitions.isEmpty()
+        || !rewrittenPartitions.isEmpty()
+        || !doubtedColumns.isEmpty()
+        || doubtsAllRows;
   }
 
   /**
@@ -135,7 +143,11 @@ final class CatalogWatch {
    */
   Doubts beginAudit() {
     isAuditing = true;
-    return new Doubts(Map.copyOf(addedPartitions), Map.copyOf(rewrittenPartitions), doubtsAllRows);
+    return new Doubts(
+        Map.copyOf(addedPartitions),
+        Map.copyOf(rewrittenPartitions),
+        Map.copyOf(doubtedColumns),
+        doubtsAllRows);
   }
 
   void doubtAllRows() {
@@ -205,7 +217,17 @@ final class CatalogWatch {
   }
 
   List<ColumnOrder> ordersOf(long relation) throws SQLException {
-    return ColumnOrder.ofAltered(connection, publication, relation);
+    return ordersOf(relation, tableOf(relation), facts);
+  }
+
+  private List<ColumnOrder> ordersOf(
+      long relation, @Nullable String table, List<CatalogAssumption> known) throws SQLException {
+    List<String> mapped =
+        known.stream()
+            .filter(fact -> fact.kind() == Kind.COLUMN && fact.table().equals(table))
+            .map(CatalogAssumption::column)
+            .toList();
+    return ColumnOrder.ofAltered(connection, publication, relation, mapped);
   }
 
   /** Those that may hold rows where the stream is. */
@@ -218,31 +240,17 @@ final class CatalogWatch {
   }
 
   /** Only the rows show a value that was added, used and renamed between two checks. */
-  void requireEnumValue(Table table, Catalog.Column column, String label, int transaction)
-      throws SQLException {
+  void requireEnumValue(Table table, Catalog.Column column, String label) throws SQLException {
     var value = new EnumValue(table.relation.name(), column.name(), label);
-    if (!enumValues.containsKey(value)) {
+    if (!enumValues.contains(value)) {
       check();
     }
-    CatalogAssumption fact = enumValues.get(value);
-    if (fact == null || mayBeAnother(fact, transaction)) {
+    if (!enumValues.contains(value)) {
       throw CannotFollow.withoutNewCopy(
               "the enum value '%s' of %s.%s has been renamed"
                   .formatted(label, value.table(), value.column()))
           .kept();
     }
-  }
-
-  /** Whether the value got its name after a transaction, and so did one that may have had it. */
-  private boolean mayBeAnother(CatalogAssumption value, int transaction) {
-    Predicate<CatalogAssumption> isLater =
-        fact -> unreached.has(fact) && fact.writer() - transaction >= 0;
-    return !unreached.isEmpty()
-        && isLater.test(value)
-        && enumValues.values().stream()
-            .filter(other -> other.table().equals(value.table()))
-            .filter(other -> other.column().equals(value.column()) && !other.equals(value))
-            .anyMatch(isLater);
   }
 
   private Stamp stamp() throws SQLException {
@@ -318,6 +326,40 @@ final class CatalogWatch {
     if (!added.isEmpty()) {
       unreached.add(added, Snapshot.of(connection));
     }
+    for (CatalogAssumption fact : added) {
+      if (!isAuditing && mayHaveMeantAnother(fact, found)) {
+        doubtedColumns.computeIfAbsent(fact.table(), _ -> new HashSet<>()).add(fact.column());
+      }
+    }
+  }
+
+  /**
+   * Whether the stream may use the name of a new enum value for another new one, or that of an
+   * altered column for another whose place doesn't give it away.
+   */
+  private boolean mayHaveMeantAnother(CatalogAssumption fact, List<CatalogAssumption> found)
+      throws SQLException {
+    for (CatalogAssumption other : found) {
+      if (!other.table().equals(fact.table()) || other.equals(fact)) {
+        continue;
+      }
+      boolean mayHave =
+          switch (other.kind()) {
+            case ENUM_VALUE ->
+                fact.kind() == Kind.ENUM_VALUE
+                    && other.column().equals(fact.column())
+                    && unreached.has(other);
+            case TABLE, PARTITION ->
+                fact.kind() == Kind.VERSION
+                    && ordersOf(other.oid(), other.table(), found).stream()
+                        .anyMatch(order -> order.name().equals(fact.column()) && order.isLoose());
+            default -> false;
+          };
+      if (mayHave) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void judgeNewPartition(CatalogAssumption fact) throws SQLException {
@@ -365,7 +407,7 @@ final class CatalogWatch {
       if (fact.kind() == Kind.PARTITION) {
         partitionsByOid.put(fact.oid(), fact);
       } else if (fact.kind() == Kind.ENUM_VALUE) {
-        enumValues.put(new EnumValue(fact.table(), fact.column(), fact.label()), fact);
+        enumValues.add(new EnumValue(fact.table(), fact.column(), fact.label()));
       }
     }
     stampQuery =

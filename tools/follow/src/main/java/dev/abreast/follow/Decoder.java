@@ -204,7 +204,7 @@ final class Decoder {
         Column column = layout.table().columns.get(place);
         if (column.isEnum() && values[place] instanceof String text) {
           for (String label : column.isArray() ? ColumnValues.elements(text) : List.of(text)) {
-            watch.requireEnumValue(layout.table(), column, label, transaction);
+            watch.requireEnumValue(layout.table(), column, label);
           }
         }
       }

@@ -12,7 +12,9 @@ final class SlotForwarder {
   /** A batch of this size goes even if more transactions are waiting. */
   private static final int BATCH_BYTES = 1 << 20;
 
-  /** The size up to which a backlog goes as one batch, where partitions call for that. */
+  /**
+   * The size up to which a backlog goes as one batch, where partitions or an audit call for that.
+   */
   private static final long BACKLOG_BYTES =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
@@ -81,6 +83,7 @@ final class SlotForwarder {
    *
    * <p>A partition that came and went between two looks at the catalog leaves no trace, and the
    * states between would lack its rows. So if it can, the first batch reaches to the first look.
+   * The same goes for an audit, which has compared only the last state of each row.
    *
    * @param auditedLsn the position up to which an audit has settled all doubts, or 0
    */
@@ -99,7 +102,7 @@ final class SlotForwarder {
       if (message == null && lsn < backlogLsn && slot.hasSent(backlogLsn)) {
         backlogLsn = 0;
       }
-      boolean isInBacklog = hasPartitions && lsn < backlogLsn;
+      boolean isInBacklog = (hasPartitions || auditedLsn != 0) && lsn < backlogLsn;
       boolean isDue =
           isInBacklog
               ? batch.heapBytes() > BACKLOG_BYTES

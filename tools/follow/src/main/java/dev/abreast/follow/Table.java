@@ -189,9 +189,10 @@ final class Table {
     return texts;
   }
 
-  /** Whether a vertex or an edge has the properties of a row that is all text. */
+  /** Whether a vertex or an edge has the properties of a row, apart from any {@link #UNCHANGED}. */
   boolean matches(@Nullable Object[] row, Map<?, ?> stored) {
     return properties.stream()
+        .filter(property -> !isUnchanged(row[property.place()]))
         .allMatch(property ->
             row[property.place()] instanceof String text
                 ? property.values().matches(text, stored.get(property.name()))

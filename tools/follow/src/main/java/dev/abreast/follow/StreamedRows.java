@@ -1,0 +1,128 @@
+package dev.abreast.follow;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the stream has done to the rows of one table, with a digest in place of each value. */
+final class StreamedRows {
+  private static final int UNSENT = 0;
+  private static final int NULL = 1;
+
+  /**
+   * A row as the stream left it.
+   *
+   * @param origin the key that it had before, or null if the graph can't have it
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+  record Row(int[] digests, @Nullable Object origin) {
+    /** A large value is not, if each update left it alone. */
+    boolean isSent(int place) {
+      return digests[place] != UNSENT;
+    }
+
+    boolean differs(@Nullable Object[] values, int place) {
+      return isSent(place) && digests[place] != digest(values[place]);
+    }
+  }
+
+  /**
+   * @param row null if it is deleted
+   * @param isNew whether the stream began by inserting it
+   */
+  private record Entry(@Nullable Row row, boolean isNew) {}
+
+  private final Table table;
+  private final Map<Object, Entry> entries = new HashMap<>();
+  private boolean isTruncated;
+  private boolean hasInsertedTwice;
+
+  StreamedRows(Table table) {
+    this.table = table;
+  }
+
+  void insert(@Nullable Object[] values) {
+    add(table.key(values), new Row(digests(values, null), null));
+  }
+
+  void update(@Nullable Object @Nullable [] old, @Nullable Object[] values) {
+    Table.fill(values, old);
+    Object key = table.key(values);
+    Object oldKey = old == null ? key : table.key(old);
+    Row earlier = get(oldKey);
+    Object origin = earlier != null ? earlier.origin() : isTruncated || has(oldKey) ? null : oldKey;
+    put(oldKey, null);
+    add(key, new Row(digests(values, earlier), origin));
+  }
+
+  void delete(@Nullable Object[] old) {
+    put(table.key(old), null);
+  }
+
+  void truncate() {
+    entries.clear();
+    isTruncated = true;
+    hasInsertedTwice = false;
+  }
+
+  boolean isTruncated() {
+    return isTruncated;
+  }
+
+  /** Whether a key came again though the stream had not deleted it. */
+  boolean hasInsertedTwice() {
+    return hasInsertedTwice;
+  }
+
+  boolean has(Object key) {
+    return entries.containsKey(key);
+  }
+
+  /** Null for a row that is deleted or untouched. */
+  @Nullable Row get(Object key) {
+    Entry entry = entries.get(key);
+    return entry == null ? null : entry.row();
+  }
+
+  /** How many rows it has written and not deleted. */
+  long count() {
+    return entries.values().stream().filter(entry -> entry.row() != null).count();
+  }
+
+  /** The keys that it began by inserting, or else the others. */
+  List<Object> keys(boolean areNew) {
+    return entries.entrySet().stream()
+        .filter(entry -> entry.getValue().isNew() == areNew)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void add(Object key, Row row) {
+    hasInsertedTwice |= get(key) != null;
+    put(key, row);
+  }
+
+  private void put(Object key, @Nullable Row row) {
+    Entry earlier = entries.get(key);
+    entries.put(key, new Entry(row, earlier == null ? row != null : earlier.isNew()));
+  }
+
+  private static int[] digests(@Nullable Object[] values, @Nullable Row earlier) {
+    int[] digests = earlier == null ? new int[values.length] : earlier.digests();
+    for (int i = 0; i < values.length; i++) {
+      if (!Table.isUnchanged(values[i])) {
+        digests[i] = digest(values[i]);
+      }
+    }
+    return digests;
+  }
+
+  private static int digest(@Nullable Object value) {
+    if (value == null) {
+      return NULL;
+    }
+    int hash = value.hashCode();
+    return hash == UNSENT || hash == NULL ? ~hash : hash;
+  }
+}
