@@ -3,6 +3,8 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
+import java.sql.Connection;
+import java.sql.Statement;
 import org.junit.jupiter.api.Test;
 
 /** Work that is too much for one commit, or for the follower to read ahead. */
@@ -27,6 +29,37 @@ class FollowLargeTest extends WithDatabase {
     database.execute(
         "DO $$ BEGIN FOR i IN 1..270 LOOP DELETE FROM docs WHERE id = i; COMMIT; END LOOP; END $$");
     awaitRows(follow(), DOCS, "[[0]]");
+  }
+
+  /** A lock holds the audit back until the node is paused, so that its count is the slow read. */
+  @Test
+  void theCountOfATableMayOutlastTheTimeout() throws Exception {
+    Program node = shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF docs DEFAULT\
+        """);
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("VACUUM FULL rest");
+    Program follower;
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; LOCK ONLY docs");
+      follower = follow();
+      String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+      Shell.await(() -> !database.value(waiting).equals("0"));
+      signal("STOP", node);
+    }
+    try {
+      String said = follower.err();
+      Thread.sleep(13_000);
+      assertThat(follower.err()).isEqualTo(said);
+    } finally {
+      signal("CONT", node);
+    }
+    database.execute("INSERT INTO docs VALUES (1)");
+    awaitRows(follower, DOCS, "[[1]]");
   }
 
   @Test

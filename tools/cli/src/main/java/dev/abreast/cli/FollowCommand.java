@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +29,8 @@ import picocli.CommandLine.Parameters;
       "  abreast follow postgres://app@localhost/shop --mapping shop.json"
     })
 final class FollowCommand implements Callable<Integer> {
+  private static final Duration COUNT_TIMEOUT = Duration.ofHours(1);
+
   @Parameters(
       paramLabel = "DATABASE",
       description = "postgres://user@host:port/name. Put a password in $$PGPASSWORD or ~/.pgpass.")
@@ -81,8 +84,9 @@ final class FollowCommand implements Callable<Integer> {
         Follower.drop(postgres, options);
         System.out.println("The database has no slot or publication named " + name + " now.");
       } else {
-        try (Client client = connection.builder(null).connect()) {
-          new Follower(postgres, client, options, System.err::println).run();
+        try (Client client = connection.builder(null).connect();
+            Client patient = connection.builder(null).timeout(COUNT_TIMEOUT).connect()) {
+          new Follower(postgres, client, patient, options, System.err::println).run();
         }
       }
       return Exit.OK;

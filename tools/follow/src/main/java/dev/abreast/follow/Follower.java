@@ -49,12 +49,16 @@ public final class Follower {
   private boolean hasReachedBoth;
   private String lastTrouble = "";
 
-  public Follower(Postgres postgres, Client client, Options options, Consumer<String> notes) {
+  /**
+   * @param patient a client of the same cluster, whose timeout allows for counting a whole table
+   */
+  public Follower(
+      Postgres postgres, Client client, Client patient, Options options, Consumer<String> notes) {
     this.postgres = postgres;
     this.client = client;
     this.options = options;
     this.notes = notes;
-    graph = new GraphReader(client);
+    graph = new GraphReader(client, patient);
     mustRecopy = options.recopy();
   }
 

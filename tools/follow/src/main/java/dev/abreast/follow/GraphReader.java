@@ -23,9 +23,14 @@ final class GraphReader {
   static final int PAGE_IDS = 2000;
 
   private final Client client;
+  private final Client patient;
 
-  GraphReader(Client client) {
+  /**
+   * @param patient for the read whose time grows with a table
+   */
+  GraphReader(Client client, Client patient) {
     this.client = client;
+    this.patient = patient;
   }
 
   @Nullable Bookmark bookmark(String name) {
@@ -76,7 +81,7 @@ final class GraphReader {
             : "MATCH (a:%s)-[:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other"
                 .formatted(quoted(label), quoted(link.type()));
     String other = link == null ? label : link.to().label();
-    return sum(rows(query + " RETURN count(*)", Map.of("own", label, "other", other)));
+    return sum(rows(patient, query + " RETURN count(*)", Map.of("own", label, "other", other)));
   }
 
   /**
@@ -178,6 +183,11 @@ final class GraphReader {
   }
 
   private List<List<@Nullable Object>> rows(String query, Map<String, @Nullable Object> params) {
+    return rows(client, query, params);
+  }
+
+  private static List<List<@Nullable Object>> rows(
+      Client client, String query, Map<String, @Nullable Object> params) {
     return client.query(Map.of("follow", new Member(query, params))).join().rows("follow");
   }
 
