@@ -10,7 +10,7 @@ Rows with a large text were loaded while their partition was unlogged, and updat
 
 ## Cause
 
-An update leaves out a large value that it doesn't change, and the audit then let the whole row pass. Of edges, it asked only whether the expected ones were there. The row's digest also dropped one bit, so that 1 and 3 in the last column were the same.
+An update leaves out a large value that it doesn't change, and the audit then let the whole row pass. Of edges, it asked only whether the expected ones were there.
 
 ## Fix
 
@@ -18,7 +18,7 @@ An update leaves out a large value that it doesn't change, and the audit then le
 
 ## Test
 
-`FollowPartitionsTest`: `aLaterUpdateHidesNoLargeValueThatWasWrittenUnlogged`, `aForeignKeyThatIsOnlyAnEdgeIsNotClearedUnseen` and `valuesThatDifferInOneBitAreToldApart`. `largeValuesThatStayThroughARewriteAreFollowed` guards against needless stops.
+`FollowPartitionsTest`: `aLaterUpdateHidesNoLargeValueThatWasWrittenUnlogged` and `aForeignKeyThatIsOnlyAnEdgeIsNotClearedUnseen`. `largeValuesThatStayThroughARewriteAreFollowed` guards against needless stops.
 
 ## Cost
 

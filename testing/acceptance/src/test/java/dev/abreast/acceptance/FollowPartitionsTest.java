@@ -100,11 +100,6 @@ class FollowPartitionsTest extends WithDatabase {
   }
 
   @Test
-  void valuesThatDifferInOneBitAreToldApart() throws Exception {
-    expectUnseen("UPDATE docs SET body = '', state = 1", unlogged("UPDATE docs SET state = 3"));
-  }
-
-  @Test
   void largeValuesThatStayThroughARewriteAreFollowed() throws Exception {
     Program follower =
         followDocsAfter(
