@@ -22,4 +22,4 @@ A Date that a node sent has setters of its own, which throw. A subclass would ha
 
 ## Cost
 
-16 more properties on each such Date; not measured. A program that changed one now gets a `TypeError`.
+16 more properties on each such Date. A tester measured about 530 ms of client CPU for a read of 60,000 datetimes, against 220 ms with 0.4.0, and twice the heap for such rows. A program that changed one now gets a `TypeError`.

@@ -22,4 +22,4 @@ A client that sends `"parts":true` gets a long revision in parts, and both clien
 
 ## Cost
 
-A new feature, `feed_parts`. Each part and each window scans the revision's touches once, so that work grows with the square of a revision's size. On a busy machine, a JavaScript client had a revision of 400,001 changes after 1.8 s (2.2 s from 0.4.0, in one message), and one of 3,000,001 after 15.6 s. Older clients still stop at 64 MiB.
+A new feature, `feed_parts`. Each part and each window scans the revision's touches once, so that work grows with the square of a revision's size. On a busy machine, a JavaScript client had a revision of 400,001 changes after 1.8 s (2.2 s from 0.4.0, in one message), and one of 3,000,001 after 15.6 s. Those times are from before a revision was first tried whole (feed-in-parts-loses-its-history.md). A revision in parts must stay in the history until its last part has gone. Older clients still stop at 64 MiB.

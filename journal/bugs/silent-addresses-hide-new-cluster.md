@@ -14,7 +14,7 @@ As in silent-hints-starve-named-node.md. Besides, the verdict needs a failed dia
 
 ## Fix
 
-The same choice of address, and a refusal puts the wait for a greeting back to 2 s. Counting dials that failed before the timeout was rejected, since a node that came back in time could then be given up.
+The same choice of address, and once the timeout has passed since a refusal, the wait for a greeting is 2 s (foreign-address-starves-slow-link.md has the first attempt). Counting dials that failed before the timeout was rejected, since a node that came back in time could then be given up.
 
 ## Test
 
@@ -22,4 +22,4 @@ The protocol case "silent addresses do not hide that the cluster was replaced", 
 
 ## Cost
 
-While one address leads to another cluster, the others get about 2 s to greet, where they got up to 10 s.
+Each address gets only 2 s to greet in the last round before the verdict, where it got up to 10 s.

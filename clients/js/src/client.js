@@ -12,7 +12,7 @@ import { Writer } from "./writer.js";
  * A watched group. It follows its client from node to node.
  * @template {string} [Name=string]
  * @typedef {object} Group
- * @property {GroupState<Name> | undefined} state the newest state, once the first has arrived
+ * @property {GroupState<Name> | undefined} state the last state that the listener was given
  * @property {(min?: number) => Promise<GroupState<Name>>} sync gives the first state at this
  *   revision or later; by default, that of the client's last commit
  * @property {(change: { set?: Members, drop?: readonly string[] }) => Promise<GroupState>} modify
@@ -132,7 +132,7 @@ export class Client {
     this.#session.add(watch);
     return {
       get state() {
-        return watch.state;
+        return watch.toldState;
       },
       get error() {
         return watch.error;

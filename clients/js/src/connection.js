@@ -5,6 +5,9 @@ import { ProtocolViolation } from "./error.js";
 /** A timer that is this late shows that the program was busy, so messages may be waiting unread. */
 const BUSY_MS = 100;
 
+/** The close code of a node that is shutting down. */
+const GOING_AWAY = 1001;
+
 /** One socket, from dialling to closing, which ends itself when the node falls silent. */
 export class Connection {
   /** @type {Hello | undefined} */
@@ -12,6 +15,7 @@ export class Connection {
   /** When the node last gave a sign of life. Closing the socket is one. */
   heardAt = performance.now();
   hasSentToken = false;
+  isDraining = false;
   #socket;
   #onEnd;
   /** @type {{ text: string, firstAt: number } | undefined} */
@@ -59,7 +63,9 @@ export class Connection {
         this.end(`broke the protocol: ${error.message}`);
       }
     });
-    const lost = () => {
+    /** @param {{ code?: number }} event */
+    const lost = ({ code }) => {
+      this.isDraining = code === GOING_AWAY;
       this.heardAt = performance.now();
       this.end(this.#isOpen ? "closed the connection" : "could not be reached");
     };

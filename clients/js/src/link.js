@@ -191,9 +191,23 @@ export class Link {
     this.#enter("closed");
   }
 
-  /** In a storm of connections a healthy node may be slow to greet, so its time grows with silences. */
+  /**
+   * In a storm of connections a healthy node may be slow to greet, so its time grows with silences.
+   * Once a node has refused, long waits must not put the verdict off far past the timeout.
+   */
   get #helloTimeoutMs() {
-    return SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 5);
+    const ms = SILENCE_MS * Math.min(1 + Math.floor(this.#silences / this.#nodes.size), 5);
+    if (this.#refusers.size === 0 || this.#haveAllRefused) return ms;
+    return Math.max(SILENCE_MS, Math.min(ms, Math.ceil(this.#msUntilOverdue)));
+  }
+
+  get #haveAllRefused() {
+    return this.#nodes.all.every((node) => this.#refusers.has(node));
+  }
+
+  /** What is left of the timeout since the first refusal. */
+  get #msUntilOverdue() {
+    return this.#timeoutMs - (performance.now() - this.#refusedAt);
   }
 
   /**
@@ -211,10 +225,12 @@ export class Link {
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;
-        if (!connection.hello) this.#noteUnreached(node);
-        const loss = { name: this.nodeName, heardAt: connection.heardAt };
+        const to = connection.hello ? undefined : this.#noteUnreached(node);
+        const { heardAt, isDraining } = connection;
+        const loss = { name: this.nodeName, heardAt, isDraining };
         // A late node makes every query wait, so no query is to blame for that.
-        if (connection === this.#current) this.#move(reason, this.#lookout.isLate ? {} : { loss });
+        const blame = this.#lookout.isLate ? {} : { loss };
+        if (connection === this.#current) this.#move(reason, { to, ...blame });
         else if (connection === this.#spare) this.#spare = undefined;
       },
     });
@@ -268,7 +284,7 @@ export class Link {
 
   /**
    * @param {string} reason
-   * @param {{ leastWaitMs?: number, to?: string, loss?: Loss, isRejection?: boolean }} how
+   * @param {{ leastWaitMs?: number, to?: string | undefined, loss?: Loss, isRejection?: boolean }} how
    */
   #move(reason, { leastWaitMs = 0, to, loss, isRejection }) {
     const left = this.#current;
@@ -339,18 +355,19 @@ export class Link {
     if (code === "unauthorized") return ++this.#tokenRefusals >= (isAboutToken ? 2 : 1);
     if (this.#refusers.size === 0) this.#refusedAt = performance.now();
     this.#refusers.add(this.#current?.node);
-    // Long waits for each silent address would put the verdict off far past the timeout.
-    this.#silences = 0;
-    return this.#nodes.all.every((node) => this.#refusers.has(node));
+    return this.#haveAllRefused;
   }
 
   /**
    * A node may be gone for good, so once another has refused, it has only the client's timeout.
+   * If it was the last to be counted, this returns the first that refused, to be asked once more.
    * @param {string} node
    */
   #noteUnreached(node) {
-    const isOverdue = performance.now() - this.#refusedAt >= this.#timeoutMs;
-    if (this.#refusers.size > 0 && isOverdue) this.#refusers.add(node);
+    const [first] = this.#refusers;
+    if (!first || this.#msUntilOverdue > 0 || this.#haveAllRefused) return undefined;
+    this.#refusers.add(node);
+    return this.#haveAllRefused ? first : undefined;
   }
 
   /**

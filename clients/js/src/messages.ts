@@ -64,6 +64,8 @@ export interface Loss {
   /** The node's own name. */
   name: string;
   heardAt: number;
+  /** Whether it said that it is shutting down. */
+  isDraining: boolean;
 }
 
 /** Something unfinished, which a session starts again on each new connection. */

@@ -15,6 +15,11 @@ export class QueryQuarantine {
    * @type {string | undefined}
    */
   #lostNode;
+  /**
+   * The last node that failed, by whether it was heard from after it was given the queries.
+   * @type {Map<boolean, string>}
+   */
+  #failedNodes = new Map();
   #heldUntil = 0;
 
   /** A node has been given queries to evaluate. */
@@ -27,20 +32,32 @@ export class QueryQuarantine {
     this.#workingSince = undefined;
     this.#losses = this.#heldUntil = 0;
     this.#lostNode = undefined;
+    this.#failedNodes.clear();
   }
 
   /** @param {import("./messages.js").Loss | undefined} loss absent if the client chose to leave */
   disconnected(loss) {
-    const workedMs = (loss?.heardAt ?? -Infinity) - (this.#workingSince ?? Infinity);
-    if (loss && workedMs > 0) {
-      const isAnotherNode = (this.#lostNode ?? loss.name) !== loss.name;
-      if (workedMs >= LONG_WORK_MS || isAnotherNode) {
+    if (loss && this.#workingSince !== undefined) {
+      const workedMs = loss.heardAt - this.#workingSince;
+      const isRepeat = !loss.isDraining && this.#noteLoss(loss.name, workedMs > 0);
+      if (workedMs >= LONG_WORK_MS || isRepeat) {
         const holdMs = FIRST_HOLD_MS * 2 ** Math.min(this.#losses++, MOST_DOUBLINGS);
         this.#heldUntil = performance.now() + holdMs;
       }
       this.#lostNode = loss.name;
     }
     this.#workingSince = undefined;
+  }
+
+  /**
+   * Says whether another node has failed in the same way, as it would of the same cause.
+   * @param {string} node
+   * @param {boolean} wasHeard
+   */
+  #noteLoss(node, wasHeard) {
+    const before = this.#failedNodes.get(wasHeard) ?? node;
+    this.#failedNodes.set(wasHeard, node);
+    return before !== node;
   }
 
   /**

@@ -51,8 +51,8 @@ export class SharedGroup {
    */
   #names = new Map();
   /**
-   * The keys that a group had when it ended, and that its successor is to have. Until it does, the
-   * old rows stay, stale, so that they are all of one revision.
+   * The keys that the successor of a group that ended is to have. Until it has them, the old rows
+   * stay, stale, so that they are all of one revision.
    * @type {string[]}
    */
   #awaited = [];
@@ -91,11 +91,12 @@ export class SharedGroup {
   }
 
   /**
-   * Whether the group has these members, or is about to.
+   * Whether the group shows these members, or is about to.
    * @param {Want} want
    */
   has(want) {
-    return [...want.values()].every((key) => this.#names.has(key));
+    const { results } = this.#snapshot;
+    return [...want.values()].every((key) => this.#names.has(key) || results.has(key));
   }
 
   /**
@@ -143,7 +144,7 @@ export class SharedGroup {
     if (this.#snapshot.error) return;
     const wanted = this.#wanted();
     if (this.#awaited.length > 0) {
-      this.#awaited = this.#awaited.filter((key) => wanted.has(key));
+      this.#awaited = [...wanted.keys()];
       if (this.#group?.state) this.#show(this.#group.state);
     }
     const drop = [...this.#names].filter(([key]) => !wanted.has(key));

@@ -155,7 +155,7 @@ export interface Socket {
   close(): void;
   addEventListener(
     type: "open" | "message" | "close" | "error",
-    listener: (event: { type: string; data?: unknown }) => void,
+    listener: (event: { type: string; data?: unknown; code?: number }) => void,
   ): void;
 }
 

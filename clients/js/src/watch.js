@@ -24,6 +24,11 @@ export class Watch {
   /** @type {GroupState | undefined} */
   state;
   /**
+   * The state that the listener was last given. During a backlog it is older than `state`.
+   * @type {GroupState | undefined}
+   */
+  toldState;
+  /**
    * What ended it.
    * @type {AbreastError | undefined}
    */
@@ -289,7 +294,7 @@ export class Watch {
   #publish(state) {
     clearTimeout(this.#untold);
     this.#untold = undefined;
-    this.state = state;
+    this.state = this.toldState = state;
     if (!this.#closing) tell(this.#onState, state);
   }
 

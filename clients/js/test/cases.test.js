@@ -168,6 +168,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     },
     token: (token, { request }) => unanswered[request](token),
     drop: () => socket().drop(),
+    drain: () => socket().drop(1001),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
     async sent(message) {
       await until(() => socket().sent.length > 0, 500);

@@ -276,3 +276,23 @@ test("while the query that ended the group is looked for, the others keep their 
     `1@${revision},bad_query,3@${revision},4@${revision}`,
   ]);
 });
+
+test.for([0, 1, 2, 3, 4])(
+  "a panel whose parameter changes %i answers into that search keeps its rows too",
+  async (answers) => {
+    const panels = (third) =>
+      [1, 2, third, 4].map((x, key) => h(Panel, { key, x, query: x === 4 ? "OLD" : "Q" }));
+    await show(provided(...panels(3)));
+    await serve();
+    await receive({ op: "error", id: group.id, code: "bad_query", message: "" });
+    if (answers === 0) await show(provided(...panels(30)));
+    await act(() => vi.advanceTimersByTimeAsync(1000));
+    for (let served = 1; socket.sent.length > 0; served++) {
+      socket.sent[0] = JSON.parse(JSON.stringify(socket.sent[0]).replace("OLD", "BAD"));
+      if (served === answers) await show(provided(...panels(30)));
+      await serve(1);
+      expect(shown()).not.toContain("loading");
+    }
+    expect(shown()).toEqual([...[1, 2, 30].map((x) => `${x}@${revision}`), "bad_query"]);
+  },
+);

@@ -47,6 +47,14 @@ test("pushes that have waited for a busy program merge, and others don't", async
   expect([(await group.sync(9)).revision, heard.at(-1)]).toEqual([9, 9]);
 });
 
+test("a group's state is the one that its listener has heard of, so a guard is of the screen", async () => {
+  await vi.advanceTimersByTimeAsync(1000);
+  push(900);
+  expect([group.state.revision, heard.at(-1)]).toEqual([1, 1]);
+  await vi.advanceTimersByTimeAsync(1);
+  expect([group.state.revision, heard.at(-1)]).toEqual([2, 2]);
+});
+
 test("a modify is refused if a resume could not name all the members", async () => {
   const large = { query: "Q", params: { text: "x".repeat(9 << 20) } };
   void group.modify({ set: { a: large } });

@@ -10,6 +10,7 @@ final class Connection implements Environment.SocketListener {
   final Environment.Socket socket;
   boolean isOpen;
   boolean hasSentToken;
+  boolean isDraining;
   Response.@Nullable Hello hello;
 
   /** When the node last gave a sign of life. Closing the socket is one. */
@@ -78,5 +79,11 @@ final class Connection implements Environment.SocketListener {
   public void onClose(String reason) {
     heardAtMillis = environment.monotonicMillis();
     link.onEnd(this, reason);
+  }
+
+  @Override
+  public void onDrain() {
+    isDraining = true;
+    Environment.SocketListener.super.onDrain();
   }
 }

@@ -57,5 +57,10 @@ public interface Environment {
 
     /** The socket has closed, or failed to open. */
     void onClose(String reason);
+
+    /** The socket has closed with the code of a node that is shutting down. */
+    default void onDrain() {
+      onClose("is draining");
+    }
   }
 }

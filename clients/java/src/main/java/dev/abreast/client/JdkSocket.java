@@ -132,7 +132,11 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
 
   @Override
   public @Nullable CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
-    closed(code == Protocol.GOING_AWAY ? "is draining" : "closed the connection (" + code + ")");
+    if (code == Protocol.GOING_AWAY) {
+      clientThread.execute(listener::onDrain);
+    } else {
+      closed("closed the connection (" + code + ")");
+    }
     return null;
   }
 

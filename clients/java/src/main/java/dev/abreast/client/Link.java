@@ -11,7 +11,7 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,7 +32,7 @@ final class Link {
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
   /** A connection that the client did not choose to end, to the node that has this name. */
-  record Loss(String name, long heardAtMillis) {}
+  record Loss(String name, long heardAtMillis, boolean isDraining) {}
 
   /** What a link tells its session. */
   interface Listener {
@@ -77,7 +77,7 @@ final class Link {
   private int tokenRefusals;
 
   /** The nodes that have turned this client away since one last greeted it. */
-  private final Set<URI> refusers = new HashSet<>();
+  private final Set<URI> refusers = new LinkedHashSet<>();
 
   /** When the first of them did. */
   private long refusedAtMillis;
@@ -247,9 +247,24 @@ final class Link {
     current = new Connection(environment, this, node, helloTimeoutMillis());
   }
 
-  /** In a storm of connections a healthy node may be slow to greet, so this grows with silences. */
+  /**
+   * In a storm of connections a healthy node may be slow to greet, so this grows with silences.
+   * Once a node has refused, long waits must not put the verdict off far past the timeout.
+   */
   long helloTimeoutMillis() {
-    return SILENCE_MILLIS * Math.min(1 + silences / nodes.size(), MOST_HELLO_TIMEOUTS);
+    long millis = SILENCE_MILLIS * Math.min(1 + silences / nodes.size(), MOST_HELLO_TIMEOUTS);
+    return refusers.isEmpty() || haveAllRefused()
+        ? millis
+        : Math.max(SILENCE_MILLIS, Math.min(millis, millisUntilOverdue()));
+  }
+
+  private boolean haveAllRefused() {
+    return nodes.all().allMatch(refusers::contains);
+  }
+
+  /** What is left of the timeout since the first refusal. */
+  private long millisUntilOverdue() {
+    return timeoutMillis - (environment.monotonicMillis() - refusedAtMillis);
   }
 
   private void present() {
@@ -317,16 +332,19 @@ final class Link {
       refusedAtMillis = environment.monotonicMillis();
     }
     refusers.add(node);
-    // Long waits for each silent address would put the verdict off far past the timeout.
-    silences = 0;
-    return nodes.all().allMatch(refusers::contains);
+    return haveAllRefused();
   }
 
-  /** A node may be gone for good, so once another has refused, it has only the client's timeout. */
-  private void noteUnreached(URI node) {
-    if (!refusers.isEmpty() && environment.monotonicMillis() - refusedAtMillis >= timeoutMillis) {
-      refusers.add(node);
+  /**
+   * A node may be gone for good, so once another has refused, it has only the client's timeout. If
+   * it was the last to be counted, this returns the first that refused, to be asked once more.
+   */
+  private @Nullable URI noteUnreached(URI node) {
+    if (refusers.isEmpty() || millisUntilOverdue() > 0 || haveAllRefused()) {
+      return null;
     }
+    refusers.add(node);
+    return haveAllRefused() ? refusers.iterator().next() : null;
   }
 
   /** Why a node that greets like this is of no use, or null. */
@@ -438,15 +456,13 @@ final class Link {
   void onEnd(Connection connection, String reason) {
     if (connection == current) {
       Response.Hello hello = connection.hello;
-      if (hello == null) {
-        noteUnreached(connection.node);
-      }
+      URI to = hello == null ? noteUnreached(connection.node) : null;
       // A late node makes every query wait, so no query is to blame for that.
       Loss loss =
           hello == null || scouting.isLate()
               ? null
-              : new Loss(hello.node(), connection.heardAtMillis);
-      move(reason, 0, null, loss, false);
+              : new Loss(hello.node(), connection.heardAtMillis, connection.isDraining);
+      move(reason, 0, to, loss, false);
     } else if (connection == spare) {
       dropSpare();
     }

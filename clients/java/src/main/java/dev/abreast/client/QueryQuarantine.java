@@ -1,5 +1,7 @@
 package dev.abreast.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a query that may have killed a node from being carried straight to the next. */
@@ -21,6 +23,9 @@ final class QueryQuarantine {
   /** The last node that was lost with the queries, since one answered them. */
   private @Nullable String lostNode;
 
+  /** The last node that failed, by whether it was heard from after it was given the queries. */
+  private final Map<Boolean, String> failedNodes = new HashMap<>();
+
   private long heldUntilMillis;
 
   QueryQuarantine(Environment environment) {
@@ -37,19 +42,27 @@ final class QueryQuarantine {
     workingSinceMillis = null;
     losses = 0;
     lostNode = null;
+    failedNodes.clear();
   }
 
   /** {@code loss} is null if the client chose to leave. */
   void onDisconnected(Link.@Nullable Loss loss) {
-    if (loss != null && workingSinceMillis != null && loss.heardAtMillis() > workingSinceMillis) {
-      boolean isAnotherNode = lostNode != null && !lostNode.equals(loss.name());
-      if (loss.heardAtMillis() - workingSinceMillis >= LONG_WORK_MILLIS || isAnotherNode) {
+    if (loss != null && workingSinceMillis != null) {
+      long workedMillis = loss.heardAtMillis() - workingSinceMillis;
+      boolean isRepeat = !loss.isDraining() && noteLoss(loss.name(), workedMillis > 0);
+      if (workedMillis >= LONG_WORK_MILLIS || isRepeat) {
         long holdMillis = FIRST_HOLD_MILLIS << Math.min(losses++, MOST_DOUBLINGS);
         heldUntilMillis = environment.monotonicMillis() + holdMillis;
       }
       lostNode = loss.name();
     }
     workingSinceMillis = null;
+  }
+
+  /** Says whether another node has failed in the same way, as it would of the same cause. */
+  private boolean noteLoss(String node, boolean wasHeard) {
+    String before = failedNodes.put(wasHeard, node);
+    return before != null && !before.equals(node);
   }
 
   /** How long the queries must wait before they go to the node of this name. */

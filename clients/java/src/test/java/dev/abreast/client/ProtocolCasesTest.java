@@ -206,6 +206,7 @@ class ProtocolCasesTest {
         case "token" ->
             unanswered.get(((Long) step.get("request")).intValue()).complete((String) subject);
         case "drop" -> world.socket().listener.onClose((String) subject);
+        case "drain" -> world.socket().listener.onDrain();
         case "wait" -> world.advance((Long) subject);
         default -> expect(kind, subject, step);
       }

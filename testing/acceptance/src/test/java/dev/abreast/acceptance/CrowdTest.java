@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +167,22 @@ class CrowdTest extends InShell {
         old.send("{\"op\":\"changes\",\"id\":1,\"after\":" + (large - 1) + "}");
         assertThat(old.expect("error").path("code").asString()).isEqualTo("too_large");
       }
+    }
+  }
+
+  @Test
+  void aRevisionThatFitsOneMessageComesWholeSoThatItCannotAgeOutHalfWay() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Client client = Client.connect("127.0.0.1:" + port);
+        Wire wire = new Wire(port)) {
+      var set = Update.setting(Map.of("text", "x".repeat(1 << 20)));
+      Change[] puts = new Change[6];
+      Arrays.setAll(puts, id -> new Change.Put(new VertexId("Note", id), set));
+      long large = client.commit(Commit.of(puts)).get().revision();
+      wire.expect("hello");
+      wire.send("{\"op\":\"changes\",\"id\":1,\"parts\":true,\"after\":" + (large - 1) + "}");
+      wire.expect("subscribed");
+      assertThat(wire.expect("changed").at("/revisions/0/do").size()).isEqualTo(6);
     }
   }
 

@@ -102,5 +102,10 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
     public void onClose(String reason) {
       listener.onClose(reason);
     }
+
+    @Override
+    public void onDrain() {
+      listener.onDrain();
+    }
   }
 }
