@@ -18,4 +18,4 @@ At first that ended a search whose label had grown past the limit of a first eva
 `FloodTest.dearConditionsAreLeftToTheirViewsOnceTheyHaveCostABatchMuch` and `aViewThatIsLeftToTestChangesMayPassTheLimitOfAFirstEvaluation`.
 
 ## Cost
-Such views are woken by bulk writes that don't concern them. One that then needs over 200 million steps ends, where it used to live at the cost of all the others. Not measured.
+Such views are woken by bulk writes that don't concern them. [one-commit-ends-a-grown-search](one-commit-ends-a-grown-search.md) says how much work they may then take. Not measured.

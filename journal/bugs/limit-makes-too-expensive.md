@@ -10,7 +10,7 @@ Over 1.5 million orders, a query gave nine rows with no LIMIT, and `too_expensiv
 A nearly full ranking only doubled its candidates, each pass scanned the label, and all the passes counted against one limit.
 
 ## Fix
-A pass that brings no new row multiplies the candidates by 16. Starved passes count only against the limit of 200 million steps.
+A pass that brings no new row multiplies the candidates by 16, which [ranking-overshoots](ranking-overshoots.md) later limited. Starved passes count only against the limit of 200 million steps.
 A view whose shortlist would take half its memory runs with no bound.
 
 Running with no bound after three passes was rejected: a live view that needs a few thousand candidates would then keep the whole label.

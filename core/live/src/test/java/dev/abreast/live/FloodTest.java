@@ -199,6 +199,30 @@ final class FloodTest {
     assertThat(screen.rows(1, "m")).containsExactly(List.of(7L));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {INBOX, 10 * WRITES})
+  void aViewMayTakeTheWorkThatItsSieveWasSpared(int inbox) {
+    var pacing = new LiveOptions.Pacing(500, 4_000, 5_000, 16, inbox);
+    var options = new LiveOptions(9, 1 << 28, 1 << 26, 1 << 21, pacing);
+    try (var small = new TestNode(options)) {
+      Screen search = small.connect();
+      small.commit("{'put':['Parcel',0],'set':{'note':''}}");
+      String query = "MATCH (p:Parcel) WHERE p.note =~ '(?i).*(urgent|late).*' RETURN p.id";
+      search.subscribe(1, Map.of("m", new Member(query)));
+      small.settle();
+      String note = "{'put':['Parcel',%d],'set':{'note':'" + "soon ".repeat(30) + "'}}";
+      for (int i = 0; i < 10; i++) {
+        int first = i * WRITES;
+        small.commit(each(WRITES, id -> note.formatted(first + id)));
+      }
+      small.commit(each(6 * WRITES, id -> note.formatted(-1 - id)));
+      small.commit("{'put':['Parcel',7],'set':{'note':'late'}}");
+
+      assertThat(search.isWatching(1)).isTrue();
+      assertThat(search.rows(1, "m")).containsExactly(List.of(7L));
+    }
+  }
+
   @Test
   void aViewThatStartsOverToSaveRoutingMayPassTheLimitOfAFirstEvaluation() {
     String truck = "{'put':['Truck',%1$d],'set':{'n':%1$d}}";

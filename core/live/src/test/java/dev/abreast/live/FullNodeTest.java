@@ -24,6 +24,7 @@ final class FullNodeTest {
       node.connect().subscribe(1, Map.of("m", fuelOf(1)));
       node.settle();
       node.engine.context.memory.charge(0, SMALL.memoryBytes());
+      while (node.engine.context.requests.reserve(16)) {}
       Screen console = node.connect();
       Screen guards = node.connect();
       guards.chargeTo(Account.forGuards());

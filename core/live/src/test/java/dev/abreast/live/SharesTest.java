@@ -15,6 +15,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One console's subject that takes all it can of what a node has for everyone. */
 final class SharesTest {
@@ -50,10 +52,11 @@ final class SharesTest {
     }
   }
 
-  @Test
-  void itsOwnSlowGroupsKeepNobodyElseOut() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsOwnSlowGroupsKeepNobodyElseOut(boolean isConsole) {
     try (var node = defined(TestNode.OPTIONS)) {
-      var ann = new Page(node, true);
+      var ann = new Page(node, isConsole);
       assertThat(ann.open(300, SLOW)).isEqualTo(300);
       fallBehind(node);
 

@@ -139,7 +139,8 @@ final class PlannedView implements View {
         return false;
       }
     } catch (AbreastException failure) {
-      if (hasSecondTry && failure.failure().code() == ErrorCode.TOO_EXPENSIVE) {
+      if ((hasSecondTry || pipeline.hasLeapt())
+          && failure.failure().code() == ErrorCode.TOO_EXPENSIVE) {
         tryAfresh(requireNonNull(pipeline.target()));
         return false;
       }
@@ -219,9 +220,12 @@ final class PlannedView implements View {
     }
   }
 
-  /** The limits are on the query, and not on the way from an old state or with an old plan. */
+  /** The limits are on the query, and not on an old state, an old plan or a ranking's guess. */
   private void tryAfresh(Pipeline.Target target) {
     hasSecondTry = false;
+    if (pipeline.hasLeapt()) {
+      pipeline.stopLeaping();
+    }
     fanOuts = Map.of();
     pipeline.clear();
     startOver(planner.plans(key, target.graph()), target);

@@ -89,7 +89,11 @@ public interface View {
   /** Has it do without parts, from the next time that it starts over. */
   void stopSharing();
 
-  /** Lets its next evaluation from nothing take all the work that {@link ViewLimits} allow. */
+  /**
+   * Lets its next advance, and its next evaluation from nothing, take all the work that {@link
+   * ViewLimits} allow. That advance may also take what sieves would have spent on what it reads,
+   * and does not start over for their number.
+   */
   void allowAnyGrowth();
 
   /**

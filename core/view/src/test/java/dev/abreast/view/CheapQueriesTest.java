@@ -22,6 +22,12 @@ final class CheapQueriesTest {
   private static final VertexId EMPTY_SITE = new VertexId("Site", 2);
   private static final String DEAREST =
       "MATCH (:Site {id: 1})-[:HAS]->(i:Item) RETURN i.id ORDER BY i.price DESC LIMIT 1";
+  private static final String LIKED =
+      "MATCH (:User {id: 1})-[:LIKES]->(:Site)-[:HAS]->(i:Item)"
+          + " RETURN i.price AS price, COUNT { (i)-[:IN]->() } ORDER BY price LIMIT 2";
+  private static final String STOCKED =
+      "MATCH (i:Item) WHERE EXISTS { (:Site {id: %d})-[:HAS]->(i) }"
+          + " RETURN i.id ORDER BY i.price LIMIT %d";
 
   @Test
   void aJoinWithoutItsIndexDoesNotScanForEachRow() {
@@ -46,15 +52,54 @@ final class CheapQueriesTest {
     try (var warehouse = limited(1 << 30, 1 << 19)) {
       warehouse.commit(
           put(USER, Map.of()), put(EMPTY_SITE, Map.of()), link(USER, "LIKES", EMPTY_SITE));
-      String query =
-          "MATCH (:User {id: 1})-[:LIKES]->(:Site)-[:HAS]->(i:Item)"
-              + " RETURN i.price AS price, COUNT { (i)-[:IN]->() } ORDER BY price LIMIT 2";
-      Watched watched = warehouse.watch(query);
+      Watched watched = warehouse.watch(LIKED);
       warehouse.commit(link(USER, "LIKES", SITE));
 
       assertThat(watched.catchUp().rows()).containsExactly(List.of(0L, 1L), List.of(1L, 1L));
       watched.close();
     }
+  }
+
+  @Test
+  void aRankingStartsOverBeforeItHasTakenInManyCandidates() {
+    try (var warehouse = new Warehouse(ITEMS)) {
+      warehouse.commit(
+          put(USER, Map.of()), put(EMPTY_SITE, Map.of()), link(USER, "LIKES", EMPTY_SITE));
+      Watched watched = warehouse.watch(LIKED);
+      warehouse.commit(link(USER, "LIKES", SITE));
+
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(0L, 1L), List.of(1L, 1L));
+      assertThat(watched.mostWatches).isLessThan(ITEMS / 10);
+    }
+  }
+
+  @Test
+  void aRankingThatLacksFewRowsTakesFewMoreCandidates() {
+    try (var warehouse = new Warehouse(ITEMS)) {
+      stockSecondSite(warehouse, 49, 400);
+      Watched watched = warehouse.watch(STOCKED.formatted(2, 50));
+
+      assertThat(watched.view.result().rowCount()).isEqualTo(50);
+      assertThat(watched.mostWatches).isLessThan(1000);
+    }
+  }
+
+  @Test
+  void aRankingThatLeapsPastItsMemoryTriesSmallerSteps() {
+    try (var warehouse = limited(1 << 30, 900_000)) {
+      stockSecondSite(warehouse, 0, 4000);
+
+      assertThat(warehouse.watch(STOCKED.formatted(2, 10)).view.result().rowCount()).isEqualTo(10);
+    }
+  }
+
+  /** It has the cheapest few items, and a hundred from a price on. */
+  private static void stockSecondSite(Warehouse warehouse, int cheapest, int price) {
+    warehouse.commit(put(EMPTY_SITE, Map.of()));
+    commit(
+        warehouse,
+        cheapest + 100,
+        i -> link(EMPTY_SITE, "HAS", item(i < cheapest ? i : price + i - cheapest)));
   }
 
   @Test
@@ -96,14 +141,12 @@ final class CheapQueriesTest {
   void whatOneViewOfARankingNeededDoesNotEndTheNext() {
     try (var warehouse = limited(1 << 30, 3 << 19)) {
       warehouse.commit(put(EMPTY_SITE, Map.of()));
-      String query =
-          "MATCH (i:Item) WHERE EXISTS { (:Site {id: %d})-[:HAS]->(i) }"
-              + " RETURN i.id ORDER BY i.price LIMIT %d";
       for (int i = 0; i < 5; i++) {
-        assertThat(warehouse.read(query.formatted(2, 1)).rows()).isEmpty();
+        assertThat(warehouse.read(STOCKED.formatted(2, 1)).rows()).isEmpty();
       }
 
-      assertThat(warehouse.watch(query.formatted(1, 200)).view.result().rowCount()).isEqualTo(200);
+      assertThat(warehouse.watch(STOCKED.formatted(1, 200)).view.result().rowCount())
+          .isEqualTo(200);
     }
   }
 

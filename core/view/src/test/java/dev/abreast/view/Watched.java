@@ -30,6 +30,7 @@ final class Watched implements Watches {
   int copies = 1;
 
   int advances;
+  int mostWatches;
 
   private final Graph graph;
   private final Planner planner;
@@ -159,6 +160,7 @@ final class Watched implements Watches {
     assertThat(mask).isNotZero();
     IntStream.rangeClosed(1, copies).forEach(id -> index.add(key, mask, sieve, id));
     watches++;
+    mostWatches = Math.max(mostWatches, watches);
   }
 
   @Override

@@ -30,7 +30,7 @@ public final class Account {
   /** What their queries and parameters take. */
   public final AtomicLong groupBytes = new AtomicLong();
 
-  /** Those of them that are behind, if it is a console's subject. */
+  /** Those of them that are behind. */
   final AtomicInteger lateGroups = new AtomicInteger();
 
   /** The coordinator's own: recent work, which halves as time passes. */

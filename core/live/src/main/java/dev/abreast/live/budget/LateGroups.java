@@ -1,38 +1,30 @@
 package dev.abreast.live.budget;
 
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the groups that are behind, to tell whether the node is. One console's subject may have
- * any number of slow groups, so only some of them count against other clients. Safe for any thread.
+ * Counts the groups that are behind, to tell whether the node is. One client may have any number of
+ * slow groups, so only some of them count against other clients. Safe for any thread.
  */
 public final class LateGroups {
   /** Fewer groups than this that are behind say nothing about the node. */
   private static final int FEW = 100;
 
-  private static final int MOST_OF_A_SUBJECT = FEW / 2;
+  private static final int MOST_OF_A_CLIENT = FEW / 2;
 
   private final AtomicInteger counted = new AtomicInteger();
   private final AtomicInteger uncounted = new AtomicInteger();
 
-  /**
-   * Notes that a group has fallen behind, or has caught up.
-   *
-   * @param subject its account, if it is a console's
-   */
-  public void note(@Nullable Account subject, boolean isBehind) {
-    int others = 0;
-    if (subject != null) {
-      others =
-          isBehind ? subject.lateGroups.getAndIncrement() : subject.lateGroups.decrementAndGet();
-    }
-    (others < MOST_OF_A_SUBJECT ? counted : uncounted).addAndGet(isBehind ? 1 : -1);
+  /** Notes that one of a client's groups has fallen behind, or has caught up. */
+  public void note(Account client, boolean isBehind) {
+    int others =
+        isBehind ? client.lateGroups.getAndIncrement() : client.lateGroups.decrementAndGet();
+    (others < MOST_OF_A_CLIENT ? counted : uncounted).addAndGet(isBehind ? 1 : -1);
   }
 
   /** Whether they are too many of the node's groups for this client to add another. */
   public boolean areTooManyFor(Account client, int groups) {
-    int own = Math.max(0, client.lateGroups.get() - MOST_OF_A_SUBJECT);
+    int own = Math.max(0, client.lateGroups.get() - MOST_OF_A_CLIENT);
     int late = counted.get() + own;
     return late > FEW && late > (groups - uncounted.get() + own) / 2;
   }

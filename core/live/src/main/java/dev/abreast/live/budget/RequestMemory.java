@@ -60,7 +60,15 @@ public final class RequestMemory {
 
   /** The same for a client that holds some already, which counts toward what is large. */
   public boolean reserve(long bytes, long heldBytes) {
-    long room = bytes + heldBytes > SMALL_BYTES ? limitBytes / 4 * 3 : limitBytes;
+    return reserveWithin(bytes, bytes + heldBytes > SMALL_BYTES ? limitBytes / 4 * 3 : limitBytes);
+  }
+
+  /** The same for the guards of a commit, which may go a quarter past what clients can fill. */
+  public boolean reserveForGuards(long bytes) {
+    return reserveWithin(bytes, limitBytes / 4 * 5);
+  }
+
+  private boolean reserveWithin(long bytes, long room) {
     long before = totalBytes.getAndAdd(bytes);
     if (before > 0 && before + bytes > room) {
       release(bytes);

@@ -463,7 +463,7 @@ public final class Subscription {
   private void noteBehind(boolean now) {
     if (now != behind) {
       behind = now;
-      context.counters.groupsBehind.note(hasShare ? account : null, now);
+      context.counters.groupsBehind.note(account, now);
     }
   }
 
@@ -514,7 +514,9 @@ public final class Subscription {
   boolean reserve(long bytes) {
     boolean fits =
         (!hasShare || context.requests.isWithinShare(account.groupBytes.get()))
-            && context.requests.reserve(bytes);
+            && (account.isForGuards
+                ? context.requests.reserveForGuards(bytes)
+                : context.requests.reserve(bytes));
     if (fits) {
       reservedBytes += bytes;
       account.groupBytes.addAndGet(bytes);

@@ -109,7 +109,7 @@ public final class Advance {
     earlierWork = from == null ? 0 : shared.workSinceStart;
     growth = shared.growth;
     savesRouting = shared.savesRouting;
-    shared.savesRouting = false;
+    shared.savesRouting &= shared.inbox != null;
   }
 
   /** As {@link SharedView#workToStartOver}, once this has ended. */

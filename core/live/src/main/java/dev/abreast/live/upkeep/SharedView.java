@@ -109,7 +109,7 @@ public final class SharedView {
   /** From that evaluation on, or null before the first. */
   @Nullable Growth growth;
 
-  /** Whether it is to start over only to save routing, which must not cost it its groups. */
+  /** Whether it is to start over or test changes to save routing, which must not end its groups. */
   boolean savesRouting;
 
   long lastWork;

@@ -51,6 +51,7 @@ public class Frame implements GraphReader {
   private Scratch.@Nullable Claim claim;
   private long clockMillis;
   private long work;
+  private long mostWork;
   private @Nullable Reads reads;
 
   protected Frame(
@@ -64,6 +65,7 @@ public class Frame implements GraphReader {
     this.graph = graph;
     this.clockMillis = clockMillis;
     this.limits = limits;
+    mostWork = limits.work();
     beginSlice();
   }
 
@@ -144,6 +146,11 @@ public class Frame implements GraphReader {
     return Math.min(limits.work() / LEAST_SLICES, limits.memoryBytes() / BYTES_PER_UNIT);
   }
 
+  /** Raises the limit on all its work, but not that on one row's. */
+  public final void allowMoreWork(long units) {
+    mostWork += units;
+  }
+
   /** The advance could have stopped here. */
   public final void beginSlice() {
     // Once a collection has made the array old, each store into it would cost a memory fence.
@@ -152,7 +159,7 @@ public class Frame implements GraphReader {
       renewedAtWork = work;
     }
     sliceStart = work;
-    checkedUpTo = Math.min(limits.work(), work + mostWorkAtOnce(limits) / UNCLAIMED_SHARE);
+    checkedUpTo = Math.min(mostWork, work + mostWorkAtOnce(limits) / UNCLAIMED_SHARE);
   }
 
   /** This thread claims room for large values there, until it calls {@link #leaveScratch}. */
@@ -198,13 +205,13 @@ public class Frame implements GraphReader {
 
   /** Throws unless the count of work may come this far, and claims room for what that builds. */
   private void check(long total) {
-    long workLimit = Math.min(limits.work(), sliceStart + mostWorkAtOnce(limits));
+    long workLimit = Math.min(mostWork, sliceStart + mostWorkAtOnce(limits));
     if (total > workLimit) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
-          total > limits.work()
+          total > mostWork
               ? "the query takes more than "
-                  + limits.work()
+                  + mostWork
                   + " steps; start it from an id or a selective property, or shorten its paths"
               : "one row takes more than "
                   + mostWorkAtOnce(limits)

@@ -20,6 +20,9 @@ final class Cutoff {
   private static final double DECAY = 0.95;
   private static final int CROWDED = 4;
 
+  /** Until passes have taken this share of the limit of work, it saves memory and not passes. */
+  private static final int PATIENT_SHARE = 8;
+
   /** A new start pays once the rows that came are this share of its work. */
   private static final int WORK_A_ROW = 16;
 
@@ -84,6 +87,11 @@ final class Cutoff {
     return Shortlist.bytesFor(wanted(run)) <= run.pipeline.setting.limits().memoryBytes() / 2;
   }
 
+  /** At any point of an advance: whether so many rows have come that the view has to start over. */
+  boolean isCrowded() {
+    return admitted > mostAdmitted;
+  }
+
   /** Once an advance has nothing left to do: whether the view has to start over. */
   boolean isSpent(Run run) {
     Sort ranking = ranking(run);
@@ -92,20 +100,29 @@ final class Cutoff {
       if (run.fromScratch) {
         settle(run, ranking);
       }
-      return admitted > mostAdmitted;
+      return false;
     }
     if (run.fromScratch) {
-      double lack = MARGIN * ranking.capacity(run) / (ranking.rows() + 1);
-      // If more candidates have brought no more rows, there may be none. Each pass may be a scan.
-      boolean isStuck = ranking.rows() == starvedRows;
+      double growth = run.pipeline.isWary ? LEAST_GROWTH : growth(run, ranking);
+      run.hasLeapt |= growth > LEAST_GROWTH;
       starvedRows = ranking.rows();
-      yield *= isStuck ? MOST_GROWTH : Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
+      yield *= growth;
       screen.yield = Math.min(Math.min(yield, MOST_HINTED), LEAST_GROWTH * screen.yield);
       run.excusedWork = run.work();
     } else {
       run.pipeline.keepMoreSpares();
     }
     return true;
+  }
+
+  /** By how much to multiply the candidates after a pass that has found too few rows. */
+  private double growth(Run run, Sort ranking) {
+    // If more candidates have brought no more rows, there may be none. Each pass may be a scan.
+    boolean isStuck =
+        ranking.rows() == starvedRows
+            && run.work() > run.pipeline.setting.limits().work() / PATIENT_SHARE;
+    double lack = MARGIN * ranking.capacity(run) / (ranking.rows() + 1);
+    return isStuck ? MOST_GROWTH : Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
   }
 
   private void settle(Run run, Sort ranking) {

@@ -38,6 +38,9 @@ public final class Pipeline {
 
   long spareRows;
 
+  /** See {@link #stopLeaping}. */
+  boolean isWary;
+
   /** Null unless the plan has a {@link Screen}. */
   final @Nullable Cutoff cutoff;
 
@@ -50,6 +53,9 @@ public final class Pipeline {
 
   /** The work of the advances by which the state has grown, which starting over may take again. */
   private long growthWork;
+
+  /** Whether its next advance, or this one, does work in place of its sieves. */
+  private boolean isBurdened;
 
   private long lastClockMillis;
   private long memoryBytes;
@@ -97,11 +103,17 @@ public final class Pipeline {
       cutoff.begin(next);
     }
     mayHaveChanged = false;
+    // What its sieves have held back is not in fullWork, so starting over may cost far more.
     next.mustStartOver =
         !exact
             || hasShrunk()
-            || (touches.size() > setting.tuning().fewTouches()
+            || (!isBurdened
+                && touches.size() > setting.tuning().fewTouches()
                 && touches.size() * TOUCH_WORK > fullWork);
+    if (isBurdened) {
+      long unsifted = next.mustStartOver ? plan.extent().sizeIn(to.estimates()) : touches.size();
+      next.allowMoreWork(unsifted * Sifter.MOST_WORK);
+    }
     if (!next.mustStartOver) {
       for (StatefulStep step : plan.stateful) {
         if (step.mayBeWoken(next)) {
@@ -154,6 +166,18 @@ public final class Pipeline {
   /** Takes the place of another plan's pipeline in one view. */
   public void succeed(Pipeline other) {
     growthWork = other.growthWork;
+    isBurdened = other.isBurdened;
+    isWary = other.isWary;
+  }
+
+  /** Whether its ranking has more than doubled its candidates in one pass of this advance. */
+  public boolean hasLeapt() {
+    return run != null && run.hasLeapt;
+  }
+
+  /** Has its ranking, and those of its successors, do no more than double their candidates. */
+  public void stopLeaping() {
+    isWary = true;
   }
 
   /** Whether its ranking began with as many candidates as other views have needed. */
@@ -172,6 +196,7 @@ public final class Pipeline {
   public void allowAnyGrowth() {
     // Half, so that sums with it cannot overflow.
     growthWork = Long.MAX_VALUE / 2;
+    isBurdened = true;
   }
 
   /** Where an advance goes. */
@@ -230,7 +255,7 @@ public final class Pipeline {
     return run == null || run.work() <= FREE_WORK
         ? FREE_WORK
         : FREE_WORK
-            + (run.fromScratch ? growthWork : 0)
+            + (run.fromScratch || isBurdened ? growthWork : 0)
             + WORK_AN_ELEMENT * (graph.estimates().vertices(null) + graph.estimates().edges(null));
   }
 
@@ -320,7 +345,7 @@ public final class Pipeline {
 
   /** Returns false if there was nothing left to do. */
   private boolean workOneSlice(Run current) {
-    if (current.mustStartOver) {
+    if (current.mustStartOver || (cutoff != null && cutoff.isCrowded())) {
       startOver(current);
       return true;
     }
@@ -378,6 +403,7 @@ public final class Pipeline {
         current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
     work += current.work();
     run = null;
+    isBurdened = false;
     rowBytes = 0;
   }
 }

@@ -40,6 +40,9 @@ final class Run extends Frame {
   /** Set by an operator whose state can't take it to the new revision. */
   boolean mustStartOver;
 
+  /** See {@link Pipeline#hasLeapt}. */
+  boolean hasLeapt;
+
   @Nullable Surprise surprise;
 
   /** The work that went into a shortcut, and so doesn't show that the query has run away. */

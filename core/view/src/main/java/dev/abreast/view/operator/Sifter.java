@@ -38,6 +38,9 @@ final class Sifter implements Sieve.Test {
   /** A sieve that needs more than this lets the change through. */
   private static final ViewLimits LIMITS = new ViewLimits(0, 1 << 16, 1 << 20);
 
+  /** The most that one verdict takes. */
+  static final long MOST_WORK = Frame.mostWorkAtOnce(LIMITS);
+
   /** It is always asked while it holds back at least one event in this many, for one view. */
   private static final int WORTHWHILE = 4;
 
@@ -199,7 +202,7 @@ final class Sifter implements Sieve.Test {
       // The view meets the same trouble when it advances, and ends alone.
       return true;
     } finally {
-      event.charge(Math.min(frame.work(), Frame.mostWorkAtOnce(LIMITS)));
+      event.charge(Math.min(frame.work(), MOST_WORK));
     }
   }
 
