@@ -11,7 +11,7 @@ Each connection was read for 128 KiB and one more buffer before it needed a shar
 
 ## Fix
 `Beginnings` adds them up, until each request has been dealt with. Past a sixteenth of the heap's size, a request needs its share after 16 KiB. Past a
-quarter, one that would have to wait gets `overloaded`. One read brings at most 16 KiB.
+quarter, one that would have to wait gets `overloaded`. One read brings at most 16 KiB. These marks [proved too low](slow-uploads-stall-medium-requests.md), and were raised.
 
 ## Test
 `HttpConnectionTest.aCrowdOfLongRequestsIsReadOnlyAsFarAsItsMemoryGoes`.

@@ -18,9 +18,12 @@ final class Beginnings {
     totalBytes.addAndGet(bytes);
   }
 
-  /** Whether a long request needs a share at once. The rest of the room is for those that wait. */
-  boolean isShort() {
-    return totalBytes.get() > limitBytes / 4;
+  /**
+   * Whether a long request needs a share at once. Slow ones do first, so that they leave room for
+   * those that soon give it back. The last quarter is for those that wait.
+   */
+  boolean isShort(boolean forSlowRequest) {
+    return totalBytes.get() > (forSlowRequest ? limitBytes / 2 : limitBytes / 4 * 3);
   }
 
   /** Whether no more may wait. */

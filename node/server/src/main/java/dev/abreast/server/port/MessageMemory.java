@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The memory that all of a node's connections may hold in large messages, in one direction. While
  * it is short, a connection that has kept its share for long is closed, so stalled clients can't
  * keep it from the others. The connections of one console's subject count as one client, which must
- * leave room for others. Safe for any thread.
+ * leave room for others, and waits for its own unless they have stalled. Safe for any thread.
  */
 final class MessageMemory {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -30,13 +30,35 @@ final class MessageMemory {
     private final Channel channel;
     private final @Nullable String subject;
     private final long bytes;
-    private final long sinceNanos = System.nanoTime();
+    private final long sinceNanos;
+    private volatile long movedNanos;
+    private volatile boolean isWhole;
     private boolean evicted;
 
     private Share(Channel channel, @Nullable String subject, long bytes) {
       this.subject = subject;
       this.channel = channel;
       this.bytes = bytes;
+      sinceNanos = nowNanos();
+      movedNanos = sinceNanos;
+    }
+
+    /** More of its request has been read. */
+    void noteProgress() {
+      movedNanos = nowNanos();
+    }
+
+    /** All of its request has been read, so the rest is up to the node. */
+    void noteWhole() {
+      isWhole = true;
+    }
+
+    private boolean hasStalled() {
+      return !isWhole && nowNanos() - movedNanos >= TIMEOUT_NANOS;
+    }
+
+    private long nowNanos() {
+      return channel.eventLoop().ticker().nanoTime();
     }
 
     void release() {
@@ -71,7 +93,7 @@ final class MessageMemory {
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
     if (held > 0 && !Shares.allows(held + bytes, capacityBytes - usedBytes - bytes)) {
-      evictOverdue(share -> Objects.equals(share.subject, subject));
+      evictOverdue(share -> Objects.equals(share.subject, subject) && share.hasStalled());
       return null;
     }
     Share share = new Share(channel, subject, bytes);
@@ -92,9 +114,8 @@ final class MessageMemory {
   }
 
   private void evictOverdue(Predicate<Share> isInTheWay) {
-    long now = System.nanoTime();
     for (Share share : shares) {
-      if (now - share.sinceNanos < TIMEOUT_NANOS) {
+      if (share.nowNanos() - share.sinceNanos < TIMEOUT_NANOS) {
         return;
       } else if (!share.evicted && isInTheWay.test(share)) {
         share.evicted = true;

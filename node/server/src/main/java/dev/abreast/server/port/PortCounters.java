@@ -19,7 +19,7 @@ public final class PortCounters {
       new MessageMemory(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
 
   /** These are in direct buffers too, which may have twice the room that they use. */
-  final Beginnings beginnings = new Beginnings(Runtime.getRuntime().maxMemory() / 4);
+  final Beginnings beginnings = new Beginnings(Runtime.getRuntime().maxMemory() / 3);
 
   /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
   final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);

@@ -36,6 +36,9 @@ final class ReadControl extends ChannelDuplexHandler {
   /** A request of up to this size is never counted, and never waits. */
   private static final int SHORT_BYTES = 16 << 10;
 
+  /** A request that is still arriving this long after it was first counted is a slow one. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(2000);
+
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
   private static final long RETRY_IN_A_CROWD_NANOS = MILLISECONDS.toNanos(100);
 
@@ -52,6 +55,7 @@ final class ReadControl extends ChannelDuplexHandler {
   private long countedPartialBytes;
 
   private long countedWholeBytes;
+  private long countedSinceNanos;
   private boolean paused;
   private boolean awaitsShare;
   private boolean discarding;
@@ -79,10 +83,14 @@ final class ReadControl extends ChannelDuplexHandler {
       return;
     }
     partialBytes += bytes.readableBytes();
+    if (ofPartialRequest != null) {
+      ofPartialRequest.noteProgress();
+    }
     context.fireChannelRead(bytes);
     if (refuseStranger != null && partialBytes > STRANGER_BYTES) {
       refuseStranger.run();
     } else if (partialBytes > SHORT_BYTES && ofPartialRequest == null) {
+      countedSinceNanos = countedPartialBytes == 0 ? nowNanos() : countedSinceNanos;
       countPartial(partialBytes);
       if (!awaitsShare) {
         askForShare();
@@ -117,6 +125,7 @@ final class ReadControl extends ChannelDuplexHandler {
     countedWholeBytes += countedPartialBytes;
     countedPartialBytes = 0;
     if (ofPartialRequest != null) {
+      ofPartialRequest.noteWhole();
       ofWholeRequests.add(ofPartialRequest);
       ofPartialRequest = null;
     }
@@ -162,7 +171,7 @@ final class ReadControl extends ChannelDuplexHandler {
   }
 
   private void askForShare() {
-    boolean isCrowded = beginnings.isShort();
+    boolean isCrowded = beginnings.isShort(nowNanos() - countedSinceNanos > SLOW_NANOS);
     boolean needsShare =
         partialBytes > (isCrowded ? SHORT_BYTES : FREE_BYTES) && ofPartialRequest == null;
     if (needsShare) {
@@ -174,6 +183,10 @@ final class ReadControl extends ChannelDuplexHandler {
     if (awaitsShare) {
       thread.schedule(isCrowded ? RETRY_IN_A_CROWD_NANOS : RETRY_NANOS, this::askForShare);
     }
+  }
+
+  private long nowNanos() {
+    return channel.eventLoop().ticker().nanoTime();
   }
 
   private void countPartial(long bytes) {

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,8 +72,8 @@ class HttpConnectionTest {
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
     cluster.close();
     assertThat(shares.usedBytes()).isZero();
-    beginnings.add(BEGINNINGS_BYTES / 4);
-    assertThat(beginnings.isShort()).as("whether anything is still counted").isFalse();
+    beginnings.add(BEGINNINGS_BYTES);
+    assertThat(beginnings.isFull()).as("whether anything is still counted").isFalse();
   }
 
   @Test
@@ -108,19 +109,41 @@ class HttpConnectionTest {
     }
     assertThat(read.getFirst()).as("the one with a share").isEqualTo(length - 1);
     assertThat(read.get(1)).as("before the crowd").isGreaterThan(100_000);
-    assertThat(read.subList(5, read.size() - 1)).hasSizeGreaterThan(20).containsOnly(PIECE_BYTES);
+    assertThat(read.subList(7, read.size() - 1)).hasSizeGreaterThan(10).containsOnly(PIECE_BYTES);
     ByteBuf refusal = (ByteBuf) unsent(channels.getLast()).current();
     assertThat(refusal.toString(US_ASCII)).startsWith("HTTP/1.1 429");
-    assertThat(unsent(channels.get(5)).isEmpty()).isTrue();
+    assertThat(unsent(channels.get(7)).isEmpty()).isTrue();
     post(1000, 1000);
     assertThat(replies).as("a short request").hasSize(1);
 
     var _ = channels.getFirst().close();
-    EmbeddedChannel waiting = channels.get(5);
+    EmbeddedChannel waiting = channels.get(7);
     waiting.advanceTimeBy(1, TimeUnit.SECONDS);
     waiting.runScheduledPendingTasks();
     send(waiting, length - PIECE_BYTES);
     assertThat(replies).hasSize(2);
+  }
+
+  @Test
+  void slowUploadsLeaveRoomForARequestThatArrivesPromptly() {
+    post(1 << 20, 200_000);
+    int length = 4 * PIECE_BYTES;
+    List<EmbeddedChannel> slow =
+        Stream.generate(() -> post(length, PIECE_BYTES))
+            .limit(BEGINNINGS_BYTES * 2 / 5 / PIECE_BYTES)
+            .toList();
+    assertThat(slow).allMatch(channel -> channel.config().isAutoRead());
+    for (EmbeddedChannel channel : slow.subList(0, 6)) {
+      channel.advanceTimeBy(5, TimeUnit.SECONDS);
+      send(channel, 2 * PIECE_BYTES);
+    }
+    assertThat(slow.get(5).config().isAutoRead()).isFalse();
+
+    EmbeddedChannel prompt = post(length, 0);
+    prompt.freezeTime();
+    send(prompt, length);
+
+    assertThat(replies).hasSize(1);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,27 @@ class MessageMemoryTest {
     assertThat(takeAll(new MessageMemory(4 * BYTES), Role.WRITE)).hasSize(4);
   }
 
+  @Test
+  void aSubjectWaitsForItsOwnUploadUntilThatStalls() {
+    var memory = new MessageMemory(2 * BYTES);
+    EmbeddedChannel sending = connect(Role.CONSOLE, "ann");
+    Channel waiting = connect(Role.CONSOLE, "ann");
+    sending.freezeTime();
+    var share = Objects.requireNonNull(memory.tryTake(sending, BYTES));
+
+    for (int seconds = 6; seconds <= 30; seconds += 6) {
+      share.noteProgress();
+      sending.advanceTimeBy(6, TimeUnit.SECONDS);
+      assertThat(memory.tryTake(waiting, BYTES)).isNull();
+      sending.runPendingTasks();
+      assertThat(sending.isOpen()).isTrue();
+    }
+    sending.advanceTimeBy(6, TimeUnit.SECONDS);
+    assertThat(memory.tryTake(waiting, BYTES)).isNull();
+    sending.runPendingTasks();
+    assertThat(sending.isOpen()).isFalse();
+  }
+
   private List<MessageMemory.Share> takeAll(MessageMemory memory, Role role) {
     return Stream.generate(() -> connect(role, "ann"))
         .limit(100)
@@ -45,7 +67,7 @@ class MessageMemoryTest {
         .toList();
   }
 
-  private Channel connect(Role role, String subject) {
+  private EmbeddedChannel connect(Role role, String subject) {
     var channel = new EmbeddedChannel();
     counts.admit(channel, new Grant(role, subject, Caller.ANONYMOUS, Long.MAX_VALUE));
     return channel;
