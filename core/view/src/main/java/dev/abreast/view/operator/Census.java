@@ -69,6 +69,9 @@ final class Census {
   private @Nullable EdgeScan scan;
   private volatile boolean hasTooMany;
 
+  /** What the current asker owes. */
+  private long work;
+
   Census(NegativeTerms terms, Sieve bound) {
     this.terms = terms;
     this.bound = bound;
@@ -79,8 +82,20 @@ final class Census {
   }
 
   /** A view that is behind costs it no more than any other, or a backlog would feed itself. */
-  synchronized Answer suspects(Run run) {
-    Snapshot graph = run.graph();
+  Answer suspects(Run run) {
+    Answer answer;
+    long units;
+    synchronized (this) {
+      work = 0;
+      answer = suspects(run.graph(), run.sliceEnd() - run.work());
+      units = work;
+    }
+    // A charge may wait for scratch memory, whose holder may be waiting for this lock.
+    run.charge(units);
+    return answer;
+  }
+
+  private Answer suspects(Snapshot graph, long slice) {
     if (hasTooMany) {
       return Other.TOO_MANY;
     }
@@ -92,7 +107,7 @@ final class Census {
     }
     try {
       if (scan != null) {
-        scanSome(run, scan);
+        scanSome(slice, scan);
       }
       if (scan != null || hasTooMany) {
         return Other.NOT_YET;
@@ -111,7 +126,7 @@ final class Census {
       }
       return Other.NOT_YET;
     }
-    run.charge(suspectUntil.size());
+    work += suspectUntil.size();
     var found = new LongArrayList(0);
     suspectUntil.forEach((edge, until) -> {
       if (until >= graph.revision()) {
@@ -142,14 +157,15 @@ final class Census {
     scan = new EdgeScan(terms.edges, graph);
   }
 
-  private void scanSome(Run run, EdgeScan unfinished) {
+  private void scanSome(long slice, EdgeScan unfinished) {
     LongConsumer count =
         edge -> {
           if (isSuspect(edge, unfinished.graph)) {
             suspectUntil.put(edge, STILL);
           }
         };
-    scan = unfinished.proceed(run, count) ? null : unfinished;
+    scan =
+        unfinished.proceed(() -> work < slice, units -> work += units, count) ? null : unfinished;
     hasTooMany = suspectUntil.size() > MOST_SUSPECTS;
   }
 

@@ -3,6 +3,7 @@ package dev.abreast.view.operator;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** Goes through all the edges of some types at one revision, a few at a time. */
@@ -28,8 +29,14 @@ final class EdgeScan {
 
   /** Works for one slice. Once it has returned true, it has finished and must not be used again. */
   boolean proceed(Run run, LongConsumer visitor) {
-    for (long end = run.sliceEnd(); run.work() < end; ) {
-      run.charge(1L + walk.passed);
+    long end = run.sliceEnd();
+    return proceed(() -> run.work() < end, run::charge, visitor);
+  }
+
+  /** The same for a caller that counts the work itself. */
+  boolean proceed(BooleanSupplier mayGoOn, LongConsumer charge, LongConsumer visitor) {
+    while (mayGoOn.getAsBoolean()) {
+      charge.accept(1L + walk.passed);
       walk.passed = 0;
       if (vertex != Snapshot.NONE && edges.advance(walk, vertex, Snapshot.NONE, graph)) {
         visitor.accept(walk.edge);
