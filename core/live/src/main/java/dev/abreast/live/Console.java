@@ -37,6 +37,9 @@ public final class Console {
   /** Groups with a cut that waits for the socket. They take turns, so that none starves. */
   private final ArrayDeque<Subscription> blocked = new ArrayDeque<>(0);
 
+  /** Groups whose encoded push was given up, and which have sent none since. Oldest first. */
+  private final ArrayDeque<Subscription> passedOver = new ArrayDeque<>(0);
+
   private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
@@ -225,7 +228,27 @@ public final class Console {
     }
   }
 
+  /** A group's push was encoded, but given up before the outlet had room for it. */
+  public void notePassedOver(Subscription group) {
+    if (!passedOver.contains(group)) {
+      passedOver.add(group);
+    }
+  }
+
+  public void noteServed(Subscription group) {
+    passedOver.remove(group);
+  }
+
+  /**
+   * Whether a group that now finds the outlet writable may send its push once that is encoded,
+   * though others have filled the outlet by then. One at a time may, so little is ever queued.
+   */
+  public boolean keepsTurnFor(Subscription group) {
+    return group.equals(passedOver.peek());
+  }
+
   public void forget(Subscription group) {
+    passedOver.remove(group);
     groups.remove(group.id);
     lane.remove(group);
     if (group.blocked) {

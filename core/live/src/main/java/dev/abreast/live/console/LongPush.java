@@ -14,10 +14,14 @@ final class LongPush {
   /** When the node learnt of the revisions in the cut. */
   final long dueSinceMillis;
 
+  /** Whether it goes out as soon as it is encoded, even if the socket is full by then. */
+  final boolean keepsTurn;
+
   /** The JSON of each member, once it is made. */
   byte @Nullable [][] bodies;
 
-  LongPush(Cut cut, long dueSinceMillis) {
+  LongPush(Cut cut, long dueSinceMillis, boolean keepsTurn) {
+    this.keepsTurn = keepsTurn;
     this.cut = cut;
     this.dueSinceMillis = dueSinceMillis;
   }

@@ -250,7 +250,8 @@ public final class Subscription {
   }
 
   private void sendNext(Cursor at, Mailbox from) {
-    if (!console.isWritable()) {
+    boolean hasTurn = longPush != null && longPush.keepsTurn;
+    if (!hasTurn && !console.isWritable()) {
       console.block(this);
       if (longPush != null) {
         noteArrears(at, from);
@@ -295,12 +296,13 @@ public final class Subscription {
     if (!isInArrears
         || cursor == null
         || mailbox == null
-        || (longPush != null && longPush.bodies == null)) {
+        || (longPush != null && (longPush.bodies == null || longPush.keepsTurn))) {
       return;
     }
     if (longPush != null) {
       mailbox.putBack(longPush.cut, longPush.dueSinceMillis);
       longPush = null;
+      console.notePassedOver(this);
     }
     Cut newest = mailbox.peek();
     if (newest != null) {
@@ -338,7 +340,7 @@ public final class Subscription {
   }
 
   private void encodeAside(Cut cut, Cursor at, Mailbox from) {
-    var push = new LongPush(cut, from.takenSinceMillis());
+    var push = new LongPush(cut, from.takenSinceMillis(), console.keepsTurnFor(this));
     longPush = push;
     Supplier<byte[][]> encoder = at.encoder(cut);
     context.slowLane.execute(() -> {
@@ -353,6 +355,7 @@ public final class Subscription {
   }
 
   private void send(Cut cut, byte[][] bodies, Cursor at, Mailbox from) {
+    console.noteServed(this);
     if (!checkBinding()) {
       return;
     }

@@ -139,14 +139,19 @@ final class Runner implements Watches {
     indexed = 0;
   }
 
-  /** The coordinator calls it before each advance, with the groups that use the view. */
+  /**
+   * The coordinator calls it before each advance, with the groups that use the view. Even a client
+   * that holds little needs one, since a single revision can make it greedy.
+   */
   void chooseStandIn(List<Group> groups) {
-    Account least = client;
-    for (int i = 0; i < groups.size() && context.memory.holdsMuch(least); i++) {
+    Account least = null;
+    for (int i = 0; i < groups.size() && (least == null || context.memory.holdsMuch(least)); i++) {
       Account user = groups.get(i).mailbox.subscription.console.account;
-      least = user.bytes() < least.bytes() ? user : least;
+      if (!user.equals(client) && (least == null || user.bytes() < least.bytes())) {
+        least = user;
+      }
     }
-    standIn = least.equals(client) ? null : least;
+    standIn = least;
   }
 
   /**
