@@ -111,6 +111,30 @@ Most of its time was spent waiting for 64 MiB of log, three times. Commits that 
 now bring on checkpoints without adding to the record. Running the nodes without the optimizing compiler saved almost no CPU time, and made
 the runaway query outlast its minute, so that was dropped.
 
+## A firewall, a frozen file system and swapped addresses
+
+The suite missed three bugs of 0.3.0 for want of these faults. They are left out of the default list, because a longer list would change what each seed does.
+Each ran alone at 3 voters and a replica, with `--seed 1`, on a busy machine:
+
+| fault | 0.3.0 | 0.5.0 |
+| --- | --- | --- |
+| `firewall-leader` | no voter took over in 30 s. In an earlier run, at a load average of 200, one did after 18 s | every promise held |
+| `freeze-leader-disk`, under a light load | no voter took over in 30 s | every promise held. Writers paused 7.1 s |
+| `swap-addresses` | no node was ready after two minutes | every promise held |
+
+Four minutes of all three at 5 voters, mixed with cuts and with old and empty disks, broke no promise on 0.5.0.
+
+The first freeze, at 200 commits/s on a 512 MiB heap, did not break 0.3.0: the leader fell silent, and was replaced like a paused one. The likely cause is a
+collection that waited for the thread that hung in a mapped file. So the memory gauge now leaves a frozen node alone, and the manual advises a light load.
+
+Only `firewall-leader` runs in CI, where it adds about 35 s. The freeze needs root and loop devices. With the swap, the new test took 107 s on a busy machine.
+
+## The audit's rule for a costly group
+
+Commit ddde1fd1 took the one costly group out of the check `progress`. A model that had not written it checked that afterwards. It is a loosening: on a record
+of 0.5.0 at CI's load, the old rule fails 17 of that group's 186 moments. But the manual promises a push every 5 s only to an untouched group, so the
+old rule was wrong. `lagging` held in all 201 of the group's moments, and saw its planted bug there. While the load runs, nothing bounds how late that group's next push may be.
+
 ## Other workloads
 
 | run | result |

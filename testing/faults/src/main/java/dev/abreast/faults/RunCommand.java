@@ -33,7 +33,7 @@ final class RunCommand implements Callable<Integer> {
   private int replicas = 2;
 
   @Option(names = "--faults", split = ",", description = "Of: ${COMPLETION-CANDIDATES}.")
-  private List<Fault> faults = List.of(Fault.values());
+  private List<Fault> faults = Fault.usual();
 
   @Option(
       names = "--minutes",
@@ -110,7 +110,15 @@ final class RunCommand implements Callable<Integer> {
   private Cluster start(int voterCount, Path folder, Consumer<String> onFailure)
       throws IOException, InterruptedException {
     Path fakeTime = faults.contains(Fault.CLOCK_JUMP) ? findFakeTime() : null;
-    var options = new ClusterOptions(launcher, voterCount, replicas, port, javaOptions, fakeTime);
+    var options =
+        new ClusterOptions(
+            launcher,
+            voterCount,
+            replicas,
+            port,
+            javaOptions,
+            fakeTime,
+            faults.contains(Fault.FREEZE_LEADER_DISK));
     var cluster = new Cluster(folder, options, onFailure);
     if (!cluster.recover()) {
       cluster.close();

@@ -12,19 +12,30 @@ class ShortRunTest {
   @Test
   void aClusterKeepsItsPromisesThroughEachKindOfFault(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    assertPromisesHold(
+        folder, 16_900, "kill-leader,cut-leader,empty-disk,old-majority,rolling-restart");
+  }
+
+  @Test
+  void aClusterGoesOnWhenNoPeerCanDialItsLeader(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    assertPromisesHold(folder, 16_920, "firewall-leader");
+  }
+
+  private static void assertPromisesHold(Path folder, int port, String faults) {
     int exitCode =
         Faults.execute(
             "run",
             "--launcher=" + Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath(),
             "--dir=" + folder,
-            "--port=16900",
+            "--port=" + port,
             "--java-options=-Xmx512m",
             "--voters=3",
             "--replicas=1",
             "--rate=200",
             "--consoles=50",
             "--seed=1",
-            "--faults=kill-leader,cut-leader,empty-disk,old-majority,rolling-restart");
+            "--faults=" + faults);
     assertThat(exitCode).as("see the output above, and the logs in %s", folder).isZero();
     assertThat(Faults.execute("check", folder.resolve("3-voters/record").toString())).isZero();
   }

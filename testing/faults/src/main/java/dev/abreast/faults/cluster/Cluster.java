@@ -14,13 +14,14 @@ import java.util.function.Consumer;
 /** The nodes of a run, and the network between them. */
 public final class Cluster implements AutoCloseable {
   private static final Duration RECOVERY = Duration.ofMinutes(2);
+  private static final Duration TAKEOVER = Duration.ofSeconds(30);
 
   final List<TestedNode> nodes = new ArrayList<>();
-  final Network network = new Network();
+  final Network network;
   final Consumer<String> onFailure;
 
   private final Path launcher;
-  private final Thread reaper = new Thread(() -> kill(nodes));
+  private final Thread reaper = new Thread(this::endNodes);
 
   /**
    * Plans the nodes, with their data and logs in {@code folder}.
@@ -28,19 +29,28 @@ public final class Cluster implements AutoCloseable {
    * @param onFailure hears, on any thread, of a node that exits by itself or never becomes ready
    */
   public Cluster(Path folder, ClusterOptions options, Consumer<String> onFailure)
-      throws IOException {
+      throws IOException, InterruptedException {
     this.onFailure = onFailure;
     launcher = options.launcher();
-    int size = options.voters() + options.replicas();
-    for (int number = 0; number < size; number++) {
+    network = new Network(options);
+    for (int number = 0; number < options.size(); number++) {
       nodes.add(new TestedNode(number, folder, options, onFailure));
-      for (int from = 0; from < size; from++) {
-        network.route(from, number, options.port(number) + 1);
-        network.route(from, number, options.port(number) + 2);
-      }
     }
+    publishAddresses();
     nodes.forEach(node -> node.listVoters(voters()));
     Runtime.getRuntime().addShutdownHook(reaper);
+    if (options.hasVolumes()) {
+      for (TestedNode node : nodes) {
+        node.volume.mount();
+      }
+    }
+  }
+
+  /** Brings what each node finds when it looks its peers up into line with the network. */
+  void publishAddresses() throws IOException {
+    for (TestedNode node : nodes) {
+      node.resolvePeersTo(network.address(node.number));
+    }
   }
 
   public List<String> urls() {
@@ -54,7 +64,7 @@ public final class Cluster implements AutoCloseable {
 
   /** A number from the first node's status, or 0 if it gives none. */
   public long figure(String field) {
-    return nodes.getFirst().status().get(field) instanceof Long figure ? figure : 0;
+    return nodes.getFirst().figure(field);
   }
 
   /** Heals the network, starts each node that is down, and says whether all became ready. */
@@ -79,6 +89,24 @@ public final class Cluster implements AutoCloseable {
     return false;
   }
 
+  /**
+   * Waits until another voter leads, and all the other nodes are ready and apply new commits. It is
+   * a failure if they don't.
+   */
+  void awaitTakeover(TestedNode stricken) throws InterruptedException {
+    List<TestedNode> others = except(nodes, List.of(stricken));
+    if (!Await.until(TAKEOVER, () -> others.stream().anyMatch(TestedNode::leads))) {
+      onFailure.accept("no voter took over from " + stricken + " in 30 s");
+      return;
+    }
+    long before = others.stream().mapToLong(node -> node.figure("revision")).max().orElseThrow();
+    for (TestedNode node : others) {
+      if (!Await.until(RECOVERY, () -> node.isReady() && node.figure("revision") > before)) {
+        onFailure.accept(node + " does not go on without " + stricken + ": " + node.status());
+      }
+    }
+  }
+
   static List<TestedNode> except(List<TestedNode> nodes, List<TestedNode> others) {
     return nodes.stream().filter(node -> !others.contains(node)).toList();
   }
@@ -93,8 +121,7 @@ public final class Cluster implements AutoCloseable {
 
   TestedNode leader() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 300; attempt++) {
-      Optional<TestedNode> leader =
-          voters().stream().filter(node -> "leader".equals(node.status().get("role"))).findFirst();
+      Optional<TestedNode> leader = voters().stream().filter(TestedNode::leads).findFirst();
       if (leader.isPresent()) {
         return leader.get();
       }
@@ -135,9 +162,22 @@ public final class Cluster implements AutoCloseable {
     }
   }
 
+  /** A process that hangs on a frozen volume can't die, so each is thawed first. */
+  private void endNodes() {
+    for (TestedNode node : nodes) {
+      try {
+        node.volume.thaw();
+        kill(List.of(node));
+        node.volume.unmount();
+      } catch (IOException | InterruptedException failed) {
+        System.out.println("cannot release " + node.volume.root + ": " + failed);
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    kill(nodes);
+    endNodes();
     network.close();
     Runtime.getRuntime().removeShutdownHook(reaper);
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param launcher the {@code abreast} command
  * @param port the first node's; each takes three
  * @param fakeTimeLibrary libfaketime, if clocks are to jump
+ * @param hasVolumes whether each node keeps its data on a file system of its own
  */
 public record ClusterOptions(
     Path launcher,
@@ -16,7 +17,12 @@ public record ClusterOptions(
     int replicas,
     int port,
     String javaOptions,
-    @Nullable Path fakeTimeLibrary) {
+    @Nullable Path fakeTimeLibrary,
+    boolean hasVolumes) {
+  int size() {
+    return voters + replicas;
+  }
+
   int port(int node) {
     return port + 3 * node;
   }

@@ -1,5 +1,7 @@
 package dev.abreast.faults.cluster;
 
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 
 /** What can go wrong in a run. {@link FaultInjector} says how each is made. */
@@ -30,12 +32,27 @@ public enum Fault {
   CHURN,
   CHAOS,
   STALL,
-  SURGE;
+  SURGE,
+  FIREWALL_LEADER,
+  SWAP_ADDRESSES,
+  FREEZE_LEADER_DISK;
 
-  /** Whether it steers the suite's own writers or consoles. */
+  /** Those of a run that names none. The list is fixed, so that a seed keeps its meaning. */
+  public static List<Fault> usual() {
+    return List.copyOf(EnumSet.range(KILL_LEADER, SURGE));
+  }
+
+  /** Whether it steers the suite's own writers or consoles, or waits for their commits. */
   public boolean needsOwnLoad() {
     return switch (this) {
-      case KILL_IN_HOT_COMMIT, KILL_IN_CHECKPOINT, ROLLING_RESTART, STALL, SURGE -> true;
+      case KILL_IN_HOT_COMMIT,
+          KILL_IN_CHECKPOINT,
+          ROLLING_RESTART,
+          STALL,
+          SURGE,
+          FIREWALL_LEADER,
+          FREEZE_LEADER_DISK ->
+          true;
       default -> false;
     };
   }

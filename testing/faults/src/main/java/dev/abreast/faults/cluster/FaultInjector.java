@@ -71,6 +71,8 @@ public final class FaultInjector {
       }
       case CUT_ONE_LINK -> cutOneLink();
       case CUT_REPLICA -> cutOff(List.of(replicaIfAny()), true, true);
+      case FIREWALL_LEADER -> firewall(cluster.leader());
+      case SWAP_ADDRESSES -> swapAddresses();
       case SLOW_LINK -> {
         int megabits = random.nextInt(1, 9);
         sendBallast(SLOW_LINK_BALLAST);
@@ -93,6 +95,7 @@ public final class FaultInjector {
         kill(List.of(node));
         log.accept(node.disk.damage(random));
       }
+      case FREEZE_LEADER_DISK -> freezeDisk(cluster.leader());
       case CHANGE_VOTERS -> changeVoters();
       case CHURN -> {
         sendBallast(CHECKPOINT_BALLAST);
@@ -205,6 +208,27 @@ public final class FaultInjector {
     chance.sleepSeconds(4, 10);
   }
 
+  /** The leader's heartbeats still arrive, on the connections that it dials itself. */
+  private void firewall(TestedNode leader) throws InterruptedException {
+    log.accept("letting no peer dial " + leader);
+    cluster.network.cutDialsTo(leader.number);
+    cluster.awaitTakeover(leader);
+    chance.sleepSeconds(1, 8);
+  }
+
+  /** All nodes start again, and dial the wrong ones until the names follow their addresses. */
+  private void swapAddresses() throws IOException, InterruptedException {
+    List<TestedNode> ring = chance.shuffled(cluster.nodes);
+    kill(ring);
+    log.accept("passing the address of each of " + ring + " to the next");
+    cluster.network.passAddressesOn(ring.stream().map(node -> node.number).toList());
+    wakeAll();
+    Await.until(Duration.ofMinutes(1), () -> ring.stream().noneMatch(it -> it.status().isEmpty()));
+    chance.sleepSeconds(3, 6);
+    log.accept("correcting the names");
+    cluster.publishAddresses();
+  }
+
   /** Gives a node one bad link to all its peers, and another from them. */
   private void degrade(TestedNode node, Supplier<BadLink> kind, String what)
       throws IOException, InterruptedException {
@@ -223,6 +247,14 @@ public final class FaultInjector {
     if (load != null) {
       load.sendBallast(perSecond);
     }
+  }
+
+  private void freezeDisk(TestedNode leader) throws IOException, InterruptedException {
+    log.accept("freezing the file system of " + leader);
+    leader.volume.freeze();
+    cluster.awaitTakeover(leader);
+    chance.sleepSeconds(1, 8);
+    leader.volume.thaw();
   }
 
   /** Makes sure of a saved disk that lacks some commits. Often it is from long ago. */

@@ -35,7 +35,9 @@ public final class MemoryGauge implements AutoCloseable {
         TestedNode node = cluster.nodes.get(turn % cluster.nodes.size());
         Process process = node.process();
         // jcmd's signal would end a process that is still starting.
-        if (process != null && node.isReady() && process.isAlive()) {
+        // A collection waits for a thread that hangs in a mapped file, and so pauses the whole
+        // node.
+        if (process != null && node.isReady() && !node.volume.isFrozen() && process.isAlive()) {
           long bytes = heldBytes(node, process.pid());
           if (process.isAlive()) {
             onSample.accept(new MemorySample(node + "/" + process.pid(), bytes));

@@ -23,10 +23,14 @@ final class TestedNode extends NodeProcess {
   final String address;
   final Disk disk;
 
+  /** Mounted only if the options ask for volumes. */
+  final Volume volume;
+
   /** Whether the cluster counts it as a voter. */
   volatile boolean votes;
 
   private final Path clock;
+  private final Path hosts;
   private final Consumer<String> onFailure;
 
   TestedNode(int number, Path folder, ClusterOptions options, Consumer<String> onFailure)
@@ -37,12 +41,14 @@ final class TestedNode extends NodeProcess {
     this.onFailure = onFailure;
     votes = number < options.voters();
     address = Network.HOST + ":" + options.port(number);
-    disk = new Disk(data, folder.resolve(name + ".old"));
+    volume = new Volume(folder.resolve(name + ".volume"));
+    disk =
+        new Disk(
+            options.hasVolumes() ? volume.root.resolve("data") : data,
+            folder.resolve(name + ".old"));
+    command().set(command().indexOf("--data") + 1, disk.data().toString());
     clock = folder.resolve(name + ".clock");
-    Path hosts =
-        Files.writeString(
-            folder.resolve(name + ".hosts"),
-            Network.address(number) + " " + Network.HOST + "\n127.0.0.1 localhost\n");
+    hosts = folder.resolve(name + ".hosts");
     command().addAll(List.of("--advertise", address, "--client-url", url));
     Map<String, String> environment = builder.environment();
     environment.put(
@@ -103,8 +109,16 @@ final class TestedNode extends NodeProcess {
 
   /** Sets the time of day this far from the true one, within a second. */
   void setClock(long offsetSeconds) throws IOException {
-    Path draft = clock.resolveSibling(name + ".clock.draft");
-    Files.move(Files.writeString(draft, "%+d\n".formatted(offsetSeconds)), clock, ATOMIC_MOVE);
+    replace(clock, "%+d\n".formatted(offsetSeconds));
+  }
+
+  /** Sets the answer to the node's next look-ups of {@link Network#HOST}. */
+  void resolvePeersTo(String ip) throws IOException {
+    replace(hosts, ip + " " + Network.HOST + "\n127.0.0.1 localhost\n");
+  }
+
+  private static void replace(Path file, String text) throws IOException {
+    Files.move(Files.writeString(Path.of(file + ".draft"), text), file, ATOMIC_MOVE);
   }
 
   /** The fields of {@code /v1/status}; none if the node does not answer. */
@@ -112,6 +126,15 @@ final class TestedNode extends NodeProcess {
     return get("/v1/status").map(ValueJson::decode).orElse(null) instanceof Map<?, ?> map
         ? map
         : Map.of();
+  }
+
+  /** A number from its status, or 0 if it gives none. */
+  long figure(String field) {
+    return status().get(field) instanceof Long figure ? figure : 0;
+  }
+
+  boolean leads() {
+    return "leader".equals(status().get("role"));
   }
 
   boolean isReady() {
