@@ -93,7 +93,7 @@ final class RunningNode implements Replication {
       folder.mendEpoch();
       if (votes) {
         new Strikes(folder).requireFewerThanTwo();
-        new FormerVoterMark(folder).clear();
+        new FormerVoterMark(folder).clear(config.voters().size() == 1);
       }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.

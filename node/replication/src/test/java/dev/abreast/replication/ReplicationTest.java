@@ -175,6 +175,25 @@ class ReplicationTest {
     }
   }
 
+  @Test
+  void aFormerVoterThatHasRunAsAReplicaNeverLeadsAlone() throws Exception {
+    Replication first = startVoters(1);
+    Address founder = voters.getFirst();
+    awaitReady();
+    Address other = Ports.free();
+    voters.add(other);
+    Replication second = start(other);
+    await(() -> first.addVoter(other).handle((_, failure) -> failure == null).join());
+    awaitReady();
+    await(() -> second.removeVoter(founder).handle((_, failure) -> failure == null).join());
+    stop(founder);
+    start(founder, List.of(other));
+    await(() -> Files.exists(data(founder).resolve("raft/former-voter")));
+    stop(founder);
+
+    assertThatThrownBy(() -> start(founder, List.of(founder))).hasMessageContaining("only voter");
+  }
+
   /** With one log and one revision, only the digest tells them apart. Any of them may lead. */
   @Test
   void aVoterWithOtherRowsIsOutvotedBeforeItServesAnybody() throws Exception {

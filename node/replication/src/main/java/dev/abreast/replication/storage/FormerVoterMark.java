@@ -30,7 +30,17 @@ public final class FormerVoterMark {
     }
   }
 
-  public void clear() throws IOException {
+  /**
+   * For a node that starts as a voter. As a replica it has stored the cluster's epoch, so if its
+   * old log led alone, nothing would show that the cluster has gone on without it.
+   *
+   * @param isAlone whether it was told that it is the only voter
+   */
+  public void clear(boolean isAlone) throws IOException {
+    if (isAlone && Files.exists(file)) {
+      throw new IOException(
+          "this node has been a replica since it last voted, so it can't be the only voter. Name the cluster's voters in --voters, or found a new cluster on this folder with 'abreast recover'");
+    }
     Files.deleteIfExists(file);
   }
 }
