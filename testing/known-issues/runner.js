@@ -24,6 +24,7 @@ function fitForCi() {
 
 /** Runs one script, prints its outcome, and says whether that is as expected. */
 async function judge(script, port) {
+  const dependsOnTiming = isMarked(script, "Depends on timing.");
   const log = path.join(logs, `${script.replace("/", "-")}.log`);
   const out = fs.openSync(log, "w");
   const began = Date.now();
@@ -35,7 +36,7 @@ async function judge(script, port) {
   const [code] = await once(child, "exit");
   fs.closeSync(out);
   const outcome = ["did not show its bug", "failed as expected"][code] ?? "could not be set up";
-  const isExpected = code === 1 || isMarked(script, "Depends on timing.");
+  const isExpected = code === 1 || dependsOnTiming;
   const seconds = Math.round((Date.now() - began) / 1000);
   console.log(`${isExpected ? "" : "UNEXPECTED: "}${script} ${outcome} (${seconds} s)`);
   if (!isExpected) console.log(fs.readFileSync(log, "utf8"));
