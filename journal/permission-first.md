@@ -30,6 +30,15 @@ Waiting is the wrong tool for a permission that lies beyond the row: if it turns
   and leave only the closing edge for later, so a part with no new vertex needs a probe too.
 - Putting a subquery first in its `AND` is not enough under an `OR`, since a view runs every subquery of a condition before any of it. So the permission is copied into a condition of its own.
 
+### Flags go first again
+
+The probes and the copy [refused ordinary work](bugs/probe-fills-view.md), because they ran for every row before a selective filter. No order gives both secrecy and the old cost, so the filters are split in two.
+
+- A flag goes first, unless its row is looked up by a single id. It tells one fixed fact about a row, and only through the total work, which is less harm than a refusal. That undoes the exception for `id IN`.
+- Any other filter still waits, since one with a parameter lets a caller halve its way to an exact value, which is worse than a clear refusal. So a probe for each of 400,000 rows can still fill a view,
+  and a write over 6,000 rows with a subquery under an `OR` can still be too expensive. Both have scripts in `testing/known-issues/tenants`. Following a to-one hop in the main plan might mend the first, and was not tried.
+- A view runs a subquery once for the copy and the `OR`. The first try looked it up by identity, and found nothing: the two are equal, but no longer one object when they reach the planner.
+
 ## What remains, and why
 
 - **Counts.** A plan has to come to a row to reject it, so the number of rows shows in time and total work. An index narrows that number to the rows with a value or in a range.
@@ -40,6 +49,6 @@ Waiting is the wrong tool for a permission that lies beyond the row: if it turns
   Its other conditions are left out, since each half would otherwise run its filters on the other's hidden rows. Only costly conditions wait for those, and only if the branch is nearer to the claims than their own row.
 - **A plain filter on a row that a key or one edge from the user accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each.
 - **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
-  For the same reason, a flag is tested before a subquery that is the only permission.
+  For the same reason, a flag is tested before a subquery that is the only permission, and before a probe.
 - **Values that mix claims with parameters, and rows that an earlier clause has compared with the user,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).
 - **A negative cost** on an allowed step could make a path cheapest from any distance, so no answer is right without looking at it.

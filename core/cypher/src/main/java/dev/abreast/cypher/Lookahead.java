@@ -41,7 +41,8 @@ public final class Lookahead {
       Clause.Match pattern, Set<Variable> after, int rank, Set<Variable> shields, int visits) {}
 
   /** A use of some variables' values, which comes once all that it awaits is bound. */
-  private record Use(Set<Variable> reads, Set<Variable> awaits, int rank, boolean isCostly) {}
+  private record Use(
+      Set<Variable> reads, Set<Variable> awaits, int rank, boolean isCostly, boolean thinsRows) {}
 
   private final Clause.Match match;
   private final Permission permission;
@@ -144,7 +145,7 @@ public final class Lookahead {
 
   private boolean isNeeded(Clause.Match part, Use use, boolean isOnce) {
     if (!anchors.containsAll(use.reads)) {
-      return isOnce || use.isCostly || !owned.containsAll(use.reads);
+      return isOnce || use.isCostly || !(use.thinsRows || owned.containsAll(use.reads));
     }
     // An earlier clause may have done no more than compare it with the user, and left the rest to
     // this.
@@ -163,13 +164,15 @@ public final class Lookahead {
                 reads.isEmpty() ? anchorsIn(condition) : reads,
                 permission.waitsFor(condition),
                 permission.rank(condition),
-                Permission.isCostly(condition)));
+                Permission.isCostly(condition),
+                permission.thinsRows(condition)));
       }
     }
     for (PatternVertex node : match.nodes()) {
       Variable vertex = node.variable();
       if (readsEarly && !vertex.isUnnamed()) {
-        uses.add(use(Set.of(vertex), permission.leadingTo(vertex), Integer.MAX_VALUE, false));
+        uses.add(
+            use(Set.of(vertex), permission.leadingTo(vertex), Integer.MAX_VALUE, false, false));
       }
     }
     uses.sort(Comparator.comparingInt(Use::rank));
@@ -182,10 +185,11 @@ public final class Lookahead {
     return found;
   }
 
-  private static Use use(Set<Variable> reads, Set<Variable> waitsFor, int rank, boolean isCostly) {
+  private static Use use(
+      Set<Variable> reads, Set<Variable> waitsFor, int rank, boolean isCostly, boolean thinsRows) {
     Set<Variable> awaits = new HashSet<>(reads);
     awaits.addAll(waitsFor);
-    return new Use(reads, awaits, rank, isCostly);
+    return new Use(reads, awaits, rank, isCostly, thinsRows);
   }
 
   /** It goes where the part joins the rest, since later rows would only repeat it. */

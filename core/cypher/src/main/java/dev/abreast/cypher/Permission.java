@@ -247,7 +247,8 @@ public final class Permission {
     // Of two branches that wait for each other, the one that is there to reject rows goes first.
     boolean rejects =
         !namedById(condition).isEmpty() || reads.stream().allMatch(Variable::isUnnamed);
-    int rank = kind.ordinal() * RANKS_PER_KIND + (rejects ? 0 : reads.size() > 1 ? 1 : 2);
+    boolean isEarly = reads.size() > 1 || (kind == Kind.FILTER && thinsRows(condition));
+    int rank = kind.ordinal() * RANKS_PER_KIND + (rejects ? 0 : isEarly ? 1 : 2);
     if (isCostlyTie(kind) && !readsClaim(condition) && joined.containsAll(reads)) {
       // Hops and keys are the permission of these rows, so plain filters may thin them first.
       rank = Kind.FILTER.ordinal() * RANKS_PER_KIND + (kind == Kind.COSTLY_TIE ? 3 : 4);
@@ -301,13 +302,6 @@ public final class Permission {
     if (tests.values().stream().anyMatch(test -> isCostlyTie(test.kind))) {
       Set<Expr> excluded = new HashSet<>(joined);
       excluded.addAll(named);
-      for (Expr condition : conditions) {
-        if (edition.atLeast(Edition.THIRD)
-            && condition instanceof Expr.Binary(var operator, Expr left, _)
-            && operator == BinaryOperator.IN) {
-          excluded.addAll(subjectOfId(left));
-        }
-      }
       int rank = Kind.COSTLY_TIE.ordinal() * RANKS_PER_KIND - 1;
       tests.replaceAll((condition, test) ->
           test.kind == Kind.FILTER
@@ -318,8 +312,18 @@ public final class Permission {
     }
   }
 
+  /**
+   * Whether it is a flag on rows that may be many. It goes before their probes, for the reason that
+   * it goes before a costly tie, and so before the other filters, which wait for those.
+   */
+  boolean thinsRows(Expr condition) {
+    return edition.atLeast(Edition.THIRD)
+        && isFlag(condition)
+        && Collections.disjoint(untrustedIn(condition), named);
+  }
+
   /** Whether it only asks if one property is true, false or null. */
-  private static boolean isFlag(Expr condition) {
+  public static boolean isFlag(Expr condition) {
     return switch (condition) {
       case Expr.Property(Variable _, _) -> true;
       case Expr.Unary(_, Expr operand) -> isFlag(operand);

@@ -50,6 +50,58 @@ final class CheapPermissionTest {
     }
   }
 
+  @Test
+  void aFlagGoesBeforeAProbeOfEachRow() {
+    String match =
+        "MATCH (:User {id: $auth.sub})-[:USES]->()<-[:AT]-(l:Load)"
+            + "-[:FROM]->(d:Depot {carrier: $auth.sub}) WHERE l.late";
+    try (Graph graph = depots()) {
+      for (String each : List.of(match, match + " AND l.ref < 'S'")) {
+        assertThat(workOf(query(each), graph, 2)).isLessThan(workWithoutClaims(each, graph, 2) * 2);
+      }
+    }
+  }
+
+  @Test
+  void aFlagGoesBeforeASubqueryInAWrite() {
+    String may =
+        "EXISTS { (:User {id: $auth.sub})-[:USES]->(d)<-[:AT]-(t)"
+            + " WHERE none(i IN range(1000, 2000) WHERE i = d.id) }";
+    try (Graph graph = depots()) {
+      long now = 0;
+      for (String where :
+          List.of(
+              "(t.late AND " + may + ") OR $auth.sub = 'root'",
+              "(t.ref =~ 'R.*' AND " + may + " AND t.late) OR $auth.sub = 'root'",
+              "t.id IN range(0, 999) AND t.late AND " + may)) {
+        Member write = query("MATCH (t:Truck) WHERE " + where + " SET t.seen = true");
+        now += 10_000;
+        assertThat(graph.apply(now, Commit.of(new Change.Cypher(write))))
+            .as(where)
+            .isInstanceOfSatisfying(
+                Committed.class,
+                done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(2L)));
+      }
+    }
+  }
+
+  @Test
+  void aSubqueryUnderAnOrRunsOnceForARow() {
+    String match =
+        "MATCH (l:Load) WHERE (l.ref ENDS WITH '00' AND EXISTS {"
+            + " (:User {id: $auth.sub})-[:MAY_SEE]->()-[:ROUTE*0..99]->()<-[:AT]-(l) })"
+            + " OR $auth.sub = 'root'";
+    try (Graph graph = depots()) {
+      assertThat(workOf(query(match), graph, 9))
+          .isLessThan(workWithoutClaims(match, graph, 9) * 3 / 2);
+    }
+  }
+
+  private static long workWithoutClaims(String match, Graph graph, long count) {
+    String text = query(match).query().replace("$auth.sub", "$sub");
+    return workOf(new Member(text, Map.of("sub", "bolt")), graph, count);
+  }
+
   private static Member query(String match) {
     return new Member(match + " RETURN count(*)", Map.of("auth.sub", "bolt"));
   }
@@ -76,10 +128,13 @@ final class CheapPermissionTest {
     changes.add(link(user, "MAY_SEE", depot(0)));
     for (int i = 0; i < DEPOTS; i++) {
       changes.add(link(depot(i), "ROUTE", depot(i + 1)));
+      changes.add(link(user, "USES", depot(i)));
     }
     for (int i = 0; i < EACH; i++) {
       for (VertexId vertex : List.of(new VertexId("Load", i), new VertexId("Truck", i))) {
-        changes.add(new Change.Put(vertex, Update.setting(Map.of("ref", "R" + i))));
+        Map<String, Object> values = Map.of("ref", "R" + i, "late", i % 500 == 0);
+        changes.add(new Change.Put(vertex, Update.setting(values)));
+        changes.add(link(vertex, "FROM", depot(i + 2)));
         changes.add(link(vertex, "AT", depot(i)));
       }
     }

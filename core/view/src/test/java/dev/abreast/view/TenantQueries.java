@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Random queries of the tenant "bolt" about loads, with each way of writing its permission. */
 final class TenantQueries {
@@ -22,7 +23,13 @@ final class TenantQueries {
    * and {@code test} for the part of the permission that is written among the other conditions. A
    * {@code FILTER} in that is one more of those.
    */
-  private record Form(String match, String test) {}
+  private record Form(String match, String test) {
+    /** Whether it needs no subquery, loop or probe. */
+    boolean isPlain() {
+      return Stream.of("EXISTS", "any(", "->").noneMatch(test::contains)
+          && !match.contains("[:KNOWS]");
+    }
+  }
 
   private static final List<Form> FORMS =
       List.of(
@@ -88,6 +95,7 @@ final class TenantQueries {
               "c.name = $auth.carrier"),
           new Form("MATCH " + NEAR + ", (d)<-[:RUNS]-(c:Carrier {name: $auth.carrier})", ""),
           new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
+          new Form("MATCH LOAD", "((FILTER AND l.fragile AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),
           new Form("MATCH LOAD WITH l", "($auth.sub = 'root' OR (FILTER AND " + OWN + "))"),
           new Form(
@@ -146,11 +154,11 @@ final class TenantQueries {
     for (int i = random.nextInt(3); i >= 0; i--) {
       tests.add(pick(FILTERS));
     }
-    // Over a whole label, a flag goes before a subquery, and the work tells how many rows have it.
-    if ((load.contains("$id") || tests.contains(BY_IDS))
-        && !form.match.contains("LOAD WITH")
-        && random.nextBoolean()) {
-      tests.add("l.late");
+    // Over many rows a flag goes before a subquery or a probe, and the work tells how many have it.
+    // So those get one that is the same in both graphs.
+    boolean hidesFlag = load.contains("$id") || (tests.contains(BY_IDS) && form.isPlain());
+    if (random.nextBoolean()) {
+      tests.add(hidesFlag && !form.match.contains("LOAD WITH") ? "l.late" : "l.fragile");
     }
     if (form.match.contains("[e:") && random.nextBoolean()) {
       tests.add("e.bay > $least");

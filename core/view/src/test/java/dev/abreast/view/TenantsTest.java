@@ -239,6 +239,7 @@ final class TenantsTest {
       values.put(
           "price", isLarge && number % 4 == 0 ? "free" : (Object) (long) random.nextInt(100));
       values.put("late", random.nextBoolean());
+      values.put("fragile", number % 3 > 0);
       values.put("due", random.nextBoolean() ? 0 : LATER);
       values.put("note", "x".repeat(isLarge ? 100_000 : random.nextInt(5)));
       values.put(

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,14 +31,19 @@ final class Alternatives {
 
   private long copied;
 
-  /** The conditions, with its permission before each OR that holds more than that. */
-  List<Expr> withPermissions(List<Expr> conditions, Function<Expr, Role> roles) {
+  /**
+   * The conditions, with its permission before each OR that holds more than that.
+   *
+   * @param flags the operands that go before a costly permission, which would else run for all rows
+   */
+  List<Expr> withPermissions(
+      List<Expr> conditions, Function<Expr, Role> roles, Predicate<Expr> flags) {
     List<Expr> all = new ArrayList<>();
     for (Expr written : conditions) {
       boolean hasPermission = written instanceof Expr.Or && isTie(written, roles);
-      Expr condition = hasPermission ? inOrder(written, roles) : written;
+      Expr condition = hasPermission ? inOrder(written, roles, flags) : written;
       if (hasPermission && copied < MOST_COPIED_PARTS) {
-        Expr permission = permissionIn(condition, roles);
+        Expr permission = permissionIn(condition, roles, flags);
         if (!permission.equals(condition)) {
           copied += Parts.of(permission).count();
           all.add(permission);
@@ -51,32 +58,52 @@ final class Alternatives {
     return roles.apply(test).compareTo(Role.STEERED_TIE) <= 0;
   }
 
+  private static boolean isCostlyTie(Expr test, Function<Expr, Role> roles) {
+    return Permission.isCostly(test) && isTie(test, roles);
+  }
+
   /** An AND under an OR is evaluated in order, so its operands go by their roles. */
-  private static Expr inOrder(Expr test, Function<Expr, Role> roles) {
-    Stream<Expr> operands = test.children().stream().map(each -> inOrder(each, roles));
+  private static Expr inOrder(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
+    Stream<Expr> operands = test.children().stream().map(each -> inOrder(each, roles, flags));
     return switch (test) {
       case Expr.Or _ -> new Expr.Or(operands.toList());
-      case Expr.And _ ->
-          new Expr.And(
-              operands
-                  .map(each -> Map.entry(roles.apply(each), each))
-                  .sorted(Map.Entry.comparingByKey())
-                  .map(Map.Entry::getValue)
-                  .toList());
+      case Expr.And _ -> {
+        List<Expr> sorted =
+            operands
+                .map(each -> Map.entry(roles.apply(each), each))
+                .sorted(Map.Entry.comparingByKey())
+                .map(Map.Entry::getValue)
+                .toList();
+        List<Expr> plain = sorted.stream().takeWhile(each -> !isCostlyTie(each, roles)).toList();
+        List<Expr> rest = sorted.subList(plain.size(), sorted.size());
+        yield new Expr.And(
+            Stream.of(
+                    plain.stream(),
+                    rest.stream().filter(flags),
+                    rest.stream().filter(flags.negate()))
+                .flatMap(Function.identity())
+                .toList());
+      }
       default -> test;
     };
   }
 
-  private static Expr permissionIn(Expr test, Function<Expr, Role> roles) {
+  private static Expr permissionIn(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
     if (!(test instanceof Expr.Or || test instanceof Expr.And)) {
       return test;
     }
-    List<Expr> operands = test.children().stream().map(each -> permissionIn(each, roles)).toList();
+    List<Expr> operands =
+        test.children().stream().map(each -> permissionIn(each, roles, flags)).toList();
     if (test instanceof Expr.Or) {
       return new Expr.Or(operands);
     }
     Role best = operands.stream().map(roles).min(Comparator.naturalOrder()).orElseThrow();
+    boolean keepsFlags =
+        operands.stream().anyMatch(each -> isCostlyTie(each, roles) && roles.apply(each) == best);
     // It stays an AND, whose operands are tested for being booleans as they were.
-    return new Expr.And(operands.stream().filter(each -> roles.apply(each) == best).toList());
+    return new Expr.And(
+        operands.stream()
+            .filter(each -> roles.apply(each) == best || (keepsFlags && flags.test(each)))
+            .toList());
   }
 }

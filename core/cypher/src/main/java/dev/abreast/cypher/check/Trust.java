@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.Edition;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -72,14 +73,22 @@ final class Trust {
       return conditions;
     }
     Set<Expr> sources = new HashSet<>(trusted);
+    Set<Variable> named = new HashSet<>();
     for (Expr condition : conditions) {
+      named.addAll(Permission.subjectsOfId(condition));
       // Such as the user, whom a claim names.
       if (Parts.freeVariables(condition).size() == 1
           && Parts.of(condition).anyMatch(this::isClaim)) {
         sources.addAll(Permission.subjectsOfId(condition));
       }
     }
-    return alternatives.withPermissions(conditions, test -> role(test, sources));
+    return alternatives.withPermissions(
+        conditions,
+        test -> role(test, sources),
+        test ->
+            Permission.isFlag(test)
+                && role(test, sources) == Alternatives.Role.FIXED
+                && Collections.disjoint(Parts.freeVariables(test), named));
   }
 
   private Alternatives.Role role(Expr test, Set<Expr> sources) {

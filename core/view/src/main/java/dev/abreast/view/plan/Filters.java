@@ -15,9 +15,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -36,6 +38,9 @@ final class Filters {
 
   /** The variables that the next step binds. */
   private final List<Variable> reached = new ArrayList<>();
+
+  /** An OR and the copy of its permission hold the same subqueries, which run only once. */
+  private final Map<Expr, Typed> answered = new HashMap<>();
 
   /** Tests of the next lookup that follow from conditions which it can't test itself. */
   private List<Condition> fenced = List.of();
@@ -243,7 +248,10 @@ final class Filters {
     if (probed != null) {
       return Subqueries.probe((Expr.Subquery) condition, probed, flow);
     }
-    return new Expressions(flow).compile(condition).code().failingIf(!Syntax.isBoolean(condition));
+    flow.answered = answered;
+    Code code = new Expressions(flow).compile(condition).code();
+    flow.answered = null;
+    return code.failingIf(!Syntax.isBoolean(condition));
   }
 
   /** Conditions that may be tested together, by the kind of step that they need. */

@@ -43,6 +43,9 @@ final class Flow {
   /** The lookup whose own conditions are being compiled, if any. */
   @Nullable LookupStep testing;
 
+  /** While a condition is being compiled, the subqueries that its clause has run so far. */
+  @Nullable Map<Expr, Typed> answered;
+
   /** Whether a {@linkplain Derivations derived} value is being compiled. */
   boolean isDeriving;
 

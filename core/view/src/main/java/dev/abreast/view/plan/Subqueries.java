@@ -58,10 +58,19 @@ final class Subqueries {
     if (body.imports().stream().anyMatch(each -> flow.binding(each) instanceof Binding.Local)) {
       return inLoop(subquery, flow);
     }
+    var answered = flow.answered;
+    Typed earlier = answered == null ? null : answered.get(subquery);
+    if (earlier != null) {
+      return earlier;
+    }
     Flow inner = flow.subquery(true);
     JoinStep join = open(body, Text.of(subquery), flow, inner);
     new Clauses(inner).plan(body.clauses());
-    return outcome(subquery, join, flow, inner);
+    Typed answer = outcome(subquery, join, flow, inner);
+    if (answered != null) {
+      answered.put(subquery, answer);
+    }
+    return answer;
   }
 
   /** The EXISTS of a {@link dev.abreast.cypher.Lookahead.Probe}. */
