@@ -45,13 +45,24 @@ final class PointedLogs {
   static Map<String, Consumer<RecordedLog>> all() {
     return new TreeMap<>(
         Map.of(
-            "statements", PointedLogs::statements,
-            "reused names", PointedLogs::reusedNames,
-            "reserved names", PointedLogs::reservedNames,
-            "small heap", PointedLogs::smallHeap,
-            "long work", PointedLogs::longWork,
-            "order and stages", PointedLogs::orderAndStages,
-            "definitions", PointedLogs::definitions));
+            "statements",
+            PointedLogs::statements,
+            "reused names",
+            PointedLogs::reusedNames,
+            "reserved names",
+            PointedLogs::reservedNames,
+            "small heap",
+            PointedLogs::smallHeap,
+            "long work",
+            PointedLogs::longWork,
+            "order and stages",
+            PointedLogs::orderAndStages,
+            "definitions",
+            PointedLogs::definitions,
+            "permissions",
+            TenantLogs::permissions,
+            "shares",
+            TenantLogs::shares));
   }
 
   private static void statements(RecordedLog log) {

@@ -1,0 +1,76 @@
+package dev.abreast.graph;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link PointedLogs} of consoles' commits: their shares, and their permissions' steps. */
+final class TenantLogs {
+  private static final String MAY_SEE = "(:User {id: $auth.sub})-[:MAY_SEE]->()<-[:AT]-";
+  private static final String SEEN = "EXISTS { " + MAY_SEE + "(l) }";
+
+  private static final List<String> PERMISSIONS =
+      List.of(
+          "(l:Load {carrier: $auth.carrier}) WHERE FILTER",
+          MAY_SEE + "(l:Load) WHERE FILTER",
+          MAY_SEE + "(l:Load)<-[:OWNS]-(c:Carrier {name: $auth.carrier}) WHERE FILTER",
+          "(:Depot {id: 1})<-[:AT]-(l:Load)<-[:OWNS]-(c) WHERE FILTER AND c.name = $auth.carrier",
+          "(l:Load) WHERE FILTER AND " + SEEN,
+          "(l:Load) WHERE l.id IN [1, 2, 3] AND FILTER AND " + SEEN,
+          "(l:Load) WHERE (FILTER AND " + SEEN + ") OR $auth.sub = 'root'",
+          "(l:Load) WHERE (FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
+          "(l:Load {carrier: $auth.carrier}), (d:Depot {owner: $auth.carrier}) WHERE FILTER",
+          "(u:User {id: $auth.sub}), (l:Load) WHERE l.id <> u.id MATCH (u)-->()<-[:AT]-(l) WHERE FILTER");
+
+  private static final List<String> FILTERS =
+      List.of("l.late", "l.id > 20", "any(x IN range(1, 9) WHERE x = l.id)", "9 / (l.id - 3) > 0");
+
+  private TenantLogs() {}
+
+  static void permissions(RecordedLog log) {
+    log.run(
+        """
+        UNWIND [0, 1] AS i WITH i, ['bolt', 'acme'][i] AS name
+        CREATE (c:Carrier {id: i, name: name}), (:User {id: name})-[:MAY_SEE]->(d:Depot {id: i, owner: name})
+        WITH i, name, c, d UNWIND range(0, 39) AS n
+        CREATE (c)-[:OWNS]->(:Load {id: 2 * n + i, carrier: name, late: n % 5 = 0})-[:AT]->(d)
+        """);
+    Map<String, @Nullable Object> claims = Map.of("auth.sub", "bolt", "auth.carrier", "bolt");
+    for (String permission : PERMISSIONS) {
+      for (String filter : FILTERS) {
+        String match = "MATCH " + permission.replace("FILTER", filter);
+        log.guard(new Guard.Some(new Member(match + " RETURN l", claims)));
+        log.run(match + " SET l.seen = coalesce(l.seen, 0) + 1 RETURN count(*)", claims);
+      }
+    }
+  }
+
+  static void shares(RecordedLog log) {
+    log.limitBytes = 4 << 20;
+    Commit slow = cypher("UNWIND range(1, 20000) AS i RETURN sum(i * i)");
+    flood(log, 300, _ -> slow);
+    log.pass(10_000);
+    flood(log, 800, i -> Commit.of().withRetryKey(new RetryKey("w".repeat(200) + i, 1)));
+    Commit large = cypher("RETURN reduce(s = 'x', i IN range(1, 13) | s + s)");
+    flood(log, 6000, i -> large.withRetryKey(new RetryKey("desk", 1 + i)));
+  }
+
+  /** One subject makes most of the commits, and another the rest. */
+  private static void flood(RecordedLog log, int count, IntFunction<Commit> commit) {
+    for (int i = 0; i < count; i++) {
+      log.pass(10);
+      byte[] encoded = CommitCodec.encode(commit.apply(i));
+      log.entry(List.of(Envelope.withSubject(encoded, i % 50 == 0 ? "bob" : "ann")));
+    }
+  }
+
+  private static Commit cypher(String text) {
+    return Commit.of(new Change.Cypher(new Member(text)));
+  }
+}
