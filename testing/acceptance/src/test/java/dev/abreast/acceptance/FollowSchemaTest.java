@@ -3,6 +3,7 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -148,6 +149,47 @@ class FollowSchemaTest extends WithDatabase {
       database.execute("UPDATE fees SET price = old * 100");
       database.execute("ALTER TABLE fees DROP price; ALTER TABLE fees RENAME old TO price");
       expectStop(follow(), "public.fees.price has");
+    }
+  }
+
+  @Test
+  void aLargeValueThatWasNotSentHidesNoLentName() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, raw text, body text);
+        INSERT INTO docs SELECT 1, string_agg(md5(i::text), ''), 'old' FROM generate_series(1, 200) i\
+        """);
+    Files.writeString(
+        shell.folder.resolve("docs.json"),
+        "{\"tables\":{\"public.docs\":{\"label\":\"docs\",\"properties\":{\"body\":\"body\"}}}}");
+    follow("--mapping", "docs.json").awaitOutput("Following").process().destroyForcibly().waitFor();
+    String swap =
+        "ALTER TABLE docs RENAME body TO t; ALTER TABLE docs RENAME raw TO body; ALTER TABLE docs RENAME t TO raw";
+    for (String change : List.of(swap, "UPDATE docs SET raw = 'new'", swap)) {
+      database.execute(change);
+    }
+    expectStop(follow(), "public.docs has other values");
+  }
+
+  @Test
+  void anAuditLetsAMigrationTakeItsTablesInAnyOrder() throws Exception {
+    database.execute(SCHEMA + "; CREATE TABLE vans (id int PRIMARY KEY, mood mood)");
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    for (List<String> order : List.of(List.of("vans", "trucks"), List.of("trucks", "vans"))) {
+      String add = "ALTER TYPE mood ADD VALUE '" + order.getFirst();
+      database.execute(add + "1';" + add + "2'");
+      Program follower;
+      try (Connection open = database.connect();
+          Statement statement = open.createStatement()) {
+        statement.execute("BEGIN; LOCK " + order.getFirst());
+        follower = follow();
+        String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        Shell.await(() -> !database.value(waiting).equals("0"));
+        statement.execute(
+            "SELECT pg_sleep(1.5); LOCK " + order.getLast() + ";" + STEP + "; COMMIT");
+      }
+      awaitRows(follower, STEPS, order.getFirst().equals("vans") ? "[[1]]" : "[[2]]");
+      follower.process().destroyForcibly().waitFor();
     }
   }
 

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Audit implements RowChanges {
   private static final long WAIT_MILLIS = 250;
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final int CHECK_TRANSACTIONS = 10_000;
   private static final int PAGE_CHARS = 4 << 20;
 
@@ -83,10 +84,30 @@ final class Audit implements RowChanges {
     doubts.added().values().forEach(name -> read.add(table(name)));
     // The lock comes first, since a snapshot from before a rewrite would see no rows.
     connection.setAutoCommit(false);
-    Postgres.execute(
-        connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; " + Rows.lock(read));
+    lock(read);
     snapshot = Snapshot.of(connection);
     watch.check();
+  }
+
+  /**
+   * It lets go of all tables whenever one is busy, before PostgreSQL looks for a deadlock. A
+   * migration that takes them in another order would else be aborted.
+   */
+  private void lock(Set<Table> read) throws SQLException {
+    while (true) {
+      try {
+        Postgres.execute(
+            connection,
+            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout = 0"
+                .formatted(WAIT_MILLIS, Rows.lock(read)));
+        return;
+      } catch (SQLException e) {
+        if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
+          throw e;
+        }
+        connection.rollback();
+      }
+    }
   }
 
   /**
@@ -198,10 +219,24 @@ final class Audit implements RowChanges {
                 throw otherValues(table.relation.name() + "." + table.columns.get(place).name());
               }
             }
+            compareUnsent(table, sent, row, places);
           }
         });
+    comparePage(table);
     if (missing.get() != 0) {
       throw otherValues("the key of " + table.relation.name());
+    }
+  }
+
+  /** A large value may have been left out because it was another column's. */
+  private void compareUnsent(
+      Table table, StreamedRows.Row sent, @Nullable Object[] row, List<Integer> doubted) {
+    Object origin = sent.origin();
+    if (origin != null && !doubted.stream().allMatch(sent::isSent)) {
+      for (int place = 0; place < row.length; place++) {
+        row[place] = doubted.contains(place) && !sent.isSent(place) ? row[place] : Table.UNCHANGED;
+      }
+      compareWithGraph(table, origin, row);
     }
   }
 
@@ -307,7 +342,9 @@ final class Audit implements RowChanges {
   }
 
   private void require(boolean holds, Table table) {
-    if (!holds) {
+    if (!holds && !isRewritten(table) && !doubts.isOfAllRows()) {
+      throw otherValues(table.relation.name());
+    } else if (!holds) {
       String cause =
           isRewritten(table)
               ? "a partition of %s has been rewritten, and the rows differ from those that PostgreSQL sent, as after it was unlogged for a time"
