@@ -14,7 +14,7 @@ As a replica it stored the cluster's epoch beside its old log. The lower epoch h
 
 ## Fix
 
-A folder with the mark of a former voter doesn't start as the only voter. With a longer list, the restart rules make it hear the others. `recover` removes the mark.
+A folder with the mark of a former voter doesn't start as the only voter. With a longer list, the restart rules make it hear the others. `recover` removes the mark. At first any start with a longer list removed it too, and a tester of this fix, a model, got past it so. It now goes only once the node is ready as a voter, which is checked every 5 s.
 
 ## Test
 

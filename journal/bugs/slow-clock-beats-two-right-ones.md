@@ -22,4 +22,4 @@ With no earlier agreement, the median counts if most of the running clocks, and 
 
 ## Cost
 
-None.
+Two clocks that are wrong alike now win in that case, as they did in 0.4.0.

@@ -169,6 +169,10 @@ final class GraphHost implements FeedHost {
     }
   }
 
+  void onServingAsVoter() {
+    folderWriter.execute(() -> new FormerVoterMark(folder).clear());
+  }
+
   /** Completes with the cluster's voters if this replica turns out to be one of them. */
   CompletableFuture<List<Address>> listedAsVoter() {
     return listedAsVoter;

@@ -93,7 +93,9 @@ final class RunningNode implements Replication {
       folder.mendEpoch();
       if (votes) {
         new Strikes(folder).requireFewerThanTwo();
-        new FormerVoterMark(folder).clear(config.voters().size() == 1);
+        if (config.voters().size() == 1) {
+          new FormerVoterMark(folder).requireUnset();
+        }
       }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.
@@ -325,6 +327,8 @@ final class RunningNode implements Replication {
     }
     if (voter != null && voter.isOutsider()) {
       foundRemoved.complete(null);
+    } else if (voter != null && ready()) {
+      host.onServingAsVoter();
     }
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(wait));
   }

@@ -190,6 +190,8 @@ class ReplicationTest {
     start(founder, List.of(other));
     await(() -> Files.exists(data(founder).resolve("raft/former-voter")));
     stop(founder);
+    start(founder, List.of(founder, other));
+    stop(founder);
 
     assertThatThrownBy(() -> start(founder, List.of(founder))).hasMessageContaining("only voter");
   }

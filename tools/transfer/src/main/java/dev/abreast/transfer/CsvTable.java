@@ -46,9 +46,13 @@ final class CsvTable {
     return new Reading(syntax, onHeader, onRow).run();
   }
 
-  /** Once it has been read: whether a file quotes every field, though the header doesn't. */
-  boolean quotesUnlikeHeader() {
-    return quotesUnlikeHeader;
+  /** Once it has been read: whether release 0.4.0 may have found other values in it. */
+  boolean wasReadOtherwise() {
+    return quotesUnlikeHeader
+        || (syntax != null
+            && syntax.hasEscapes()
+            && !dialect.hasEscapes()
+            && dialect.comment() != null);
   }
 
   private Syntax findSyntax() throws IOException {

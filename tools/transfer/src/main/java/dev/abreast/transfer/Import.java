@@ -118,9 +118,9 @@ public final class Import {
     for (Source source : sources.subList(vertexSources.size(), sources.size())) {
       changes += source.check();
     }
-    // That decides which fields count, and so the batches. An earlier release cut them otherwise.
-    if (tables.stream().anyMatch(CsvTable::quotesUnlikeHeader)) {
-      fingerprint.append("\nall quoted");
+    // Other values make other batches, so a count from before must not be gone on from.
+    if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
+      fingerprint.append("\nsecond reading");
     }
   }
 

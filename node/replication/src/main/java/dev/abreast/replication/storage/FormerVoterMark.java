@@ -31,16 +31,18 @@ public final class FormerVoterMark {
   }
 
   /**
-   * For a node that starts as a voter. As a replica it has stored the cluster's epoch, so if its
-   * old log led alone, nothing would show that the cluster has gone on without it.
-   *
-   * @param isAlone whether it was told that it is the only voter
+   * For a node that starts as the only voter. As a replica it has stored the cluster's epoch, so if
+   * its old log led alone, nothing would show that the cluster has gone on without it.
    */
-  public void clear(boolean isAlone) throws IOException {
-    if (isAlone && Files.exists(file)) {
+  public void requireUnset() throws IOException {
+    if (Files.exists(file)) {
       throw new IOException(
           "this node has been a replica since it last voted, so it can't be the only voter. Name the cluster's voters in --voters, or found a new cluster on this folder with 'abreast recover'");
     }
+  }
+
+  /** For a node that serves as a voter again. Merely starting as one shows nothing. */
+  public void clear() throws IOException {
     Files.deleteIfExists(file);
   }
 }
