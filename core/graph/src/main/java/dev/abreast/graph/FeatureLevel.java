@@ -17,11 +17,14 @@ public enum FeatureLevel {
   /** The rules of release 0.4.0. */
   THREE,
 
-  /** The rules from release 0.5.0. */
-  FOUR;
+  /** The rules of release 0.5.0. */
+  FOUR,
+
+  /** The rules from release 0.6.0. */
+  FIVE;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = FOUR;
+  public static final FeatureLevel NEWEST = FIVE;
 
   /**
    * The level with this {@link #number}.

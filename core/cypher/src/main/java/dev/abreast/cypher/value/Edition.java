@@ -13,9 +13,12 @@ public enum Edition {
   SECOND,
 
   /** That of feature level 4. */
-  THIRD;
+  THIRD,
 
-  public static final Edition NEWEST = THIRD;
+  /** That of feature level 5. */
+  FOURTH;
+
+  public static final Edition NEWEST = FOURTH;
 
   public boolean atLeast(Edition other) {
     return compareTo(other) >= 0;

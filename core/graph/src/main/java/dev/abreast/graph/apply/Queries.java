@@ -144,6 +144,7 @@ final class Queries {
           case ONE, TWO -> Edition.FIRST;
           case THREE -> Edition.SECOND;
           case FOUR -> Edition.THIRD;
+          case FIVE -> Edition.FOURTH;
         };
     transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }
