@@ -10,6 +10,7 @@ and a comment beside each says what. These have no other entry, and none of thei
 | `--skip-dangling-edges`, `--skip-duplicate-nodes`, `--trim` | Each drops something that the file has, with exit 0 |
 | `--follow-hints` in the benchmark | Hints are random, so the nodes' shares would differ from run to run |
 | `--skip-load` in the benchmark | A new cluster has no graph |
+| `everyMs` and `every` in the clients | Rows would be shown later than they could be ([the client port](client-port.md)) |
 | `-Dabreast.shrunk` | It changes hashes, so such a process shares no data with a normal one |
 
 Options that only choose what a command does or prints, such as `--dry-run`, `--json`, `--drop` and `--replace`, have no such comment.

@@ -127,6 +127,9 @@ export class Client {
    * @returns {Group<Name>}
    */
   watch(members, onState, onError = report, { everyMs = 0, ...others } = {}) {
+    // everyMs saves pushes, and sending those took 46% of a node's socket time; its gain was not
+    // measured. It is off since rows would be shown that much later. Turn it on for a page that
+    // changes faster than anyone reads it. See journal/client-port.md.
     refuseOthers("watch", others);
     const watch = new Watch(this.#session, members, onState, onError, everyMs);
     this.#session.add(watch);

@@ -113,6 +113,9 @@ public final class Client implements AutoCloseable {
    * revision again whenever it turns stale or live. Revisions never go back.
    */
   public Group watch(Map<String, Member> members, Consumer<GroupState> listener) {
+    // A pause saves pushes, and sending those took 46% of a node's socket time; its gain was not
+    // measured. It is off since rows would be shown that much later. Turn it on for a page that
+    // changes faster than anyone reads it. See journal/client-port.md.
     return watch(members, Duration.ZERO, listener);
   }
 
