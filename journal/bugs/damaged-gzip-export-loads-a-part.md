@@ -14,7 +14,7 @@ The JDK takes a bad header for the end of the stream.
 
 ## Fix
 
-The last member must end where the file does. A file that is cut exactly between two members is valid gzip, and is still not noticed.
+The last member must end where the file does. A file that is cut exactly between two members is valid gzip, and needed [a fix of its own](cut-export-loads-as-whole.md).
 
 ## Test
 

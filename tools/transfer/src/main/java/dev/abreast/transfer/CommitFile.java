@@ -29,6 +29,7 @@ final class CommitFile implements Source {
   private final Reach reach;
   private long commits;
   private long changes;
+  private boolean hasMarks;
   private long firstLine = Long.MAX_VALUE;
   private long firstUnrepeatableLine = Long.MAX_VALUE;
 
@@ -71,6 +72,11 @@ final class CommitFile implements Source {
   /** After {@link #check}: the number of the first line that is not blank. */
   long firstLine() {
     return firstLine;
+  }
+
+  /** After {@link #check}: whether it has lines that releases before 0.6.0 count as batches. */
+  boolean hasMarks() {
+    return hasMarks;
   }
 
   TextFile file() {
@@ -170,6 +176,7 @@ final class CommitFile implements Source {
 
   private void forEachLine(Function<Line, Parsed> parser, Consumer<Parsed> out) throws IOException {
     var parsing = new InOrder<List<Parsed>>(chunk -> chunk.forEach(out));
+    var marks = new ExportMarks(file);
     file.read(text -> {
       long number = 0;
       for (String line = text.readLine(); line != null; ) {
@@ -177,7 +184,7 @@ final class CommitFile implements Source {
         for (long chars = 0; line != null && chars < CHUNK_CHARS; line = text.readLine()) {
           number++;
           chars += line.length();
-          if (!line.isBlank()) {
+          if (!line.isBlank() && !marks.take(number, line)) {
             chunk.add(new Line(number, line));
           }
         }
@@ -185,5 +192,7 @@ final class CommitFile implements Source {
       }
     });
     parsing.finish();
+    marks.requireEnded();
+    hasMarks = marks.wereSeen();
   }
 }

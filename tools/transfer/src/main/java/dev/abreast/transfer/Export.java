@@ -1,5 +1,7 @@
 package dev.abreast.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
@@ -54,13 +56,12 @@ public final class Export {
   }
 
   /** Writes JSON Lines, which {@link Import} reads. */
-  public void writeTo(OutputStream out) {
+  public void writeTo(OutputStream out) throws IOException {
     write(out, UnaryOperator.identity());
   }
 
   /** Writes the same as gzip. Each line is a member of the file, so that all cores can compress. */
   public void writeCompressedTo(OutputStream out) throws IOException {
-    out.write(compress(new byte[0])); // A file with no member is not gzip.
     write(out, Export::compress);
   }
 
@@ -80,7 +81,8 @@ public final class Export {
     return line;
   }
 
-  private void write(OutputStream out, UnaryOperator<byte[]> encoding) {
+  private void write(OutputStream out, UnaryOperator<byte[]> encoding) throws IOException {
+    out.write(encoding.apply(lineOf(ExportMarks.FIRST.getBytes(UTF_8))));
     Progress progress = newProgress();
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Line(byte[] bytes, int changes) {}
@@ -94,6 +96,7 @@ public final class Export {
           }
           progress.add(line.changes());
         });
+    out.write(encoding.apply(lineOf(ExportMarks.LAST.getBytes(UTF_8))));
   }
 
   /** How many things have been left out so far, because no request could hold them. */

@@ -122,6 +122,9 @@ public final class Import {
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
     }
+    if (sources.stream().anyMatch(source -> source instanceof CommitFile file && file.hasMarks())) {
+      fingerprint.append("\nwithout marks");
+    }
   }
 
   private void addEdges(Csv csv) throws IOException {

@@ -11,6 +11,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,7 @@ class ExportTest {
   }
 
   @Test
-  void everyLineFitsARequest() {
+  void everyLineFitsARequest() throws IOException {
     put(1000, Collections.nCopies(6000, ""));
     var out = new ByteArrayOutputStream();
     new Export(graph, _ -> {}).writeTo(out);

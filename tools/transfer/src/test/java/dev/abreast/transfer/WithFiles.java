@@ -55,7 +55,9 @@ abstract class WithFiles {
       job.read(batch -> assertThat(graph.apply(0, batch.commit())).isInstanceOf(Committed.class));
       var out = new ByteArrayOutputStream();
       new Export(graph, _ -> {}).writeTo(out);
-      return out.toString(UTF_8);
+      return out.toString(UTF_8)
+          .replace(ExportMarks.FIRST + "\n", "")
+          .replace(ExportMarks.LAST + "\n", "");
     }
   }
 
