@@ -20,7 +20,7 @@ Earlier releases count the marks as batches, so the bookmark of such a file has 
 
 ## Test
 
-`CutExportTest`.
+`CutExportTest`, and `ImportRerunTest.aCountThatIncludesTheFirstLineOfAnExportIsNotGoneOnFrom`.
 
 ## Cost
 

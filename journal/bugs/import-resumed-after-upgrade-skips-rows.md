@@ -14,11 +14,11 @@ This came with the fix for files that quote every field, and was never released.
 
 ## Fix
 
-Such an input has another bookmark, so it starts over or is refused. The next tester found the same for a file with escapes and a `--comment`, whose reading had changed too. That form was checked only by the tester's script.
+Such an input has another bookmark, so it starts over or is refused. The next tester found the same for a file with escapes and a `--comment`, whose reading had changed too.
 
 ## Test
 
-`ImportRerunTest.aCountOfBatchesThatWereCutOtherwiseIsNotGoneOnFrom`
+`ImportRerunTest.aCountOfBatchesThatWereCutOtherwiseIsNotGoneOnFrom` and `aCountOfRowsThatWereReadWithoutTheirEscapesIsNotGoneOnFrom`.
 
 ## Cost
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -111,9 +112,36 @@ class ImportRerunTest extends InShell {
   void aCountOfBatchesThatWereCutOtherwiseIsNotGoneOnFrom() throws Exception {
     Files.writeString(shell.folder.resolve("q.csv"), "\"1\",\"NULL\"\n\"2\",\"b\"\n");
     // As release 0.4.0 names this input.
+    leaveCountOfOne("03b8a5d2-e1de-3f8b-8d73-4f3980fcaa17", "");
+    assertLoadsBoth("--nodes=A=q.csv", "--header=q.csv=id,name", "--null=NULL");
+  }
+
+  @Test
+  void aCountOfRowsThatWereReadWithoutTheirEscapesIsNotGoneOnFrom() throws Exception {
+    Files.writeString(shell.folder.resolve("e.tsv"), "id\ts\n1\ta\\\\b\n% note\n2\t\\N\n");
+    // As release 0.4.0 names this input.
+    leaveCountOfOne("c4c72f7b-2a2c-353c-998d-fba01adb66bb", "");
+    assertLoadsBoth("--nodes=A=e.tsv", "--comment=%");
+  }
+
+  @Test
+  void aCountThatIncludesTheFirstLineOfAnExportIsNotGoneOnFrom() throws Exception {
+    String mark = "{'if':[{'absent':['_Export','%s']}],'do':[]}";
+    String puts = "{'do':[{'put':['A',1]},{'put':['A',2]}]}";
+    write("x.jsonl", 3, List.of(mark.formatted("begins"), puts, mark.formatted("ends"))::get);
+    // As release 0.5.0 names this input.
+    leaveCountOfOne("21f17fe4-bd1b-3d03-b1e7-0b1cdcf2f044", "'x.jsonl'");
+    assertLoadsBoth("x.jsonl");
+  }
+
+  private void leaveCountOfOne(String bookmark, String files) throws Exception {
     commit(
-        "{'put':['_Import','03b8a5d2-e1de-3f8b-8d73-4f3980fcaa17'],'set':{'batches':1,'files':[],'line':0,'run':'r'}}");
-    load("--nodes=A=q.csv", "--header=q.csv=id,name", "--null=NULL").result();
+        "{'put':['_Import','%s'],'set':{'batches':1,'files':[%s],'line':0,'run':'r'}}"
+            .formatted(bookmark, files));
+  }
+
+  private void assertLoadsBoth(String... input) throws Exception {
+    load(input).result();
     assertThat(rows("MATCH (a:A) RETURN count(a)")).isEqualTo("[[2]]");
   }
 
