@@ -424,7 +424,8 @@ public final class ReplicaFeed extends Feed {
     @Override
     public void onExhausted(Set<Reason> refusals, @Nullable String trouble) {
       search = null;
-      if (accepted && refusals.contains(Reason.DIVERGED)) {
+      // Files that were only just loaded may hold the last copy of their commits too.
+      if ((accepted || ring.head().revision() > 0) && refusals.contains(Reason.DIVERGED)) {
         onDiverged("the feed's history does not pass through " + ring.head(), List.of());
         return;
       }

@@ -72,7 +72,7 @@ final class Segment implements Closeable {
     } catch (DamagedFileException e) {
       LOG.warn("{}. Its records have checksums of their own.", e.getMessage());
     }
-    segment.scan(ByteBuffer.wrap(Files.readAllBytes(file)), coveredIndex);
+    segment.scan(Disk.salvage(file, segment.channel), coveredIndex);
     // What a killed process left in the page cache is about to be reported as durable.
     segment.channel.force(false);
     return segment;

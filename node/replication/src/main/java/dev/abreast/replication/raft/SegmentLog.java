@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
@@ -262,7 +261,9 @@ final class SegmentLog implements LogStorage {
     flushingSinceNanos = System.nanoTime();
     Segment segment = open;
     if (segment == null || segment.bytes() >= Segment.FULL_BYTES) {
-      segment = Objects.requireNonNull(spare).join();
+      // The disk may have been full when the spare was due, and have room again now.
+      Segment ready = Objects.requireNonNull(spare).exceptionally(_ -> null).join();
+      segment = ready != null ? ready : Segment.create(folder, nextNumber++);
       open = segment;
       prepareSpare();
     }
@@ -364,7 +365,7 @@ final class SegmentLog implements LogStorage {
     try {
       change.run();
       return true;
-    } catch (IOException | CompletionException e) {
+    } catch (IOException e) {
       onFatal.accept(
           new IOException("Cannot write the log in " + folder + ": " + e.getMessage(), e));
       return false;

@@ -12,7 +12,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -214,7 +216,10 @@ public final class BlockLog {
         revision = block.lastRevision();
       }
       return new End(file, revision, true);
-    } catch (EOFException | DamagedFileException | IllegalArgumentException e) {
+    } catch (FileSystemException | ClosedChannelException e) {
+      // A file that couldn't be opened, or was closed, may be intact.
+      throw e;
+    } catch (IOException | IllegalArgumentException e) {
       return new End(file, revision, false);
     }
   }

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.zip.CRC32C;
 
 /** File calls that do their whole job: all the bytes, and names that survive a power loss. */
 public final class Disk {
+  private static final int PAGE_BYTES = 4096;
   private static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
@@ -32,17 +34,41 @@ public final class Disk {
     return (int) crc.getValue();
   }
 
-  /** Fills {@code into} from {@code position}, and returns it flipped. */
+  /**
+   * Fills {@code into} from {@code position}, and returns it flipped.
+   *
+   * @throws DamagedFileException if the file is too short, or the disk can't read that part
+   */
   public static ByteBuffer read(Path file, FileChannel channel, ByteBuffer into, long position)
       throws IOException {
     for (long at = position; into.hasRemaining(); ) {
-      int count = channel.read(into, at);
+      int count;
+      try {
+        count = channel.read(into, at);
+      } catch (ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        throw new DamagedFileException(file, "it can't be read (" + e.getMessage() + ")");
+      }
       if (count < 0) {
         throw new DamagedFileException(file, "it ends early, at byte " + at);
       }
       at += count;
     }
     return into.flip();
+  }
+
+  /** All of a file whose records have checksums, with zeros for each page that can't be read. */
+  public static ByteBuffer salvage(Path file, FileChannel channel) throws IOException {
+    ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(channel.size()));
+    for (int at = 0; at < all.limit(); at += PAGE_BYTES) {
+      try {
+        read(file, channel, all.slice(at, Math.min(PAGE_BYTES, all.limit() - at)), at);
+      } catch (DamagedFileException _) {
+        // The checksums show whether anything was there.
+      }
+    }
+    return all;
   }
 
   /** Writes all the remaining bytes at {@code position}. */

@@ -139,12 +139,15 @@ class FeedTest {
   }
 
   @Test
-  void aDiskWithAnotherHistoryIsNeverServedAndIsReplaced() {
+  void aDiskWithAnotherHistoryIsNeverServedAndIsSetAside() {
     SimNode replica = settle(2).getFirst();
     Head head = replica.head;
     SimNode wrong = cluster.restart(replica, new Head(head.revision(), 0, head.digest() + 1));
-    cluster.await("the node to be verified", wrong.feed::verified);
-    assertThat(wrong.copiesInstalled).isOne();
+    cluster.await("the verdict", () -> wrong.diverged != null || wrong.feed.verified());
+    assertThat(wrong.feed.verified()).isFalse();
+    assertThat(wrong.copiesInstalled).isZero();
+    SimNode afresh = cluster.restart(wrong, Head.EMPTY);
+    cluster.await("the node to be verified", afresh.feed::verified);
     cluster.settleAndCheck();
   }
 

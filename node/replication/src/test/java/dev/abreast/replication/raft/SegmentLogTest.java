@@ -63,6 +63,18 @@ class SegmentLogTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void aFileThatCouldNotBeMadeAheadOfTimeIsMadeWhenNeeded() throws IOException {
+    long first = LogScan.of(folder, LogPosition.NONE).nextNumber();
+    Files.createDirectory(folder.resolve("%018d.segment.draft".formatted(first)));
+    reopen(LogPosition.NONE);
+    LogEntry entry = append(1, 1, 3).getFirst();
+
+    reopen(LogPosition.NONE);
+    assertThat(log.read(1)).isEqualTo(entry);
+    assertThat(failures).isEmpty();
+  }
+
   /** A power loss keeps any subset of the sectors of the write that it interrupts. */
   @Test
   void aTornWriteKeepsEveryFlushedEntryAndIsNotDamage() throws IOException {

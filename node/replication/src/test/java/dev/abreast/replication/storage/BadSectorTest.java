@@ -1,0 +1,62 @@
+package dev.abreast.replication.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.Graph;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A read that fails is damage. A folder stands for such a file: it opens, and can't be read. */
+class BadSectorTest {
+  @TempDir Path path;
+
+  @Test
+  void anUnreadableCheckpointGivesWayToAnOlderOne() throws IOException {
+    var checkpoints = new Checkpoints(path);
+    checkpoints.write("id", new byte[] {7}, channel -> channel.write(ByteBuffer.allocate(9)));
+    long number = Checkpoints.numberOf(Disk.list(path, ".*").getFirst());
+    Path bad = Files.createDirectory(path.resolve("%018d.checkpoint".formatted(number + 1)));
+    List<Byte> labels = new ArrayList<>();
+
+    assertThat(checkpoints.readNewestIntact(each -> labels.add(each.label()[0])))
+        .hasMessageContaining(bad.toString());
+    assertThat(labels).containsExactly((byte) 7);
+  }
+
+  @Test
+  void unreadableBlocksAreAGap() throws IOException {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph graph = new Graph()) {
+      var log = new BlockLog(folder);
+      Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
+
+      assertThat(log.replayInto(graph).gap()).contains("damaged");
+    }
+  }
+
+  @Test
+  void unreadablePagesAreSalvagedAsZeros() throws IOException {
+    Files.createFile(path.resolve("gives-the-folder-a-size"));
+    try (FileChannel channel = FileChannel.open(path)) {
+      assertThat(Disk.salvage(path, channel).array()).isEqualTo(new byte[(int) channel.size()]);
+    }
+  }
+
+  @Test
+  void aClosedFileIsNotDamaged() throws IOException {
+    FileChannel channel = FileChannel.open(path);
+    channel.close();
+
+    assertThatThrownBy(() -> Disk.read(path, channel, ByteBuffer.allocate(1), 0))
+        .isInstanceOf(ClosedChannelException.class);
+  }
+}
