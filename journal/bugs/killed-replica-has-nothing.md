@@ -20,7 +20,7 @@ always loses served commits.
 
 ## Test
 
-`ReplicationTest.aQuietReplicaHasStoredAllThatItServes`.
+`WholeReplicaTest.aQuietReplicaHasStoredAllThatItServes`.
 
 ## Cost
 

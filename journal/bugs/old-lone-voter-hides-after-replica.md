@@ -18,7 +18,7 @@ A folder with the mark of a former voter doesn't start as the only voter. With a
 
 ## Test
 
-`ReplicationTest.aFormerVoterThatHasRunAsAReplicaNeverLeadsAlone`
+`FormerVoterTest.aFormerVoterThatHasRunAsAReplicaNeverLeadsAlone`
 
 ## Cost
 

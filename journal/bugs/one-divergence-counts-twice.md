@@ -14,7 +14,7 @@ The strike was counted before the move. This came with [the stop after two strik
 It is counted after the move. A kill between the two now loses a strike, which allows one more attempt.
 
 ## Test
-`ReplicationTest.aVoterThatDoesNotGetToMoveItsFilesHasNoStrike`.
+`DifferingNodeTest.aVoterThatDoesNotGetToMoveItsFilesHasNoStrike`.
 
 ## Cost
 None.

@@ -23,7 +23,7 @@ Feature levels keep the rules of old entries. This is the net under them.
 Folders of 0.3.0 have no witness, so only the other voters check the first upgrade.
 
 ## Test
-`ReplayTest`, and `ReplicationTest.aVoterThatIsOutvotedTwiceRunningStaysStopped`.
+`ReplayTest`, and `DifferingNodeTest.aVoterThatIsOutvotedTwiceRunningStaysStopped`.
 
 ## Cost
 A new file, `raft/witness`, of format 1, and a store of 48 bytes to mapped memory for each entry. Speed was not measured. A voter whose

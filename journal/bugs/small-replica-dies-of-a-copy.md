@@ -17,7 +17,7 @@ Sending the source's figure with the copy was rejected. That includes the retry 
 would not help at a restart.
 
 ## Test
-`ReplicationTest.aReplicaStopsLoadingACheckpointThatOutgrowsItAndKeepsItsFiles`.
+`WholeReplicaTest.aReplicaStopsLoadingACheckpointThatOutgrowsItAndKeepsItsFiles`.
 
 ## Cost
 Past its room, a loading replica reads two files of `/proc` for each 256 KiB. Speed was not measured. The blocks that it replays from its own

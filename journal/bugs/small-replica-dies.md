@@ -16,7 +16,7 @@ A replica stops following when its graph is past the memory that its capacity st
 Stopping at the capacity alone was rejected. That figure is cautious, and replicas that work well past it today would have stopped.
 
 ## Test
-`ReplicationTest.aReplicaThatTheGraphOutgrowsStopsOnlyOnceItsMemoryIsReallyShort`.
+`WholeReplicaTest.aReplicaThatTheGraphOutgrowsStopsOnlyOnceItsMemoryIsReallyShort`.
 
 ## Cost
 A replica past its capacity gives up 128 MiB, or a sixteenth of its memory, before the end. It reads two files of `/proc` for each 256 KiB of blocks.

@@ -19,7 +19,7 @@ only says in `waiting_for` how to correct its list. And a node that took a vote 
 to lack it.
 
 ## Test
-`ReplicationTest.afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack` and `aVoterOnAnOldDiskCannotGiveARemovedVoterItsVoteBack`.
+`FormerVoterTest.afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack` and `aVoterOnAnOldDiskCannotGiveARemovedVoterItsVoteBack`.
 
 ## Cost
 A list at the end of one message, and a small file, `raft/former-voter`, in the folder of a voter that has become a replica.

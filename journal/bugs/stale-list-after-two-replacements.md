@@ -17,7 +17,7 @@ The node keeps both lists, and `RestartRules` judges each by itself. It therefor
 Dropping the operator's list was rejected, since the other may come from an old disk.
 
 ## Test
-`ReplicationTest.afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack`, and the cases with two lists in `RestartRulesTest`.
+`FormerVoterTest.afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack`, and the cases with two lists in `RestartRulesTest`.
 
 ## Cost
 None is known. No format changed.

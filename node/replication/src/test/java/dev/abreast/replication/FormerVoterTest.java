@@ -1,0 +1,100 @@
+package dev.abreast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.model.Committed;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Ports;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whole nodes that have been both a voter and a replica. */
+class FormerVoterTest extends NodesTestBase {
+  @Test
+  void aFormerVoterThatHasRunAsAReplicaNeverLeadsAlone() throws Exception {
+    Replication first = startVoters(1);
+    Address founder = voters.getFirst();
+    awaitReady();
+    Address other = Ports.free();
+    voters.add(other);
+    Replication second = start(other);
+    await(() -> first.addVoter(other).handle((_, failure) -> failure == null).join());
+    awaitReady();
+    await(() -> second.removeVoter(founder).handle((_, failure) -> failure == null).join());
+    stop(founder);
+    start(founder, List.of(other));
+    await(() -> Files.exists(data(founder).resolve("raft/former-voter")));
+    stop(founder);
+    start(founder, List.of(founder, other));
+    stop(founder);
+
+    assertThatThrownBy(() -> start(founder, List.of(founder))).hasMessageContaining("only voter");
+  }
+
+  @Test
+  void aVoterStartedWithAListThatLacksItGetsItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address hidden = voters.getLast();
+    stop(hidden);
+
+    List<Address> corrected = start(hidden, voters.subList(0, 2)).mustRestart().get();
+    stop(hidden);
+    start(hidden, corrected);
+
+    assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+    awaitReady();
+    stop(voters.getFirst());
+    await(() -> commit(nodes.get(hidden), 1, 10).getFirst() instanceof Committed);
+  }
+
+  @Test
+  void afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address hidden = voters.getLast();
+    stop(voters.get(0));
+    stop(voters.get(1));
+    stop(hidden);
+    start(voters.get(0));
+
+    List<Address> stale = List.of(voters.getFirst(), Ports.free(), Ports.free());
+    List<Address> corrected = start(hidden, stale).mustRestart().get();
+
+    assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  @Test
+  void aVoterOnAnOldDiskCannotGiveARemovedVoterItsVoteBack() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address old = voters.getFirst();
+    Address removed = voters.getLast();
+    Path snapshot = folder.resolve("snapshot");
+    stop(old);
+    copy(data(old), snapshot);
+    start(old);
+    awaitReady();
+    stop(removed);
+    await(() -> nodes.get(old).removeVoter(removed).handle((_, e) -> e == null).join());
+    Replication outsider = start(removed);
+    outsider.foundRemoved().get();
+    stop(removed);
+    start(removed, voters.subList(0, 2));
+    awaitReady();
+    await(() -> Files.exists(data(removed).resolve("raft/former-voter")));
+    List.copyOf(nodes.keySet()).forEach(this::stop);
+    Files.move(data(old), folder.resolve("lost"));
+    Files.move(snapshot, data(old));
+
+    start(old);
+    Replication replica = start(removed, voters.subList(0, 2));
+    await(() -> replica.waitingFor().contains("correct --voters"));
+    stop(removed);
+
+    assertThat(replica.mustRestart()).isNotDone();
+  }
+}
