@@ -19,6 +19,7 @@ The median counts only while a majority of the voters has been heard in the last
 The first version still failed the script's second mode, where a second wrong clock appeared within those 3 s. So a majority's new time must now last for longer than that.
 
 One case can't be decided: two voters start with different clocks, and both are later than the newest revision. The earlier is taken, and time then runs, though it may be behind.
+[A later fix](restarts-forget-the-agreed-time.md) decides it by asking the voters that have kept running.
 
 ## Test
 

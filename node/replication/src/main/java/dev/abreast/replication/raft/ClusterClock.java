@@ -20,9 +20,10 @@ import org.slf4j.LoggerFactory;
  * clock, and a leader whose own is far from the voters' median uses the median.
  *
  * <p>That takes a majority that runs and agrees. Without one, the clock counts that is nearest to
- * the last agreed time, run on by the monotonic clock. If there has been none, most of those that
- * run count, or else the earliest that the newest revision doesn't show to be slow. Any thread may
- * call.
+ * the last agreed time, run on by the monotonic clock. A voter that starts learns that time from
+ * the others, since without a majority of right clocks it could never find it again. If there has
+ * been none, most of those that run count, or else the earliest that the newest revision doesn't
+ * show to be slow. Any thread may call.
  */
 final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
@@ -37,7 +38,7 @@ final class ClusterClock {
 
   private final Map<Address, Heard> heard = new ConcurrentHashMap<>();
 
-  /** The same offset for the time on which a majority last agreed, if one has since the start. */
+  /** The same offset for the time on which a majority last agreed, if it is known. */
   private @Nullable Long agreedOffsetMillis;
 
   /** Since when a majority has seemed to agree on another time, if it does. */
@@ -64,6 +65,19 @@ final class ClusterClock {
   void hear(Address voter, long clockMillis) {
     long now = monotonicMillis.getAsLong();
     heard.put(voter, new Heard(clockMillis - now, now));
+  }
+
+  /** The present time by the last agreement, or 0 if none is known. */
+  synchronized long agreedMillis() {
+    return agreedOffsetMillis == null ? 0 : monotonicMillis.getAsLong() + agreedOffsetMillis;
+  }
+
+  /** Takes another voter's {@link #agreedMillis}, if this one knows of no agreement. */
+  synchronized void inherit(long agreedMillis) {
+    // Only once, or each message's delay would add up as the voters pass it to and fro.
+    if (agreedOffsetMillis == null && agreedMillis != 0) {
+      agreedOffsetMillis = agreedMillis - monotonicMillis.getAsLong();
+    }
   }
 
   synchronized long millis(List<Address> voters, long newestRevisionMillis) {

@@ -278,6 +278,7 @@ final class RaftMessages {
     out.writeLong(status.capabilities().heapBytes());
     out.writeInt(status.quorum());
     out.writeLong(status.epoch());
+    out.writeLong(status.agreedMillis());
   }
 
   private static VoterStatus readStatus(DataInputStream in) throws IOException {
@@ -298,6 +299,7 @@ final class RaftMessages {
             ? Capabilities.UNREPORTED
             : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
         in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
+        in.available() > 0 ? in.readLong() : 0,
         in.available() > 0 ? in.readLong() : 0);
   }
 }

@@ -347,7 +347,8 @@ public final class RaftNode implements AutoCloseable {
         leads(),
         machine.capabilities(),
         Peers.majorityOf(members.staying()),
-        config.folder().epoch());
+        config.folder().epoch(),
+        clock.agreedMillis());
   }
 
   /** Tells the operator and the machine what has changed. */

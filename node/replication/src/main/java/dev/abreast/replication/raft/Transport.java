@@ -201,6 +201,9 @@ final class Transport implements AutoCloseable {
       }
       if (call != null) {
         clock.hear(route.to(), frame.clockMillis());
+        if (frame.message() instanceof VoterStatus status) {
+          clock.inherit(status.agreedMillis());
+        }
         call.onAnswer().accept(frame.message());
       }
     }

@@ -15,6 +15,8 @@ import java.util.List;
  * @param quorum the fewest of those voters that can have committed a change that it has missed
  * @param epoch the highest that it has stored, or 0 if it has none or doesn't say. It is odd while
  *     the cluster has one voter, and even while it has several
+ * @param agreedMillis the present time by the last {@linkplain ClusterClock agreement} that it
+ *     knows of, or 0 if it knows of none or doesn't say
  */
 record VoterStatus(
     long nonce,
@@ -26,7 +28,8 @@ record VoterStatus(
     boolean leads,
     Capabilities capabilities,
     int quorum,
-    long epoch) {
+    long epoch,
+    long agreedMillis) {
 
   /**
    * Whether its log names a single voter, though the other has known several since. That voter
@@ -42,7 +45,17 @@ record VoterStatus(
 
   VoterStatus withEpoch(long found) {
     return new VoterStatus(
-        nonce, term, position, voters, clusterId, whole, leads, capabilities, quorum, found);
+        nonce,
+        term,
+        position,
+        voters,
+        clusterId,
+        whole,
+        leads,
+        capabilities,
+        quorum,
+        found,
+        agreedMillis);
   }
 
   /** Whether it holds commits, or held some and has lost them. */

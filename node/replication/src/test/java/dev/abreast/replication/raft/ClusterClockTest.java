@@ -73,6 +73,17 @@ final class ClusterClockTest {
     assertThat(clock.millis(five, START - DAY)).isEqualTo(START);
   }
 
+  @Test
+  void aVoterThatStartsGoesByTheFirstAgreementThatItHearsOf() {
+    ownError = -20_000;
+    clock.inherit(0);
+    clock.inherit(START);
+    clock.inherit(START + ownError);
+
+    assertThat(errorAfter(5, 0)).isZero();
+    assertThat(clock.agreedMillis()).isEqualTo(START + passed);
+  }
+
   /** How far off the time is after hearing the other voter once a second. */
   private long errorAfter(int seconds, long otherError) {
     long time = 0;

@@ -152,7 +152,8 @@ abstract class PlayedVotersTestBase {
           barrier != null,
           Capabilities.UNREPORTED,
           Peers.majorityOf(voters),
-          epoch);
+          epoch,
+          0);
     }
 
     void awaitRounds(int count) throws InterruptedException {

@@ -51,7 +51,8 @@ class RestartRulesTest {
               false,
               Capabilities.UNREPORTED,
               Peers.majorityOf(members.staying()),
-              2));
+              2,
+              0));
     }
 
     var lists = Stream.of(configured.split("/", -1)).map(RestartRulesTest::voters).toList();

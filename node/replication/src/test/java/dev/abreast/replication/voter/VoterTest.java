@@ -192,6 +192,26 @@ class VoterTest extends VotersTestBase {
   }
 
   @Test
+  void votersThatRestartInTurnHandOnTheAgreedTime() throws IOException {
+    voters.start(5);
+    voters.awaitAll(voters.commit(1, 1));
+    Node right = voters.leader();
+    List<Node> others = voters.followers();
+    for (Node down : others.subList(2, 4)) {
+      down.stop();
+    }
+
+    for (Node node : List.of(others.get(0), others.get(1), right)) {
+      node.stop();
+      node.clockOffsetMillis = node.equals(right) ? 0 : Duration.ofDays(1).toMillis();
+      node.start().awaitRevision(voters.commit(1, 1));
+    }
+
+    assertThat(voters.commit(voters.nextCommit(1)).timeMillis())
+        .isLessThan(System.currentTimeMillis() + Duration.ofHours(1).toMillis());
+  }
+
+  @Test
   void revisionTimeDoesNotJumpWithAllTheVotersClocks() throws IOException {
     voters.start(3);
     voters.all().forEach(node -> node.clockOffsetMillis = Duration.ofDays(1).toMillis());
