@@ -47,6 +47,7 @@ final class RunningNode implements Replication {
   private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
   private static final long DRAIN_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SERVICE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long REPORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long LOOK_UP_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long PROBATION_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -78,6 +79,9 @@ final class RunningNode implements Replication {
     inbox = new RequestQueue(feed, network);
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
     lookUpVoters();
+    if (backing.voter() != null) {
+      awaitService();
+    }
     network.schedule(REPORT_GAP_NANOS, this::forgiveAfterProbation);
   }
 
@@ -262,6 +266,7 @@ final class RunningNode implements Replication {
     if (closed.getAndSet(true)) {
       return;
     }
+    noteService();
     retire()
         .orTimeout(HAND_OVER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(failure -> {
@@ -301,6 +306,22 @@ final class RunningNode implements Replication {
     network.schedule(LOOK_UP_GAP_NANOS, this::lookUpVoters);
   }
 
+  /** A voter that is restarted with its old list needs to know at once that it has served. */
+  private void awaitService() {
+    if (!noteService()) {
+      network.schedule(SERVICE_POLL_NANOS, this::awaitService);
+    }
+  }
+
+  private boolean noteService() {
+    Voter voter = backing.voter();
+    boolean serves = voter != null && !voter.isOutsider() && ready();
+    if (serves) {
+      host.onServingAsVoter();
+    }
+    return serves;
+  }
+
   /** A voter that is ready at both ends of a probation has its last strike forgiven. */
   private void forgiveAfterProbation() {
     if (ready()) {
@@ -327,8 +348,6 @@ final class RunningNode implements Replication {
     }
     if (voter != null && voter.isOutsider()) {
       foundRemoved.complete(null);
-    } else if (voter != null && ready()) {
-      host.onServingAsVoter();
     }
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(wait));
   }

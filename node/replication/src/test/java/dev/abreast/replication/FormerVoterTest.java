@@ -35,6 +35,27 @@ class FormerVoterTest extends NodesTestBase {
   }
 
   @Test
+  void aVoterThatWasAddedBackKeepsItsVoteThoughItStopsAtOnce() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address back = voters.getLast();
+    Replication first = nodes.get(voters.getFirst());
+    Path mark = data(back).resolve("raft/former-voter");
+    stop(back);
+    await(() -> first.removeVoter(back).handle((_, e) -> e == null).join());
+    start(back, voters.subList(0, 2));
+    await(() -> Files.exists(mark));
+    stop(back);
+    start(back);
+    await(() -> first.addVoter(back).handle((_, e) -> e == null).join());
+    awaitReady();
+
+    stop(back);
+
+    assertThat(mark).doesNotExist();
+  }
+
+  @Test
   void aVoterStartedWithAListThatLacksItGetsItsVoteBack() throws Exception {
     startVoters(3);
     awaitReady();
