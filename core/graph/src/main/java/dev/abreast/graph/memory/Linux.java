@@ -2,6 +2,7 @@ package dev.abreast.graph.memory;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -18,6 +19,7 @@ import java.lang.invoke.MethodHandle;
 final class Linux {
   private static final int READ_AND_WRITE = 0x1 | 0x2;
   private static final int PRIVATE_ANONYMOUS_NO_RESERVE = 0x2 | 0x20 | 0x4000;
+  private static final int SHARED_ANONYMOUS_NO_RESERVE_IN_PLACE = 0x1 | 0x20 | 0x4000 | 0x10;
   private static final int DONT_NEED = 4;
   private static final int HUGE_PAGES = 14;
   private static final int NO_HUGE_PAGES = 15;
@@ -59,6 +61,22 @@ final class Linux {
   /** Gives the memory back. It stays mapped, and reads as zeros. */
   static void discard(MemorySegment segment) {
     call(MADVISE, segment.address(), segment.byteSize(), DONT_NEED);
+  }
+
+  /**
+   * The same for a whole segment that is done with, so that {@code ulimit -d} no longer counts it.
+   * That limit leaves out shared mappings, which a late reader or writer can still safely touch.
+   */
+  static void abandon(MemorySegment segment) {
+    long address = segment.address();
+    int flags = SHARED_ANONYMOUS_NO_RESERVE_IN_PLACE;
+    try {
+      if (call(MMAP, address, segment.byteSize(), READ_AND_WRITE, flags, -1, 0L) != address) {
+        discard(segment);
+      }
+    } finally {
+      reachabilityFence(segment);
+    }
   }
 
   private static MethodHandle function(String name, MemoryLayout result, MemoryLayout... inputs) {

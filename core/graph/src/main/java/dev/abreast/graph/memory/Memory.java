@@ -223,7 +223,7 @@ final class Memory {
 
   /** Gives all memory back. Every address then reads as zero. */
   public void discard() {
-    chunks.forEach(Linux::discard);
+    chunks.forEach(Linux::abandon);
   }
 
   public long getLong(long address) {
