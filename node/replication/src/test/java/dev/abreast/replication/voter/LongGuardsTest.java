@@ -90,6 +90,7 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     ask();
     nowNanos += MILLISECONDS.toNanos(5000);
     pass(200);
+    assertThat(openViews).as("the views stay open").isOne();
     isReady = true;
     guards.submit(List.of(LONG), outcomes::addAll);
     pass(1);
