@@ -70,6 +70,27 @@ class RefusedWorkTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("wasteful")
+  void oneSubjectsFloodLeavesTimeForAnotherAlsoAfterARestart(Commit commit) throws IOException {
+    byte[] anns = Envelope.withSubject(CommitCodec.encode(commit), "ann");
+    byte[] bobs = Envelope.withSubject(CommitCodec.encode(commit), "bob");
+    assertThat(mustWait(graph.apply(now, Collections.nCopies(200, anns)).outcomes().getLast()))
+        .isTrue();
+    assertThat(mustWait(graph.apply(now, List.of(bobs)).outcomes().getFirst())).isTrue();
+    graph = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+
+    List<Outcome> flood = new ArrayList<>();
+    for (int tenth = 1; tenth <= 30; tenth++) {
+      now += 100;
+      flood.addAll(graph.apply(now, Collections.nCopies(20, anns)).outcomes());
+      if (tenth % 10 == 0) {
+        assertThat(mustWait(graph.apply(now, List.of(bobs)).outcomes().getFirst())).isFalse();
+      }
+    }
+    assertThat(flood).filteredOn(outcome -> !mustWait(outcome)).hasSizeGreaterThan(10);
+  }
+
   @Test
   void aLongCommitThatHadToWaitAppliesInTheEndAlsoAfterARestart() throws IOException {
     byte[] wasteful = CommitCodec.encode(Commit.of(new Change.Delete(HUB), FAILS));

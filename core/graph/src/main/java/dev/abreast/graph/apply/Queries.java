@@ -61,7 +61,7 @@ final class Queries {
   private final Editor editor;
   private final GraphLimit limit;
   private final LogShare share;
-  private final SubjectShares subjects;
+  private final SubjectDebts subjects;
   private final QueryIndexes indexes;
   private final QueryData data;
   private final CommitCodec oneChange = CommitCodec.inLog();
@@ -91,7 +91,7 @@ final class Queries {
   /** The index of the commit's change that is running. */
   private int index;
 
-  Queries(Store store, Finder finder, Editor editor, GraphLimit limit, SubjectShares subjects) {
+  Queries(Store store, Finder finder, Editor editor, GraphLimit limit, SubjectDebts subjects) {
     this.subjects = subjects;
     this.store = store;
     this.editor = editor;

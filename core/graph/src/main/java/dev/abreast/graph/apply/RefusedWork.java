@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import static dev.abreast.graph.apply.LogShare.FREE_STEPS;
+
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -12,7 +14,8 @@ import dev.abreast.model.Outcome;
  * edges and then fail, and since the hub stays, they can do so again and again. A guard's search
  * leaves the hub as it is even if the commit applies, so it always counts. While the share is used
  * up, any commit that would do much of such work must wait. From feature level 3, searches have a
- * share of their own, which allows a far shorter burst.
+ * share of their own, which allows a far shorter burst. From level 5, each console's subject has a
+ * part of both.
  */
 final class RefusedWork {
   static final Failure MUST_WAIT =
@@ -32,12 +35,17 @@ final class RefusedWork {
   private final Store store;
   private final LogShare share;
   private final LogShare searchShare;
+  private final SubjectDebts debts;
+  private final SubjectDebts searchDebts;
 
+  private long subject;
   private boolean isHeldBack;
   private long steps;
   private long searchSteps;
 
-  RefusedWork(Store store) {
+  RefusedWork(Store store, SubjectShares subjects) {
+    debts = subjects.refusalDebts;
+    searchDebts = subjects.searchDebts;
     this.store = store;
     share = new LogShare(store.registers.get(Register.REFUSAL_DEBT), MOST_DEBT);
     searchShare = new LogShare(store.registers.get(Register.SEARCH_DEBT), MOST_SEARCH_DEBT);
@@ -64,10 +72,11 @@ final class RefusedWork {
   }
 
   /** Starts on a commit that the voters have yet to decide. */
-  void begin(long ageMillis) {
+  void begin(long subject, long ageMillis) {
+    this.subject = subject;
     share.age(ageMillis);
     searchShare.age(ageMillis);
-    isHeldBack = share.isUsedUp();
+    isHeldBack = share.isUsedUp() || debts.waitMillis(subject, MOST_DEBT) > 0;
     steps = 0;
     searchSteps = 0;
   }
@@ -83,15 +92,15 @@ final class RefusedWork {
    */
   void charge(long moreSteps) {
     steps += moreSteps;
-    if (isHeldBack && steps > LogShare.FREE_STEPS) {
+    if (isHeldBack && steps > FREE_STEPS) {
       throw mustWait();
     }
   }
 
   /** How many more edges the commit's guards may compare with values, and not have to wait. */
   long comparisonsAllowed() {
-    return searchShare.isUsedUp()
-        ? (LogShare.FREE_STEPS - searchSteps) * COMPARED_EDGES_PER_STEP
+    return searchShare.isUsedUp() || searchDebts.waitMillis(subject, MOST_SEARCH_DEBT) > 0
+        ? (FREE_STEPS - searchSteps) * COMPARED_EDGES_PER_STEP
         : Long.MAX_VALUE;
   }
 
@@ -107,15 +116,33 @@ final class RefusedWork {
   Outcome end(Outcome outcome) {
     isHeldBack = false;
     if (outcome instanceof Failure failure && failure.message().equals(MUST_WAIT.message())) {
-      return MUST_WAIT.retryAfter(Math.max(share.waitMillis(), searchShare.waitMillis()));
+      // It owes nothing, but has shown that the time is wanted.
+      spendForSubject(share.isUsedUp() ? FREE_STEPS : 0, searchShare.isUsedUp() ? FREE_STEPS : 0);
+      return MUST_WAIT.retryAfter(waitMillis());
     }
     // A search that finds its edge stops halfway, on average.
     if (sharesSearchesApart()) {
-      share.spend(outcome instanceof Failure ? steps : 0);
-      searchShare.spend(outcome instanceof Failure ? searchSteps : searchSteps / 2);
+      long refused = outcome instanceof Failure ? steps : Math.min(steps, FREE_STEPS);
+      long searched = outcome instanceof Failure ? searchSteps : searchSteps / 2;
+      share.spend(refused);
+      searchShare.spend(searched);
+      spendForSubject(refused, Math.max(searched, Math.min(searchSteps, FREE_STEPS)));
     } else {
       share.spend(outcome instanceof Failure ? steps : searchSteps / 2);
     }
     return outcome;
+  }
+
+  private void spendForSubject(long refused, long searched) {
+    if (store.level.atLeast(FeatureLevel.FIVE)) {
+      debts.spend(subject, refused);
+      searchDebts.spend(subject, searched);
+    }
+  }
+
+  private long waitMillis() {
+    return Math.max(
+        Math.max(share.waitMillis(), debts.waitMillis(subject, MOST_DEBT)),
+        Math.max(searchShare.waitMillis(), searchDebts.waitMillis(subject, MOST_SEARCH_DEBT)));
   }
 }

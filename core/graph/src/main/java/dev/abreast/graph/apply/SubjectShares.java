@@ -1,8 +1,8 @@
 package dev.abreast.graph.apply;
 
 import static dev.abreast.graph.Envelope.NO_SUBJECT;
-import static dev.abreast.graph.apply.LogShare.STEPS_PER_MILLI;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers;
 import dev.abreast.graph.store.Registers.Register;
@@ -10,10 +10,10 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 
 /**
- * Keeps each console's subject to a share of what the log has for all: its time for Cypher, the
- * kept outcomes, and the writer names. It counts from the log alone, so a subject has one share
- * however many nodes it uses. Commits name their subject from feature level 4, and those that name
- * none are neither counted nor held back.
+ * Keeps each console's subject to a share of what the log has for all: its time for Cypher and for
+ * refused work, the kept outcomes, and the writer names. It counts from the log alone, so a subject
+ * has one share however many nodes it uses. Commits name their subject from feature level 4, and
+ * those that name none are neither counted nor held back.
  *
  * <p>A share of room is a multiple of what is still free, so any number of subjects leave some.
  */
@@ -31,17 +31,6 @@ final class SubjectShares {
               "this token's subject has used its share of the writer names; keep one client for"
                   + " many commits")
           .retryAfter(1000);
-
-  /**
-   * Time is split into this many parts for each subject in debt. While it is contested, there is
-   * one more, which they all leave.
-   */
-  private static final int PARTS_OF_TIME = 3;
-
-  /**
-   * For how long it is contested, once a long commit has come while another subject was in debt.
-   */
-  private static final long CONTEST_MILLIS = 60_000;
 
   /** What subjects took in this period and the last, which covers all that they can still hold. */
   private static final class Recent {
@@ -66,11 +55,16 @@ final class SubjectShares {
     }
   }
 
+  final SubjectDebts queryDebts = new SubjectDebts();
+
+  /** These two are of {@link RefusedWork}, from feature level 5. */
+  final SubjectDebts refusalDebts = new SubjectDebts();
+
+  final SubjectDebts searchDebts = new SubjectDebts();
+
   private final Registers registers;
-  private final SubjectTally debts = new SubjectTally();
   private final Recent outcomeBytes = new Recent(RetryTable.OUTCOME_MILLIS);
   private final Recent nameBytes = new Recent(WriterNames.LIFE_MILLIS);
-  private long contestLeftMillis;
 
   SubjectShares(Registers registers) {
     this.registers = registers;
@@ -80,28 +74,41 @@ final class SubjectShares {
   void load() {
     Bytes in = new Bytes(0).wrap(registers.get(Register.SUBJECTS));
     if (in.hasMore()) {
-      contestLeftMillis = in.readLong();
+      queryDebts.read(in);
       for (SubjectTally tally : tallies()) {
         tally.read(in);
       }
     }
+    in = new Bytes(0).wrap(registers.get(Register.SUBJECT_REFUSALS));
+    if (in.hasMore()) {
+      refusalDebts.read(in);
+      searchDebts.read(in);
+    }
   }
 
   /** Only a voter's checkpoint has the outcomes, names and age that this goes by. */
-  void save(boolean isForVoter) {
+  void save(boolean isForVoter, FeatureLevel level) {
     Bytes out = new Bytes();
     if (isForVoter) {
-      out.writeLong(contestLeftMillis);
+      queryDebts.write(out);
       for (SubjectTally tally : tallies()) {
         tally.write(out);
       }
     }
     registers.set(Register.SUBJECTS, out.toArray());
+    if (level.atLeast(FeatureLevel.FIVE)) {
+      out = new Bytes();
+      if (isForVoter) {
+        refusalDebts.write(out);
+        searchDebts.write(out);
+      }
+      registers.set(Register.SUBJECT_REFUSALS, out.toArray());
+    }
   }
 
   private SubjectTally[] tallies() {
     return new SubjectTally[] {
-      debts, outcomeBytes.current, outcomeBytes.previous, nameBytes.current, nameBytes.previous
+      outcomeBytes.current, outcomeBytes.previous, nameBytes.current, nameBytes.previous
     };
   }
 
@@ -113,34 +120,9 @@ final class SubjectShares {
   void age(long fromMillis, long toMillis, long passedMillis) {
     outcomeBytes.age(fromMillis, toMillis);
     nameBytes.age(fromMillis, toMillis);
-    contestLeftMillis = Math.max(0, contestLeftMillis - passedMillis);
-    for (long steps = passedMillis * STEPS_PER_MILLI; debts.size() > 0; ) {
-      long each = Math.min(steps * PARTS_OF_TIME / parts(), debts.smallest());
-      if (each == 0) {
-        return;
-      }
-      steps -= each * parts() / PARTS_OF_TIME;
-      debts.takeFromEach(each);
-    }
-  }
-
-  private long parts() {
-    return (long) PARTS_OF_TIME * debts.size() + (contestLeftMillis > 0 ? 1 : 0);
-  }
-
-  /** A commit that was held back stops at exactly the free steps, and counts as long too. */
-  void spend(long subject, long steps) {
-    boolean areOthersInDebt = debts.size() > (debts.of(subject) > 0 ? 1 : 0);
-    if (steps >= LogShare.FREE_STEPS && areOthersInDebt) {
-      contestLeftMillis = CONTEST_MILLIS;
-    }
-    add(debts, subject, steps - LogShare.FREE_STEPS);
-  }
-
-  /** Until its debt is down to {@code mostDebt}, or 0 if it is. */
-  long waitMillis(long subject, long mostDebt) {
-    long excess = Math.max(0, debts.of(subject) - mostDebt);
-    return Math.ceilDiv(excess * parts(), PARTS_OF_TIME * STEPS_PER_MILLI);
+    queryDebts.pay(passedMillis);
+    refusalDebts.pay(passedMillis);
+    searchDebts.pay(passedMillis);
   }
 
   void addOutcome(long subject, long bytes) {

@@ -77,9 +77,9 @@ public final class Writer {
     Finder finder = new Finder(store);
 
     prefetcher = new Prefetcher(store);
-    refusedWork = new RefusedWork(store);
+    refusedWork = new RefusedWork(store, retries.subjects);
     editor = new Editor(store, finder, prefetcher, refusedWork);
-    queries = new Queries(store, finder, editor, limit, retries.subjects);
+    queries = new Queries(store, finder, editor, limit, retries.subjects.queryDebts);
     guards = new Guards(store, finder, queries, refusedWork);
     stages = new Stages(store.registers, limit);
     emptyCommit.open(CommitCodec.encode(Commit.of()), store.level);
@@ -114,7 +114,7 @@ public final class Writer {
       stages.save(isForVoter);
     }
     if (store.level.atLeast(FeatureLevel.FOUR)) {
-      retries.subjects.save(isForVoter);
+      retries.subjects.save(isForVoter, store.level);
     }
   }
 
@@ -250,7 +250,7 @@ public final class Writer {
     if (!store.level.atLeast(FeatureLevel.TWO)) {
       return checkAndRecord(commit);
     }
-    refusedWork.begin(retries.ageMillis());
+    refusedWork.begin(commit.subject, retries.ageMillis());
     Outcome outcome = refusedWork.end(checkAndRecord(commit));
     if (commit.stage != null
         && outcome instanceof Failure failure

@@ -46,7 +46,10 @@ public final class Registers {
     SEARCH_DEBT,
 
     /** What consoles' subjects have used, from feature level 4. It is set only for a checkpoint. */
-    SUBJECTS
+    SUBJECTS,
+
+    /** What those subjects owe for refused work, from feature level 5. It is as SUBJECTS. */
+    SUBJECT_REFUSALS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);
