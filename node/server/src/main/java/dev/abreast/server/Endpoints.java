@@ -23,6 +23,7 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.page.PageRoutes;
 import dev.abreast.server.port.Backend;
@@ -110,7 +111,14 @@ final class Endpoints {
         body.charge());
     // A console's commit may wait for its turn, and then needs a thread to start on.
     Executor thread = body.grant().caller().isConfined() ? backend.background() : Runnable::run;
-    return replyTo(answer -> backend.commit(encoder, thread, () -> true, answer));
+    Grant grant = body.grant();
+    return replyTo(answer ->
+        backend.commit(
+            encoder,
+            thread,
+            () -> true,
+            () -> grant.hasExpired(System.currentTimeMillis()),
+            answer));
   }
 
   CompletableFuture<Reply> apply(Commit commit) {

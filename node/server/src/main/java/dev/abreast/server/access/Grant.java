@@ -28,9 +28,13 @@ public record Grant(Role role, String subject, Caller caller, long expiresMillis
     return new Grant(role, subject, new Caller(claims, !role.includes(Role.READ)), expiresMillis);
   }
 
+  public boolean hasExpired(long nowMillis) {
+    return expiresMillis < nowMillis;
+  }
+
   /** Throws {@code unauthorized} once the token has expired. */
   public void requireUnexpired(long nowMillis) {
-    if (expiresMillis < nowMillis) {
+    if (hasExpired(nowMillis)) {
       throw new AbreastException(EXPIRED);
     }
   }

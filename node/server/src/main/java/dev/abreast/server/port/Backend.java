@@ -112,16 +112,24 @@ public record Backend(
    * {@code thread}, as that client may see it.
    *
    * @param isLatest whether its connection has sent no commit since, but those that follow it
+   * @param hasExpired whether its client's token has, which is asked whenever it has had to wait
    */
   public void commit(
-      CommitEncoder finished, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+      CommitEncoder finished,
+      Executor thread,
+      BooleanSupplier isLatest,
+      BooleanSupplier hasExpired,
+      Consumer<Outcome> answer) {
+    BooleanSupplier mayRetry = () -> isLatest.getAsBoolean() && !hasExpired.getAsBoolean();
     byte[] bytes = finished.bytes();
     String subject = finished.consoleSubject();
     Failure refusal = finished.refusal();
     Failure overQuota = finished.admitWriter(traffic.writers);
     Consumer<Outcome> disclose =
         outcome -> {
-          if (refusal == null || isEarlierOutcome(outcome)) {
+          if (outcome.equals(Grant.EXPIRED)) {
+            answer.accept(outcome);
+          } else if (refusal == null || isEarlierOutcome(outcome)) {
             answer.accept(finished.disclose(outcome));
           } else {
             refuseIfCurrent(
@@ -135,17 +143,27 @@ public record Backend(
     } else if (bytes.length == 0) {
       disclose.accept(Definitions.OUTDATED);
     } else if (subject == null) {
-      send(bytes, thread, isLatest, disclose);
+      send(bytes, thread, mayRetry, disclose);
     } else {
       traffic.commits.send(
-          subject, bytes.length, thread, end -> send(bytes, thread, isLatest, end), disclose);
+          subject,
+          bytes.length,
+          thread,
+          end -> {
+            if (hasExpired.getAsBoolean()) {
+              end.accept(Grant.EXPIRED);
+            } else {
+              send(bytes, thread, mayRetry, end);
+            }
+          },
+          disclose);
     }
   }
 
   private void send(
-      byte[] commit, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
+      byte[] commit, Executor thread, BooleanSupplier mayRetry, Consumer<Outcome> answer) {
     if (CommitFormat.hasQueries(commit)) {
-      new CommitRetry(this, commit, thread, isLatest, answer).send();
+      new CommitRetry(this, commit, thread, mayRetry, answer).send();
     } else {
       commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
     }

@@ -119,12 +119,15 @@ public final class ClientPort implements AutoCloseable {
     if (!channel.isOpen()) {
       return;
     }
-    if (tls != null) {
-      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
-    }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
     ReadControl readControl =
         new ReadControl(channel, backend.traffic().requests, backend.traffic().beginnings, thread);
+    channel
+        .pipeline()
+        .addLast(new Backlog(channel, backend.traffic().backlogs, readControl, thread));
+    if (tls != null) {
+      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+    }
     channel
         .pipeline()
         .addLast(

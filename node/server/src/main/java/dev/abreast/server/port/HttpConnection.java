@@ -13,7 +13,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -83,14 +82,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Netty sees a write only once it has ended, which on a slow link may take many minutes. */
   private boolean isIdle(ChannelHandlerContext context) {
     long before = lastUnsentBytes;
-    lastUnsentBytes = unsentBytes(context);
+    lastUnsentBytes = Backlog.unsentBytes(context.channel());
     boolean isBeingRead = lastUnsentBytes > 0 && lastUnsentBytes < before;
     return !isBeingRead && (running == null || running.isDone());
-  }
-
-  private static long unsentBytes(ChannelHandlerContext context) {
-    ChannelOutboundBuffer held = context.channel().unsafe().outboundBuffer();
-    return held == null ? 0 : held.totalPendingWriteBytes() - held.currentProgress();
   }
 
   @Override
@@ -255,7 +249,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void afterReply(ChannelHandlerContext context, ChannelFuture sent, boolean keepAlive) {
-    lastUnsentBytes = unsentBytes(context);
+    lastUnsentBytes = Backlog.unsentBytes(context.channel());
     var _ =
         sent.addListener(written -> {
           if (!written.isSuccess()) {

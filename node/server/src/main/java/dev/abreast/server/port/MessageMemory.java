@@ -86,12 +86,13 @@ final class MessageMemory {
 
   /** Returns null if there is no room now. A message alone always fits. */
   synchronized @Nullable Share tryTake(Channel channel, long bytes) {
-    if (!shares.isEmpty() && usedBytes + bytes > capacityBytes) {
-      evictOverdue(_ -> true);
-      return null;
-    }
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
+    if (!shares.isEmpty() && usedBytes + bytes > capacityBytes) {
+      // A subject that is being served already ends nothing that still moves.
+      evictOverdue(share -> held == 0 || share.hasStalled());
+      return null;
+    }
     if (held > 0 && !Shares.allows(held + bytes, capacityBytes - usedBytes - bytes)) {
       evictOverdue(share -> Objects.equals(share.subject, subject) && share.hasStalled());
       return null;

@@ -24,6 +24,9 @@ public final class PortCounters {
   /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
   final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);
 
+  /** These too are in direct buffers that may have twice the room that they use. */
+  final Backlogs backlogs = new Backlogs(Runtime.getRuntime().maxMemory() / 6);
+
   final ConnectionCounts counts;
   final WriterQuota writers;
   final CommitQuota commits = new CommitQuota();

@@ -33,7 +33,7 @@ final class ReadControl extends ChannelDuplexHandler {
 
   private static final int FREE_BYTES = 128 << 10;
 
-  /** A request of up to this size is never counted, and never waits. */
+  /** A request of up to this size never waits, and counts only in its {@link Backlog}. */
   private static final int SHORT_BYTES = 16 << 10;
 
   /** A request that is still arriving this long after it was first counted is a slow one. */
@@ -50,6 +50,7 @@ final class ReadControl extends ChannelDuplexHandler {
   private MessageMemory.@Nullable Share ofPartialRequest;
   private @Nullable Runnable refuseStranger;
   private long partialBytes;
+  private int lastReadBytes;
 
   /** What it has among the beginnings: of the partial request, and of the whole ones. */
   private long countedPartialBytes;
@@ -82,7 +83,8 @@ final class ReadControl extends ChannelDuplexHandler {
       bytes.release();
       return;
     }
-    partialBytes += bytes.readableBytes();
+    lastReadBytes = bytes.readableBytes();
+    partialBytes += lastReadBytes;
     if (ofPartialRequest != null) {
       ofPartialRequest.noteProgress();
     }
@@ -146,6 +148,11 @@ final class ReadControl extends ChannelDuplexHandler {
       ofWholeRequests.forEach(MessageMemory.Share::release);
       ofWholeRequests.clear();
     }
+  }
+
+  /** What it holds of short requests: of one that is arriving, or of those that wait their turn. */
+  long shortBytes() {
+    return partialBytes > SHORT_BYTES ? 0 : Math.max(partialBytes, paused ? lastReadBytes : 0);
   }
 
   /** Says whether this changed anything. */

@@ -176,6 +176,8 @@ final class Session {
         commit,
         thread,
         () -> run == commitRun && !leaving && !ended,
+        // The connection ends, so that no later commit passes this one under a new token.
+        () -> endIfExpired(Protocol.NO_ID),
         outcome -> answer(id, outcome, bytes));
   }
 
@@ -283,7 +285,7 @@ final class Session {
   }
 
   private boolean endIfExpired(long id) {
-    boolean expired = grant != null && grant.expiresMillis() < thread.unixMillis();
+    boolean expired = grant != null && grant.hasExpired(thread.unixMillis());
     if (expired) {
       refuseAndClose(id, Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Caller;
 import dev.abreast.live.Host;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
@@ -14,11 +15,13 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.server.ReplicationBridge;
 import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
 import dev.abreast.server.warm.ScratchCluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -31,13 +34,16 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,7 @@ import org.junit.jupiter.api.Test;
 class HttpConnectionTest {
   private static final int PIECE_BYTES = 16 << 10;
   private static final long BEGINNINGS_BYTES = 1 << 20;
+  private static final int BACKLOGS_BYTES = 200_000;
 
   private final Executor idle = _ -> {};
   private final PortCounters traffic = new PortCounters(100, 100, new PrometheusRegistry());
@@ -64,6 +71,7 @@ class HttpConnectionTest {
           new Background(Runnable::run, Runnable::run, Runnable::run, engine.context.work));
   private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
   private final Beginnings beginnings = new Beginnings(BEGINNINGS_BYTES);
+  private final Backlogs backlogs = new Backlogs(BACKLOGS_BYTES);
   private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
   private final List<EmbeddedChannel> channels = new ArrayList<>();
 
@@ -147,6 +155,53 @@ class HttpConnectionTest {
   }
 
   @Test
+  void unsentShortAnswersHaveATotalAndThoseThatAreBeingReadGoLast() {
+    for (int i = 0; i < 5; i++) {
+      EmbeddedChannel channel = post(0, 0);
+      replies.getLast().complete(Reply.json(new byte[BACKLOGS_BYTES / 4 - 1000]));
+      channel.runPendingTasks();
+      unsent(channels.getFirst()).removeBytes(1000);
+    }
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+
+    assertThat(channels)
+        .map(EmbeddedChannel::isOpen)
+        .containsExactly(true, false, true, true, true);
+  }
+
+  @Test
+  void stalledShortRequestsHaveATotalAndWholeOnesLeaveIt() {
+    int sent = BACKLOGS_BYTES / 20 - 100;
+    for (int i = 0; i < 30; i++) {
+      EmbeddedChannel channel = post(sent + 1, sent);
+      channel.pipeline().fireChannelReadComplete();
+      if (i < 5) {
+        channel.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
+      }
+    }
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+
+    assertThat(channels)
+        .filteredOn(channel -> !channel.isOpen())
+        .isEqualTo(channels.subList(5, 10));
+  }
+
+  @Test
+  void aCommitThatWaitedForItsTurnUntilItsTokenExpiredStaysOutOfTheLog() {
+    var grant = new Grant(Role.WRITE, "ann", new Caller(Map.of(), true), Long.MAX_VALUE);
+    List<Outcome> outcomes = new ArrayList<>();
+    Queue<Runnable> thread = new ArrayDeque<>();
+    var hasExpired = new AtomicBoolean();
+    CommitEncoder commit = backend.encoder(new CommitCodec(), grant).finish(Commit.of());
+    backend.commit(commit, thread::add, () -> true, hasExpired::get, outcomes::add);
+
+    hasExpired.set(true);
+    thread.remove().run();
+
+    assertThat(outcomes).containsExactly(Grant.EXPIRED);
+  }
+
+  @Test
   void aCommitThatFitsOnlyWithoutItsDecodingIsTooLarge() {
     CommitEncoder encoder = backend.encoder(new CommitCodec(), Grant.UNRESTRICTED);
     encoder.add(
@@ -188,6 +243,7 @@ class HttpConnectionTest {
               @Override
               public void flush(ChannelHandlerContext context) {}
             },
+            new Backlog(channel, backlogs, control, thread),
             control,
             new HttpServerCodec(),
             new BodyAggregator(backend.gate()),

@@ -60,6 +60,24 @@ class MessageMemoryTest {
     assertThat(sending.isOpen()).isFalse();
   }
 
+  @Test
+  void aSubjectThatWaitsForItsOwnUploadDoesNotEndItWhenOthersFillTheRest() {
+    var memory = new MessageMemory(2 * BYTES);
+    EmbeddedChannel sending = connect(Role.CONSOLE, "ann");
+    EmbeddedChannel stalled = connect(Role.CONSOLE, "bob");
+    var share = Objects.requireNonNull(memory.tryTake(sending, BYTES));
+    assertThat(memory.tryTake(stalled, BYTES)).isNotNull();
+    List.of(sending, stalled).forEach(channel -> channel.advanceTimeBy(11, TimeUnit.SECONDS));
+    sending.freezeTime();
+    share.noteProgress();
+
+    assertThat(memory.tryTake(connect(Role.CONSOLE, "ann"), BYTES)).isNull();
+
+    List.of(sending, stalled).forEach(EmbeddedChannel::runPendingTasks);
+    assertThat(sending.isOpen()).isTrue();
+    assertThat(stalled.isOpen()).isFalse();
+  }
+
   private List<MessageMemory.Share> takeAll(MessageMemory memory, Role role) {
     return Stream.generate(() -> connect(role, "ann"))
         .limit(100)
