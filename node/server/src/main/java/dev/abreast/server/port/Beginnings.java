@@ -26,6 +26,11 @@ final class Beginnings {
     return totalBytes.get() > (forSlowRequest ? limitBytes / 2 : limitBytes / 4 * 3);
   }
 
+  /** Whether a slow request of any size may go on with no share, and add so much. */
+  boolean isAmple(long moreBytes) {
+    return totalBytes.get() + moreBytes <= limitBytes / 4;
+  }
+
   /** Whether no more may wait. */
   boolean isFull() {
     return totalBytes.get() > limitBytes;

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The memory that all of a node's connections may hold in large messages, in one direction. While
- * it is short, a connection that has kept its share for long is closed, so stalled clients can't
- * keep it from the others. The connections of one console's subject count as one client, which must
- * leave room for others, and waits for its own unless they have stalled. Safe for any thread.
+ * it is short, a connection that has kept its share for long must give it up or is closed, so
+ * stalled clients can't keep it from the others. The connections of one console's subject count as
+ * one client, which must leave room for others, and waits for its own unless they have stalled.
+ * Safe for any thread.
  */
 final class MessageMemory {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -31,11 +32,14 @@ final class MessageMemory {
     private final @Nullable String subject;
     private final long bytes;
     private final long sinceNanos;
+    private final Predicate<Share> goesOnWithout;
     private volatile long movedNanos;
     private volatile boolean isWhole;
     private boolean evicted;
 
-    private Share(Channel channel, @Nullable String subject, long bytes) {
+    private Share(
+        Channel channel, @Nullable String subject, long bytes, Predicate<Share> goesOnWithout) {
+      this.goesOnWithout = goesOnWithout;
       this.subject = subject;
       this.channel = channel;
       this.bytes = bytes;
@@ -85,7 +89,18 @@ final class MessageMemory {
   }
 
   /** Returns null if there is no room now. A message alone always fits. */
-  synchronized @Nullable Share tryTake(Channel channel, long bytes) {
+  @Nullable Share tryTake(Channel channel, long bytes) {
+    return tryTake(channel, bytes, _ -> false);
+  }
+
+  /**
+   * The same for a request that may be able to do without its share.
+   *
+   * @param goesOnWithout is asked on the channel's thread when others need the share, unless the
+   *     request has stalled. If it has released the share, the connection stays open
+   */
+  synchronized @Nullable Share tryTake(
+      Channel channel, long bytes, Predicate<Share> goesOnWithout) {
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
     if (!shares.isEmpty() && usedBytes + bytes > capacityBytes) {
@@ -97,7 +112,7 @@ final class MessageMemory {
       evictOverdue(share -> Objects.equals(share.subject, subject) && share.hasStalled());
       return null;
     }
-    Share share = new Share(channel, subject, bytes);
+    Share share = new Share(channel, subject, bytes, goesOnWithout);
     shares.add(share);
     count(subject, bytes);
     return share;
@@ -125,7 +140,9 @@ final class MessageMemory {
             .channel
             .eventLoop()
             .execute(() -> {
-              var _ = share.channel.close();
+              if (share.hasStalled() || !share.goesOnWithout.test(share)) {
+                var _ = share.channel.close();
+              }
             });
       }
     }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request is read past its first bytes only with a share of the node's {@link MessageMemory}
  * that would cover the largest, so a request that has a share can always finish. Those first bytes
- * count among the node's {@link Beginnings}, and are fewer while those are many. Its socket thread
- * owns it.
+ * count among the node's {@link Beginnings}, and are fewer while those are many. A slow request
+ * that must give up its share goes on among them, while they are few. Its socket thread owns it.
  */
 final class ReadControl extends ChannelDuplexHandler {
   /** What a client may send of one request before it has shown a token. */
@@ -59,6 +59,7 @@ final class ReadControl extends ChannelDuplexHandler {
   private long countedSinceNanos;
   private boolean paused;
   private boolean awaitsShare;
+  private boolean gaveUpShare;
   private boolean discarding;
 
   ReadControl(Channel channel, MessageMemory memory, Beginnings beginnings, SocketThread thread) {
@@ -124,6 +125,7 @@ final class ReadControl extends ChannelDuplexHandler {
   /** The decoders have handed on a whole request, which keeps its share until {@link #release}. */
   void requestRead() {
     partialBytes = 0;
+    gaveUpShare = false;
     countedWholeBytes += countedPartialBytes;
     countedPartialBytes = 0;
     if (ofPartialRequest != null) {
@@ -180,9 +182,11 @@ final class ReadControl extends ChannelDuplexHandler {
   private void askForShare() {
     boolean isCrowded = beginnings.isShort(nowNanos() - countedSinceNanos > SLOW_NANOS);
     boolean needsShare =
-        partialBytes > (isCrowded ? SHORT_BYTES : FREE_BYTES) && ofPartialRequest == null;
+        partialBytes > (isCrowded ? SHORT_BYTES : FREE_BYTES)
+            && ofPartialRequest == null
+            && !(gaveUpShare && beginnings.isAmple(0));
     if (needsShare) {
-      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES);
+      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES, this::giveUp);
       countPartial(ofPartialRequest == null ? partialBytes : 0);
     }
     awaitsShare = needsShare && ofPartialRequest == null;
@@ -190,6 +194,18 @@ final class ReadControl extends ChannelDuplexHandler {
     if (awaitsShare) {
       thread.schedule(isCrowded ? RETRY_IN_A_CROWD_NANOS : RETRY_NANOS, this::askForShare);
     }
+  }
+
+  /** Says whether the request can go on without this share. */
+  private boolean giveUp(MessageMemory.Share share) {
+    if (!share.equals(ofPartialRequest) || !beginnings.isAmple(partialBytes)) {
+      return false;
+    }
+    share.release();
+    ofPartialRequest = null;
+    gaveUpShare = true;
+    countPartial(partialBytes);
+    return true;
   }
 
   private long nowNanos() {

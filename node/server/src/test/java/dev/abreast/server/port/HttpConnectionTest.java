@@ -47,6 +47,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Long requests and answers, on connections whose threads and sockets the test steps. */
 class HttpConnectionTest {
@@ -152,6 +154,26 @@ class HttpConnectionTest {
     send(prompt, length);
 
     assertThat(replies).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true", "20, false"})
+  void aSlowUploadGivesUpItsShareAndGoesOnIfThereIsRoom(int pieces, boolean goesOn) {
+    EmbeddedChannel slow = post((pieces + 2) * PIECE_BYTES, (pieces - 1) * PIECE_BYTES);
+    slow.advanceTimeBy(11, TimeUnit.SECONDS);
+    slow.freezeTime();
+    send(slow, PIECE_BYTES);
+
+    assertThat(shares.tryTake(post(1, 0), Limits.REQUEST_BYTES)).isNull();
+    slow.runPendingTasks();
+    assertThat(slow.isOpen()).isEqualTo(goesOn);
+
+    post(1 << 20, 1 << 20);
+    assertThat(replies).as("another, which keeps the share").hasSize(1);
+    if (goesOn) {
+      send(slow, 2 * PIECE_BYTES);
+      assertThat(replies).hasSize(2);
+    }
   }
 
   @Test
