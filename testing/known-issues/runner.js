@@ -35,16 +35,22 @@ async function judge(script, port) {
   });
   const [code] = await once(child, "exit");
   fs.closeSync(out);
-  const outcome = ["did not show its bug", "failed as expected"][code] ?? "could not be set up";
-  const isExpected = code === 1 || dependsOnTiming;
+  const output = fs.readFileSync(log, "utf8");
+  const showed = code === 1 && /^The bug showed\.$/m.test(output);
+  // Exit status 1 with no verdict means that the script did not load, which is no matter of timing.
+  const isExpected = code === 1 ? showed : dependsOnTiming;
+  const otherwise = code === 0 ? "did not show its bug" : "could not be set up";
+  const outcome = showed ? "failed as expected" : otherwise;
   const seconds = Math.round((Date.now() - began) / 1000);
   console.log(`${isExpected ? "" : "UNEXPECTED: "}${script} ${outcome} (${seconds} s)`);
-  if (!isExpected) console.log(fs.readFileSync(log, "utf8"));
+  if (!isExpected) console.log(output);
   return isExpected;
 }
 
 async function main() {
   const waiting = process.argv.length > 2 ? process.argv.slice(2) : fitForCi();
+  const missing = waiting.filter((script) => !fs.existsSync(script));
+  if (missing.length > 0) throw Error(`no such script: ${missing.join(", ")}`);
   const count = waiting.length;
   let unexpected = 0;
   const work = async (_, slot) => {

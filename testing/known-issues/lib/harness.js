@@ -345,7 +345,11 @@ function run(main) {
   };
   for (const s of ["SIGINT", "SIGTERM"]) process.on(s, () => end(2));
   process.on("uncaughtException", fail);
-  main().then((ok) => end(ok ? 0 : 1), fail);
+  main().then((ok) => {
+    // Node itself exits with 1 if a script can't be loaded, so the runner also looks for this line.
+    if (!ok && !ending) log("The bug showed.");
+    end(ok ? 0 : 1);
+  }, fail);
 }
 if (!isMainThread) bystanderMain();
 module.exports = {

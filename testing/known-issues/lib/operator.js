@@ -3,6 +3,7 @@ const {
   sleep,
   now,
   connect,
+  ready,
   nodes,
   cleanups,
   LAUNCHER,
@@ -21,7 +22,7 @@ function dir() {
   return DIR;
 }
 const at = (i) => `127.0.0.1:${PORT + 3 * i}`;
-function node(i, voters, data = `${dir()}/${i}`, args = []) {
+function node(i, voters, data = `${dir()}/${i}`, args = [], launcher = LAUNCHER) {
   const n = {
     i,
     at: at(i),
@@ -38,7 +39,7 @@ function node(i, voters, data = `${dir()}/${i}`, args = []) {
     n.from = fs.statSync(n.log).size;
     n.exit = undefined;
     n.p = cp.spawn(
-      LAUNCHER,
+      launcher,
       ["node", "--data", n.data, "--listen", n.at, "--voters", list.map(at).join(), ...n.args],
       {
         cwd: dir(),
@@ -92,6 +93,35 @@ function node(i, voters, data = `${dir()}/${i}`, args = []) {
       .map((f) => `${n.data}/${sub}/${f}`);
   nodes.push(n);
   return n.start();
+}
+// Voters of the older build whose launcher this variable names, once they are ready.
+async function olderVoters(variable, voters) {
+  const launcher = process.env[variable];
+  if (!launcher) throw Error(`set ${variable}`);
+  const ns = voters.map((i) => node(i, voters, undefined, [], launcher));
+  for (const n of ns)
+    if (!(await ready(n))) throw Error(`the older build did not start: ${n.tail()}`);
+  return ns;
+}
+// Stops a node of an older build, and starts this build on its folder.
+async function upgrade(old, voters = old.voters) {
+  await old.stop("SIGTERM");
+  return node(old.i, voters);
+}
+// Three voters of release 0.3.0 at feature level 2, of which the first few then run this build.
+async function halfUpgraded(upgraded) {
+  const ns = await olderVoters("RELEASED_LAUNCHER", [0, 1, 2]);
+  const reach = async (level) => {
+    for (const end = now() + 30000; (await ns[0].status())?.feature_level < level; await sleep(100))
+      if (now() > end) throw Error(`level ${level} was not reached`);
+  };
+  await reach(2);
+  for (let i = 0; i < upgraded; i++) {
+    ns[i] = await upgrade(ns[i]);
+    if (!(await ready(ns[i]))) throw Error(`the upgrade failed: ${ns[i].tail()}`);
+  }
+  if (upgraded === ns.length) await reach(3);
+  return ns;
 }
 function cli(...args) {
   let p;
@@ -211,4 +241,15 @@ function writer(ns, { lanes = 8, gap = 20, extra = () => [] } = {}) {
   };
   return w;
 }
-module.exports = { dir, at, node, cli, leader, smallDisk, writer };
+module.exports = {
+  dir,
+  at,
+  node,
+  olderVoters,
+  upgrade,
+  halfUpgraded,
+  cli,
+  leader,
+  smallDisk,
+  writer,
+};

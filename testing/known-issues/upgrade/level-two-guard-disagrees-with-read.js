@@ -1,0 +1,18 @@
+// While a cluster is at feature level 2, its log takes `<` between two vertices to be null. If a guard's text doesn't show that they are vertices,
+// an upgraded node lets it through, and so a `none` guard holds though the same query gives a row on that node.
+// Good: the commit is refused. CONTROL=1 finishes the upgrade first.
+// Not in CI: RELEASED_LAUNCHER must be the launcher of release 0.3.0.
+const { E, log, connect, run } = require("../lib/harness");
+const { halfUpgraded } = require("../lib/operator");
+run(async () => {
+  await halfUpgraded(E("CONTROL", 0) ? 3 : 1);
+  const c = await connect();
+  await c.must([{ put: ["Shift", 1] }, { put: ["Shift", 2] }]);
+  const query = `MATCH (a:Shift {id: 1}), (b:Shift {id: 2}) WITH [a, 0][0] AS x, [b, 0][0] AS y
+    WHERE x < y OR y < x RETURN 1`;
+  const rows = await c.read(query);
+  if (rows.length !== 1) throw Error(JSON.stringify(rows));
+  const r = await c.commit([{ put: ["Truck", 1] }], { if: [{ none: query }] });
+  log({ rows, commit: r.code ?? r.op });
+  return r.op !== "committed";
+});
