@@ -2,7 +2,7 @@
 // TOKENS is a JSON object with a token for each role, and a `brief` one that soon expires.
 import assert from "node:assert/strict";
 import { connect } from "../src/node.js";
-import { assertFits, MARKUP, PHONE, shows, withPage } from "./page.js";
+import { assertFits, LAPTOP, MARKUP, PHONE, shows, withPage } from "./page.js";
 
 const url = process.argv[2];
 const tokens = JSON.parse(process.argv[3]);
@@ -119,6 +119,47 @@ async function aNodeThatHangsIsNotShownAsWell(page) {
   await page.click("#cards a:has-text('replica-1')", { trial: true });
 }
 
+async function aStringDoesNotPassForAnotherType(page) {
+  await signIn(page, tokens.read);
+  await watch(page, "RETURN 2, '2', null, 'null', 'two'");
+  await shows(page, "#results tbody tr", /^2"2"null"null"two$/);
+}
+
+async function anOutageHidesNoNoticeAndEndsAPause(open) {
+  let isDown = false;
+  let hasRefusedNotices = false;
+  const page = await open(LAPTOP, async (fresh) => {
+    await fresh.routeWebSocket(/v1\/ws/, (socket) => {
+      socket.connectToServer().onMessage((text) => isDown || socket.send(text));
+    });
+    await fresh.route(/v1\/notices/, (route) => {
+      if (hasRefusedNotices) return route.continue();
+      hasRefusedNotices = true;
+      return route.abort();
+    });
+    // With a status that never changes, only the failure can make the page ask again.
+    let status;
+    await fresh.route(/v1\/status/, async (route) => {
+      const response = await route.fetch();
+      if (response.ok()) status ??= await response.text();
+      await route.fulfill({ response, ...(status && { body: status }) });
+    });
+  });
+  await signIn(page, tokens.read);
+  await shows(page, "#names button", ":Load");
+  await watch(page, "MATCH (l:Lod) RETURN l.id");
+  await shows(page, ".notices", "No vertex has the label `Lod`");
+  await shows(page, "#live", "live");
+
+  await page.click("#pause");
+  isDown = true;
+  await shows(page, "#live", "paused");
+  await page.click("#pause");
+  assert.notEqual(await page.textContent("#live"), "paused");
+  await shows(page, "#live", "stale");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
 async function asReaderOnAPhone(page) {
   await signIn(page, tokens.read);
   await page.tap("nav >> text=Schema");
@@ -159,6 +200,8 @@ await withPage(url, async (page, open) => {
   await asConsole(await open());
   await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open());
   await aSearchAdmitsThatNamesAreSampled(await open());
+  await aStringDoesNotPassForAnotherType(await open());
+  await anOutageHidesNoNoticeAndEndsAPause(open);
   await aNodeThatHangsIsNotShownAsWell(await open());
   await shows(expiring, "#refusal", "expired");
   assert.doesNotMatch(await expiring.content(), /Load/);

@@ -107,6 +107,8 @@ async function run(api, first) {
       surveyed = { revision, atMs: performance.now() };
       void loadSchema();
       void queries.renewNotices();
+    } else {
+      queries.retryNotices();
     }
     do await new Promise((wake) => setTimeout(wake, STATUS_MS));
     while (document.hidden);

@@ -21,6 +21,7 @@ import { count, several } from "./text.js";
  * @property {number | null} vertices
  * @property {number | null} edges
  * @property {string[]} voters their addresses
+ * @property {{ node: string, url: string }[]} lost_replicas
  * @property {{ replicas: number, consoles: number, voters: Peer[], worst_replicas: Peer[] }} summary
  */
 /** @typedef {Peer & Cluster} Status the answer to `GET /v1/status` */
@@ -74,7 +75,6 @@ export function startNodes() {
   /** @type {{ revision: number, atMs: number } | undefined} */
   let last;
 
-  const lostReplicas = replicaMemory();
   /** @type {Card[]} */
   let cards = [];
   let ownName = "";
@@ -95,12 +95,12 @@ export function startNodes() {
       ["Commits a second", rate === undefined ? "–" : count(Math.max(0, Math.round(rate)))],
       ["Vertices", status.vertices === null ? "–" : count(status.vertices)],
       ["Edges", status.edges === null ? "–" : count(status.edges)],
-      ["Consoles", count(summary.consoles)],
+      ["Consoles", count(Math.max(summary.consoles, status.consoles))],
       ["Feature level", String(status.feature_level)],
       ["Cluster", status.cluster ?? "none yet"],
     ]);
     ownName = status.node;
-    cards = [...lostReplicas(status), ...cardsOf(status)];
+    cards = cardsOf(status);
     showCards(cards);
     const unlisted = summary.replicas - summary.worst_replicas.length;
     byId("nodes-note").textContent =
@@ -117,29 +117,6 @@ function withoutNews(card, isOwn) {
   return isOwn
     ? { ...card, health: "down", lines: ["does not answer (this node)"] }
     : { ...card, health: "unknown", lines: ["no news through this node"] };
-}
-
-/**
- * A cluster keeps no list of its replicas, so the page remembers those that it has seen. It returns
- * a card for each that has gone, unless there are too many replicas to tell.
- * @returns {(status: Status) => Card[]}
- */
-function replicaMemory() {
-  /** @type {Map<string, string | undefined>} */
-  const urls = new Map();
-  return ({ node: own, summary: { replicas, voters, worst_replicas } }) => {
-    if (replicas > worst_replicas.length) urls.clear();
-    for (const { node, url } of worst_replicas) urls.set(node, url);
-    const heard = new Set([own, ...[...voters, ...worst_replicas].map(({ node }) => node)]);
-    return [...urls]
-      .filter(([name]) => !heard.has(name))
-      .map(([name, url]) => ({
-        name,
-        url,
-        health: "down",
-        lines: ["replica, no longer heard from"],
-      }));
-  };
 }
 
 /**
@@ -168,7 +145,13 @@ function cardsOf(status) {
     health: "down",
     lines: ["voter, not heard from"],
   }));
-  return [...silent, ...heard];
+  const lost = status.lost_replicas.map(({ node, url }) => ({
+    name: node,
+    url,
+    health: "down",
+    lines: ["replica, no longer heard from"],
+  }));
+  return [...lost, ...silent, ...heard];
 }
 
 /**

@@ -3,7 +3,7 @@
 import { byId, element, showStatus } from "./dom.js";
 import { resultPanel } from "./results.js";
 import { pointAt, toMembers, toParams, withParams } from "./script.js";
-import { count, sentence } from "./text.js";
+import { count, sentence, whyStopped } from "./text.js";
 
 /** @typedef {{ member: string, message: string }} Notice */
 
@@ -22,6 +22,7 @@ export function startQueries(api) {
   let group;
   let isPaused = false;
   let renewNotices = async () => {};
+  let lacksNotices = false;
 
   /** @param {string} problem */
   function stop(problem) {
@@ -40,7 +41,13 @@ export function startQueries(api) {
     pause.textContent = paused ? "Resume" : "Pause";
     if (paused) group?.pause();
     else group?.resume();
-    if (paused) showStatus("paused");
+    showLiveness();
+  }
+
+  function showLiveness() {
+    const state = group?.state;
+    const liveness = !state ? "starting" : state.live ? "live" : "stale";
+    showStatus(isPaused ? "paused" : liveness, state?.staleReason ?? "");
   }
 
   function watch() {
@@ -63,17 +70,21 @@ export function startQueries(api) {
     showStatus("starting");
     renewNotices = async () => {
       const notices = await noticesOf(api, members);
+      if (!notices) {
+        lacksNotices = true;
+        return;
+      }
       for (const [name, panel] of panels) panel.advise(notices.filter((n) => n.member === name));
     };
     void renewNotices();
     group = api.client.watch(
       members,
-      ({ revision, live, staleReason, members: results }) => {
+      ({ revision, members: results }) => {
         for (const [name, result] of Object.entries(results)) panels.get(name)?.show(result);
         byId("revision").textContent = count(revision);
-        showStatus(isPaused ? "paused" : live ? "live" : "stale", staleReason ?? "");
+        showLiveness();
       },
-      ({ message }) => stop(pointAt(message, members)),
+      (failure) => stop(pointAt(whyStopped(failure), members)),
       { everyMs: EVERY_MS },
     );
   }
@@ -97,6 +108,13 @@ export function startQueries(api) {
   return {
     /** Looks again for names that the graph doesn't have. */
     renewNotices: () => renewNotices(),
+
+    /** The same, if the node could not answer the last time. */
+    retryNotices() {
+      if (!lacksNotices) return;
+      lacksNotices = false;
+      void renewNotices();
+    },
 
     /**
      * Adds a query to those in the editor, and watches them all.
@@ -126,16 +144,19 @@ export function startQueries(api) {
 }
 
 /**
- * A token that may not know the graph's names gets no notices.
+ * A token that may not know the graph's names gets no notices. Null if the node can't tell now.
  * @param {Api} api
  * @param {Members} members
- * @returns {Promise<Notice[]>}
+ * @returns {Promise<Notice[] | null>}
  */
 async function noticesOf(api, members) {
   const texts = Object.entries(members).map(([id, { query, name }]) => [id, { query, name }]);
   /** @type {Promise<{ notices: Notice[] }>} */
   const answer = api.ask("v1/notices", { members: Object.fromEntries(texts) });
-  return (await answer.catch(() => ({ notices: [] }))).notices;
+  return answer.then(
+    ({ notices }) => notices,
+    ({ code }) => (["unavailable", "overloaded", "behind"].includes(code) ? null : []),
+  );
 }
 
 /**

@@ -6,6 +6,9 @@ import { count, literal, several } from "./text.js";
 const SHOWN_ROWS = 200;
 const SHOWN_CHARS = 2000;
 
+/** A string like this is shown in quotes, so that the id "2" is not taken for the id 2. */
+const LIKE_ANOTHER_TYPE = /^(null|true|false|-?\d+(\.\d+)?(e[+-]?\d+)?|["[{].*)$/s;
+
 /**
  * Adds a panel for one member's rows.
  * @param {HTMLElement} parent
@@ -50,6 +53,6 @@ function column(title, position) {
 
 /** @param {Value | undefined} value */
 function cellText(value) {
-  const text = typeof value === "string" ? value : literal(value);
+  const text = typeof value === "string" && !LIKE_ANOTHER_TYPE.test(value) ? value : literal(value);
   return text.length > SHOWN_CHARS ? `${text.slice(0, SHOWN_CHARS)}…` : text;
 }

@@ -21,6 +21,13 @@ export function sentence(failure) {
 }
 
 /**
+ * Why a group has ended. A page's client keeps to the cluster that it first met.
+ * @param {{ code: string, message: string }} failure
+ */
+export const whyStopped = ({ code, message }) =>
+  code === "wrong_cluster" ? `${message}; reload the page` : message;
+
+/**
  * A label, a type or a property as a query must write it.
  * @param {string} name
  */

@@ -49,6 +49,8 @@ export function networkMap(onClick) {
   function draw() {
     if (!shown) return;
     const room = byId("map").getBoundingClientRect();
+    // A hidden map has no room, and is drawn again when it is shown.
+    if (room.height === 0) return;
     const places = new Map(layOut(shown, room).map((place) => [place.id, place]));
     /** @param {number[]} stops */
     const legs = (stops) =>

@@ -2,6 +2,7 @@
 import { byId } from "../page/dom.js";
 import { resultPanel } from "../page/results.js";
 import { pointAt, toMembers } from "../page/script.js";
+import { whyStopped } from "../page/text.js";
 
 /**
  * Watches the queries that the visitor types, as one group.
@@ -29,8 +30,8 @@ export function startOwnQueries(client, onState) {
         for (const [name, result] of Object.entries(state.members)) panels.get(name)?.show(result);
         onState(state);
       },
-      ({ message }) => {
-        byId("problem").textContent = pointAt(message, members);
+      (failure) => {
+        byId("problem").textContent = pointAt(whyStopped(failure), members);
         byId("results").replaceChildren();
         onState("stopped");
       },

@@ -3,7 +3,7 @@
 import { records } from "../page/abreast/index.js";
 import { byId } from "../page/dom.js";
 import { table } from "../page/table.js";
-import { count } from "../page/text.js";
+import { count, whyStopped } from "../page/text.js";
 import { driversPanel } from "./drivers.js";
 import { loadName, loadsPanel, TRUCK_PALLETS } from "./loads.js";
 import { networkPanels } from "./network.js";
@@ -73,10 +73,10 @@ export function startRoom(client, onState) {
     onState(state);
   }
 
-  /** @param {{ message: string }} failure */
-  function stop({ message }) {
+  /** @param {{ code: string, message: string }} failure */
+  function stop(failure) {
     cancelAnimationFrame(frame);
-    notify(`The panels have stopped: ${message}`);
+    notify(`The panels have stopped: ${whyStopped(failure)}`);
     onState("stopped");
   }
 

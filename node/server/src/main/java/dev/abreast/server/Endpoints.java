@@ -54,8 +54,10 @@ final class Endpoints {
   private final Backend backend;
   private final Replication replication;
   private final Metrics metrics;
+  private final LostReplicas lostReplicas;
 
-  Endpoints(Backend backend, Metrics metrics) {
+  Endpoints(Backend backend, Metrics metrics, LostReplicas lostReplicas) {
+    this.lostReplicas = lostReplicas;
     this.backend = backend;
     this.replication = backend.replication();
     this.metrics = metrics;
@@ -168,7 +170,7 @@ final class Endpoints {
   }
 
   private Reply status() {
-    return Reply.json(Status.JSON.writeValueAsBytes(Status.of(backend)));
+    return Reply.json(Status.JSON.writeValueAsBytes(Status.of(backend, lostReplicas)));
   }
 
   private CompletableFuture<Reply> readiness() {

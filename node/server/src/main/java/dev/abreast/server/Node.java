@@ -119,7 +119,11 @@ public final class Node implements AutoCloseable {
             traffic,
             threads.background(engine.context.work));
     port = new ClientPort(backend, threads.socketThreads());
-    var endpoints = new Endpoints(backend, new Metrics(backend, registry));
+    var lost = new LostReplicas();
+    threads.every(
+        LostReplicas.WATCH_MILLIS,
+        () -> lost.watch(replication.summary(), config.name(), System.nanoTime()));
+    var endpoints = new Endpoints(backend, new Metrics(backend, registry), lost);
     var routes = new ArrayList<>(endpoints.routes());
     if (clockMillis instanceof SettableClock clock) {
       routes.add(new ClockEndpoint(endpoints, clock).route());

@@ -20,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param warning what is amiss with the graph's size, or null
  * @param vertices null, like {@code edges}, until the node has opened its graph
  * @param featureLevel null from a node of release 0.2.0
+ * @param lostReplicas null from a node of a release before 0.6.0
  */
 public record Status(
     @Nullable String cluster,
@@ -37,6 +38,7 @@ public record Status(
     @Nullable Long edges,
     long emptyCommits,
     List<String> voters,
+    @Nullable List<Lost> lostReplicas,
     Fleet summary) {
 
   /** Reads and writes the JSON of the operators' endpoints. */
@@ -59,6 +61,9 @@ public record Status(
       long maxLagMs,
       List<Peer> voters,
       List<Peer> worstReplicas) {}
+
+  /** A replica that this node no longer hears of. */
+  public record Lost(String node, String url) {}
 
   /** Another node, as it last reported itself. */
   public record Peer(
@@ -85,7 +90,7 @@ public record Status(
     }
   }
 
-  static Status of(Backend backend) {
+  static Status of(Backend backend, LostReplicas lost) {
     Replication replication = backend.replication();
     Peer self = Peer.of(replication.status());
     GraphStats graph = replication.graph().stats();
@@ -108,6 +113,7 @@ public record Status(
         replication.hasGraph() ? graph.edges() : null,
         graph.ownEmptyCommits(),
         replication.voters().stream().map(Address::toString).toList(),
+        lost.watch(all, self.node(), System.nanoTime()),
         new Fleet(
             all.nodes(),
             all.ready(),

@@ -49,6 +49,8 @@ class NodePageTest extends WithTenants {
     browser.awaitOutput("done: replica, ready");
     shell.killClusterNode(1);
     browser.result();
+    // A page that is opened only now has never seen it alive.
+    shell.start("node", BROWSER.resolve("shows.js"), page, "no longer heard").result();
   }
 
   @Test
