@@ -122,6 +122,19 @@ class StagedTest {
   }
 
   @Test
+  void aFormerVoterThatReplaysBlocksForgetsItsStages() throws IOException {
+    apply(part("s", 0, put(truck(1), "km", 1L)));
+    Graph former = Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT);
+
+    former.replay(graph.apply(now, List.of(CommitCodec.encode(last("s", 1)))).block());
+
+    Graph recovered = Graphs.load(Graphs.bytes(former.checkpoint(true)), GraphOptions.DEFAULT);
+    assertThat(recovered.apply(now, last("s", 1)))
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.EXPIRED));
+  }
+
+  @Test
   void aStageExpiresOnAQuietClusterToo() throws IOException {
     apply(part("s", 0, put(truck(1))).withRetryKey(new RetryKey("w", 1)));
     now += 40_000;

@@ -138,6 +138,12 @@ final class Stages {
     return held.bodies;
   }
 
+  void dropAll() {
+    while (!stages.isEmpty()) {
+      drop(stages.firstEntry().getKey());
+    }
+  }
+
   private void add(Held held, byte[] body) {
     held.bodies.add(body);
     held.bytes += body.length + PART_OVERHEAD_BYTES;

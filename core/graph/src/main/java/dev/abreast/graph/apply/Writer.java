@@ -178,6 +178,8 @@ public final class Writer {
     // A checkpoint may have brought a limit, which no block would ever correct.
     limit.set(Stamp.NO_LIMIT);
     store.nameRoom.setHeap(Stamp.NO_LIMIT);
+    // Nor would any block say that a stage has ended, and a recovery would bring it back.
+    stages.dropAll();
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
