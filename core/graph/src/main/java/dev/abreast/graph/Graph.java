@@ -142,6 +142,14 @@ public final class Graph implements AutoCloseable {
     lock.run(() -> openWriter().replay(block));
   }
 
+  /**
+   * The same, and {@code watch} often hears how much memory is in use besides history. It may throw
+   * to stop, and then nothing of the block is published, and no other may follow.
+   */
+  public void replay(Block block, LongConsumer watch) {
+    lock.run(() -> openWriter().replay(block, watch));
+  }
+
   /** The end of the last whole block. */
   public Head head() {
     return store.history.head();

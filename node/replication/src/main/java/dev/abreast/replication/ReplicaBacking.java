@@ -163,8 +163,10 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     }
     try {
       if (!hasStopped) {
-        graph.replay(block);
+        graph.replay(block, room::whileLoading);
       }
+    } catch (ReplicaRoom.OutgrownException e) {
+      stopAsOutgrown();
     } catch (BrokenInvariant e) {
       // No reader has seen any of the block. A restart on these files could fail on it again.
       hasStopped = true;

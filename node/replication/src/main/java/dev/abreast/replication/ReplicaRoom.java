@@ -25,7 +25,7 @@ final class ReplicaRoom {
   private long uncheckedBytes = CHECK_EVERY_BYTES;
   private long checkedLoadBytes;
 
-  /** Ends the loading of a checkpoint that there is no memory for. */
+  /** Ends the loading of a checkpoint, or the replay of a block, that there is no memory for. */
   static final class OutgrownException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -51,7 +51,7 @@ final class ReplicaRoom {
         || copyBytes - held.memoryBytes() <= spareBytes.getAsLong();
   }
 
-  /** A checkpoint can take several times its size once loaded, so only loading it tells. */
+  /** A checkpoint or a block can take many times its size in memory, so only taking it in tells. */
   void whileLoading(long memoryBytes) {
     if (memoryBytes > options.memoryBytes()
         && Math.abs(memoryBytes - checkedLoadBytes) >= CHECK_EVERY_BYTES) {

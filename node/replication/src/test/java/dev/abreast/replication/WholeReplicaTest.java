@@ -6,6 +6,8 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.replication.peer.Address;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -133,6 +136,32 @@ class WholeReplicaTest extends NodesTestBase {
     assertThat(replica.graph().revision()).isEqualTo(revision);
     assertThat(replica.verified()).isFalse();
     await(() -> voter.status().children() == 0);
+  }
+
+  @Test
+  void aReplicaStopsInTheMiddleOfOneCommitThatOutgrowsIt() throws Exception {
+    Replication voter = startVoters(1);
+    Address address = Ports.free();
+    ReplicationConfig small = config(address, voters, new GraphOptions(1_000, 1 << 20, 1 << 20));
+    Replication replica = RunningNode.start(small, new Deaf(), () -> -1);
+    nodes.put(address, replica);
+    awaitReady();
+
+    for (int part = 0; part < 40; part++) {
+      Change[] puts =
+          IntStream.range(part * 50_000, (part + 1) * 50_000)
+              .mapToObj(i -> new Change.Put(new VertexId("Scan", i), Update.setting(Map.of())))
+              .toArray(Change[]::new);
+      assertThat(send(voter, Commit.of(puts).asPart(new Stage("s", part, part == 39))).join())
+          .isInstanceOf(Committed.class);
+    }
+
+    await(() ->
+        replica.graph().revision() == 40
+            || String.valueOf(replica.waitingFor()).contains("too small"));
+    assertThat(replica.graph().revision()).isEqualTo(39);
+    assertThat(replica.graph().stats().vertices()).isZero();
+    assertThat(replica.mustRestart()).isNotDone();
   }
 
   @Test

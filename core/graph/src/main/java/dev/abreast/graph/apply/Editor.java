@@ -45,6 +45,9 @@ final class Editor {
   private final Bytes identity = new Bytes();
   private final EncodedEdges pattern = new EncodedEdges();
 
+  /** Runs often while changes are applied. If it throws, the step is undone. */
+  Runnable watch = () -> {};
+
   private long effect;
 
   Editor(Store store, Finder finder, Prefetcher prefetcher, RefusedWork work) {
@@ -74,6 +77,9 @@ final class Editor {
     int count = commit.changeCount;
     commit.in.seek(commit.changesAt);
     for (int index = 0; index < count; index++) {
+      if (index % Prefetcher.CHANGES_AT_ONCE == 0) {
+        runWatch();
+      }
       if (index > 0 && index % Prefetcher.CHANGES_AT_ONCE == 0) {
         prefetcher.add(commit, count - index);
         prefetcher.run();
@@ -86,6 +92,15 @@ final class Editor {
       }
     }
     return null;
+  }
+
+  private void runWatch() {
+    try {
+      watch.run();
+    } catch (RuntimeException stop) {
+      store.undoStep();
+      throw stop;
+    }
   }
 
   /** Keeps the step, or undoes it if it is past the limit. */

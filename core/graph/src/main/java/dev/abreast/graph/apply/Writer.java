@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns log entries and blocks into revisions. Its caller holds the graph's lock. */
@@ -161,6 +162,16 @@ public final class Writer {
       for (int i = 0; i < count; i++) {
         outcomes.add(answer(window[i]));
       }
+    }
+  }
+
+  public void replay(Block next, LongConsumer watch) {
+    Runnable usual = editor.watch;
+    editor.watch = () -> watch.accept(store.memory.bytesInUse() - store.history.bytes());
+    try {
+      replay(next);
+    } finally {
+      editor.watch = usual;
     }
   }
 

@@ -25,6 +25,9 @@ public final class Disk {
   private static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
+  /** The JDK copies what it writes from the heap to native memory, which the thread then keeps. */
+  private static final int COPY_BYTES = 1 << 20;
+
   private Disk() {}
 
   /** The CRC32C of the remaining bytes, which stay unconsumed. */
@@ -75,7 +78,10 @@ public final class Disk {
   public static void write(FileChannel channel, ByteBuffer bytes, long position)
       throws IOException {
     for (long at = position; bytes.hasRemaining(); ) {
-      at += channel.write(bytes, at);
+      int length = Math.min(bytes.remaining(), bytes.isDirect() ? Integer.MAX_VALUE : COPY_BYTES);
+      int count = channel.write(bytes.slice(bytes.position(), length), at);
+      bytes.position(bytes.position() + count);
+      at += count;
     }
   }
 
