@@ -224,6 +224,50 @@ final class FloodTest {
   }
 
   @Test
+  void aViewThatIsLeftToTestChangesGetsNoMoreWorkForAnythingElse() {
+    try (var roomy = new TestNode()) {
+      Screen search = roomy.connect();
+      roomy.commit(each(10 * WRITES, "{'put':['Parcel',%d]}"::formatted));
+      String query =
+          "MATCH (p:Parcel) WHERE p.note =~ '(?i).*(urgent|late).*'"
+              + " RETURN sum(reduce(s = 0, x IN range(1, p.n) | s + x))";
+      search.subscribe(1, Map.of("m", new Member(query)));
+      roomy.settle();
+      String note = "{'put':['Parcel',%d],'set':{'note':'" + "soon ".repeat(30) + "%s','n':10000}}";
+
+      // The matches come last, when the sieves have given up. They take some 50 million steps.
+      roomy.commit(each(6 * WRITES, i -> note.formatted(i, i < 4 * WRITES ? "" : "late")));
+
+      assertThat(search.isWatching(1)).isFalse();
+    }
+  }
+
+  /** With few notes it starts over for the matches, and with many it could not afford to. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 24})
+  void aSearchThatHasGrownBehindItsSieveLivesThroughManyMatches(int thousands) {
+    long limit = thousands == 12 ? 200_000_000 : 20_000_000;
+    try (var small =
+        new TestNode(new LiveOptions(9, 1 << 28, 1 << 26, limit, LiveOptions.Pacing.DEFAULT))) {
+      Screen search = small.connect();
+      small.commit("{'put':['Parcel',-1],'set':{'note':''}}");
+      String query = "MATCH (p:Parcel) WHERE p.note =~ '(?i).*(urgent|late).*' RETURN count(*)";
+      search.subscribe(1, Map.of("m", new Member(query)));
+      small.settle();
+      String note = "{'put':['Parcel',%d],'set':{'note':'%s'}}";
+      for (int i = 0; i < thousands; i++) {
+        int first = i * WRITES;
+        small.commit(each(WRITES, id -> note.formatted(first + id, "soon ".repeat(40))));
+      }
+
+      small.commit(each(2 * WRITES, id -> note.formatted(-2 - id, "late")));
+
+      assertThat(search.isWatching(1)).isTrue();
+      assertThat(search.rows(1, "m")).containsExactly(List.of(2L * WRITES));
+    }
+  }
+
+  @Test
   void aViewThatStartsOverToSaveRoutingMayPassTheLimitOfAFirstEvaluation() {
     String truck = "{'put':['Truck',%1$d],'set':{'n':%1$d}}";
     node.commit(each(400, truck::formatted));

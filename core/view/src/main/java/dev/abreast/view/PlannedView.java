@@ -180,6 +180,11 @@ final class PlannedView implements View {
   }
 
   @Override
+  public void takeOverTests() {
+    pipeline.takeOverTests();
+  }
+
+  @Override
   public Result result() {
     return requireNonNull(result, "no advance has ended");
   }

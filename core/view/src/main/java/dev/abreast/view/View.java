@@ -89,12 +89,14 @@ public interface View {
   /** Has it do without parts, from the next time that it starts over. */
   void stopSharing();
 
-  /**
-   * Lets its next advance, and its next evaluation from nothing, take all the work that {@link
-   * ViewLimits} allow. That advance may also take what sieves would have spent on what it reads,
-   * and does not start over for their number.
-   */
+  /** Lets its next evaluation from nothing take all the work that {@link ViewLimits} allow. */
   void allowAnyGrowth();
+
+  /**
+   * Says that its next advance tests changes in place of its sieves. It may spend on that what they
+   * would have, and does not start over for the number of its touches.
+   */
+  void takeOverTests();
 
   /**
    * As of the last advance that ended whole. It is the same object for as long as it is the same.

@@ -217,7 +217,10 @@ public final class Advance {
       view.stopSharing();
     }
     if (savesRouting && before != null) {
-      view.allowAnyGrowth();
+      view.takeOverTests();
+      if (from == null) {
+        view.allowAnyGrowth();
+      }
     }
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     if (from == null) {

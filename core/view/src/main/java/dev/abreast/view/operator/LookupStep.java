@@ -147,12 +147,12 @@ public abstract class LookupStep extends StatefulStep {
 
   /** Extends the frame's row by an element, and says whether the row goes on. */
   final boolean bind(Run run, Element element, long bound) {
-    return requireNonNull(binder).bind(run, element, bound);
+    return run.bind(requireNonNull(binder), element, bound);
   }
 
   /** The same, but only as far as its {@link Screen#rank} needs. */
   final boolean bindForRank(Run run, Element element, long bound) {
-    return requireNonNull(ranker).bind(run, element, bound);
+    return run.bind(requireNonNull(ranker), element, bound);
   }
 
   /** Whether a view with this bound needs a sieve for each input row. */

@@ -51,11 +51,17 @@ public final class Pipeline {
   private long work;
   private long fullWork;
 
+  /** The size of the plan's {@link Extent} when it last started over. */
+  private long fullExtent;
+
   /** The work of the advances by which the state has grown, which starting over may take again. */
   private long growthWork;
 
   /** Whether its next advance, or this one, does work in place of its sieves. */
   private boolean isBurdened;
+
+  /** Whether its view has had a result, after which sieves may have held changes back. */
+  private boolean isRunning;
 
   private long lastClockMillis;
   private long memoryBytes;
@@ -103,16 +109,9 @@ public final class Pipeline {
       cutoff.begin(next);
     }
     mayHaveChanged = false;
-    // What its sieves have held back is not in fullWork, so starting over may cost far more.
-    next.mustStartOver =
-        !exact
-            || hasShrunk()
-            || (!isBurdened
-                && touches.size() > setting.tuning().fewTouches()
-                && touches.size() * TOUCH_WORK > fullWork);
+    next.mustStartOver = !exact || hasShrunk() || isCheaperToStartOver(touches.size(), to);
     if (isBurdened) {
-      long unsifted = next.mustStartOver ? plan.extent().sizeIn(to.estimates()) : touches.size();
-      next.allowMoreWork(unsifted * Sifter.MOST_WORK);
+      next.sparedTests = new SparedTests(touches.size(), true);
     }
     if (!next.mustStartOver) {
       for (StatefulStep step : plan.stateful) {
@@ -167,6 +166,7 @@ public final class Pipeline {
   public void succeed(Pipeline other) {
     growthWork = other.growthWork;
     isBurdened = other.isBurdened;
+    isRunning = other.isRunning;
     isWary = other.isWary;
   }
 
@@ -196,6 +196,10 @@ public final class Pipeline {
   public void allowAnyGrowth() {
     // Half, so that sums with it cannot overflow.
     growthWork = Long.MAX_VALUE / 2;
+  }
+
+  /** As {@link dev.abreast.view.View#takeOverTests}. */
+  public void takeOverTests() {
     isBurdened = true;
   }
 
@@ -255,7 +259,7 @@ public final class Pipeline {
     return run == null || run.work() <= FREE_WORK
         ? FREE_WORK
         : FREE_WORK
-            + (run.fromScratch || isBurdened ? growthWork : 0)
+            + (run.fromScratch ? growthWork : 0)
             + WORK_AN_ELEMENT * (graph.estimates().vertices(null) + graph.estimates().edges(null));
   }
 
@@ -338,6 +342,17 @@ public final class Pipeline {
     }
   }
 
+  /** What its sieves have held back is not in fullWork, so it errs on the side of following. */
+  private boolean isCheaperToStartOver(int touches, Snapshot graph) {
+    if (isBurdened
+        || touches <= setting.tuning().fewTouches()
+        || touches * TOUCH_WORK <= fullWork) {
+      return false;
+    }
+    long unseen = plan.extent().sizeIn(graph.estimates()) - fullExtent - touches;
+    return unseen * Sifter.MOST_WORK < setting.limits().work();
+  }
+
   /** Tables keep their room when rows leave, so a view that has lost most of many starts over. */
   private boolean hasShrunk() {
     return mostMemoryBytes > ROOMY_BYTES && memoryBytes < mostMemoryBytes / SHRUNK_SHARE;
@@ -369,6 +384,10 @@ public final class Pipeline {
   private void startOver(Run current) {
     current.dropTables();
     clear();
+    if (watches != null && !current.fromScratch) {
+      fullExtent = plan.extent().sizeIn(current.graph().estimates());
+      current.sparedTests = isRunning ? new SparedTests(fullExtent, isBurdened) : null;
+    }
     current.mustStartOver = false;
     current.fromScratch = true;
     if (cutoff != null) {
@@ -404,6 +423,7 @@ public final class Pipeline {
     work += current.work();
     run = null;
     isBurdened = false;
+    isRunning |= isWhole();
     rowBytes = 0;
   }
 }

@@ -9,6 +9,7 @@ import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.watch.Watches;
+import dev.abreast.view.watch.Element;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,9 @@ final class Run extends Frame {
   /** The work that went into a shortcut, and so doesn't show that the query has run away. */
   long excusedWork;
 
+  /** Null unless it makes tests in place of its sieves. */
+  @Nullable SparedTests sparedTests;
+
   List<IndexDefinition> missedIndexes = List.of();
 
   private @Nullable Map<IndexDefinition, ValueTable> tables;
@@ -85,6 +89,16 @@ final class Run extends Frame {
       tasks[step.stateIndex] = task;
     }
     return task;
+  }
+
+  /** As {@link Binder#bind}. */
+  boolean bind(Binder binder, Element element, long bound) {
+    long workBefore = work();
+    boolean goesOn = binder.bind(this, element, bound);
+    if (sparedTests != null) {
+      sparedTests.add(this, work() - workBefore);
+    }
+    return goesOn;
   }
 
   /** Notes that it has to do without an index, and tells the node. */
