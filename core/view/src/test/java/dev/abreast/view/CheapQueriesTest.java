@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
+import dev.abreast.model.Point;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that is cheap to evaluate is served, whatever came before it. */
 final class CheapQueriesTest {
@@ -44,6 +47,27 @@ final class CheapQueriesTest {
           .containsExactly(List.of(2000L));
       warehouse.commit(put(item(1), Map.of("price", 5L)));
       assertThat(watched.catchUp().rows()).containsExactly(List.of(2001L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "i.price >= o.price AND i.price < o.price + 2",
+        "i.id > o.price - 1 AND i.id <= o.price + 1",
+        "i.price >= o.price AND i.price < o.price + 2 AND i.size >= 0 AND i.size < 1",
+        "point.distance(i.at, point({x: o.price + 0.5, y: 0})) < 1"
+      })
+  void norDoesAJoinByARange(String condition) {
+    try (var warehouse = new Warehouse(ITEMS)) {
+      commit(
+          warehouse, ITEMS, id -> put(item(id), Map.of("size", 0L, "at", Point.cartesian(id, 0))));
+      commit(warehouse, 4000, id -> put(new VertexId("Order", id), Map.of("price", 5L * id)));
+      ViewKey key =
+          warehouse.key("MATCH (o:Order) MATCH (i:Item) WHERE " + condition + " RETURN count(*)");
+
+      assertThat(Watched.read(warehouse.planner, key, warehouse.graph.pinNewest()).rows())
+          .containsExactly(List.of(4000L));
     }
   }
 

@@ -71,6 +71,19 @@ final class IndexSearch {
     return true;
   }
 
+  /** All that the region leaves of an index's first field, or null if the index is of no use. */
+  @Nullable Interval firstInterval(Index index) {
+    if (!index.definition().isOfBoxes()) {
+      return interval(index.measures().getFirst(), region);
+    }
+    List<Interval.Box> boxes = boxes(index, region);
+    return boxes == null
+        ? null
+        : new Interval(
+            boxes.stream().mapToLong(box -> box.across().low()).min().orElse(Long.MAX_VALUE),
+            boxes.stream().mapToLong(box -> box.across().high()).max().orElse(Long.MIN_VALUE));
+  }
+
   private @Nullable Index usable(@Nullable Index index) {
     return index != null && has(run, index.definition()) ? index : null;
   }

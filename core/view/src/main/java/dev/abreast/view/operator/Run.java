@@ -8,8 +8,8 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.RowColumn;
-import dev.abreast.view.watch.Watches;
 import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +54,7 @@ final class Run extends Frame {
 
   List<IndexDefinition> missedIndexes = List.of();
 
-  private @Nullable Map<IndexDefinition, ValueTable> tables;
+  private @Nullable Map<IndexDefinition, IndexTable> tables;
 
   Run(
       Pipeline pipeline,
@@ -110,9 +110,9 @@ final class Run extends Frame {
   }
 
   /** What takes the place of a missing index. */
-  ValueTable tableFor(IndexDefinition index) {
+  IndexTable tableFor(IndexDefinition index) {
     tables = tables == null ? new HashMap<>(2) : tables;
-    return tables.computeIfAbsent(index, ValueTable::new);
+    return tables.computeIfAbsent(index, index.isOfValues() ? ValueTable::new : RangeTable::new);
   }
 
   void dropTables() {

@@ -2,6 +2,7 @@ package dev.abreast.view.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -72,16 +73,25 @@ final class Seek extends Lookup {
         graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
         return true;
       }
-      ValueTable table = run.tableFor(step.indexOfValues());
+      var table = (ValueTable) run.tableFor(step.indexOfValues());
       if (table.pays(run)) {
         walk.scans = table.open(run, walk, source);
         return walk.scans;
       }
     }
-    if (!step.choice().equals(IndexChoice.NONE)
-        && new IndexSearch(run, walk, step, best == null ? bound() : best.bound())
-            .open(step.choice(), best)) {
-      return true;
+    if (!step.choice().equals(IndexChoice.NONE)) {
+      var search = new IndexSearch(run, walk, step, best == null ? bound() : best.bound());
+      if (search.open(step.choice(), best)) {
+        return true;
+      }
+      IndexChoice.Index filter = step.choice().filter();
+      Interval interval = filter == null ? null : search.firstInterval(filter);
+      if (filter != null
+          && interval != null
+          && run.tableFor(filter.definition()) instanceof RangeTable table
+          && table.pays(run)) {
+        return table.open(run, walk, interval);
+      }
     }
     walk.scans = true;
     graph.vertices(step.label, walk.cursor);
