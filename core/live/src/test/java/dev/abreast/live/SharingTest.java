@@ -5,17 +5,23 @@ import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views that reach one vertex share what follows it, and a view follows the graph's growth. */
 final class SharingTest {
   private static final int DRIVERS = 50;
+  private static final LiveOptions SMALL =
+      new LiveOptions(1000, 1 << 28, 1 << 20, 200_000_000, LiveOptions.Pacing.DEFAULT);
   private static final String WEIGHT =
       "MATCH (:Driver {id: $me})-[:DRIVES]->(t:Truck)<-[:ON]-(l:Load) RETURN sum(l.kg) AS kg";
 
@@ -114,6 +120,97 @@ final class SharingTest {
             .containsExactly(Response.Subscribed.class, Response.Refused.class);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void viewsWhosePartIsTooLargeDoWithoutIt(boolean isLargeAtFirst) {
+    try (var node = smallNode()) {
+      writeNotes(node, isLargeAtFirst ? 2000 : 1);
+      List<Screen> screens = watchNotes(node, "l.kg = $kg");
+      screens.getFirst().close();
+      node.settle();
+      writeNotes(node, 2001);
+
+      for (int kg = 1; kg < DRIVERS; kg++) {
+        assertThat(screens.get(kg).isWatching(1)).isTrue();
+        assertThat(screens.get(kg).rows(1, "m")).containsExactly(List.of(kg + "x".repeat(2001)));
+      }
+      screens.stream().skip(1).forEach(Screen::close);
+      node.pass(31_000);
+      assertThat(node.engine.stats().views()).isZero();
+    }
+  }
+
+  @Test
+  void onlyAFewOfThemTryIfTheyAreTooLargeToo() {
+    try (var node = smallNode()) {
+      writeNotes(node, 1);
+      List<Screen> screens = watchNotes(node, "l.kg >= $kg");
+      long advances = node.engine.stats().advances();
+
+      writeNotes(node, 2000);
+
+      assertThat(screens).noneMatch(screen -> screen.isWatching(1));
+      assertThat(node.engine.stats().advances() - advances).isBetween(2L, 10L);
+      assertThat(node.engine.stats().views()).isZero();
+    }
+  }
+
+  /** Some come, some leave, and writes go on, while the part outgrows its limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void viewsLoseTheirPartAtAnyMoment(int seed) {
+    var random = new Random(seed);
+    try (var node = new TestNode(random, SMALL, GraphOptions.DEFAULT)) {
+      writeNotes(node, 1);
+      List<Screen> screens = new ArrayList<>();
+      for (int step = 0; step < 60; step++) {
+        screens.add(watchNote(node, "l.kg = $kg", random.nextInt(20)));
+        if (random.nextInt(4) == 0) {
+          screens.remove(random.nextInt(screens.size())).close();
+        }
+        node.apply(
+            step % 20 == 10 ? notes(step == 30 ? 1 : 2000) : new String[] {note(step % 20, step)});
+        node.threads.run(random.nextInt(40));
+      }
+      node.settle();
+
+      assertThat(screens).allMatch(screen -> screen.isWatching(1));
+      screens.forEach(each -> node.history.checkUnchangedAt(node.revision(), each.state(1)));
+    }
+  }
+
+  private static TestNode smallNode() {
+    return new TestNode(SMALL);
+  }
+
+  private static void writeNotes(TestNode node, int length) {
+    node.commit(notes(length));
+  }
+
+  private static String[] notes(int length) {
+    return IntStream.range(0, 1000).mapToObj(kg -> note(kg, length)).toArray(String[]::new);
+  }
+
+  private static String note(int kg, int length) {
+    return "{'put':['Load',%1$d],'set':{'kg':%1$d,'note':'%1$d%2$s'}}"
+        .formatted(kg, "x".repeat(length));
+  }
+
+  private static List<Screen> watchNotes(TestNode node, String condition) {
+    List<Screen> screens =
+        IntStream.range(0, DRIVERS).mapToObj(kg -> watchNote(node, condition, kg)).toList();
+    node.settle();
+    return screens;
+  }
+
+  /** The part reads every load's note. */
+  private static Screen watchNote(TestNode node, String condition, long kg) {
+    String query = "MATCH (l:Load) WITH DISTINCT l WHERE " + condition + " RETURN l.note";
+    Screen screen = node.connect();
+    screen.subscribe(1, Map.of("m", new Member(query, Map.of("kg", kg))));
+    return screen;
   }
 
   @Test

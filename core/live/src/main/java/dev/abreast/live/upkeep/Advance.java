@@ -48,7 +48,7 @@ public final class Advance {
   private final Runner runner;
   private final @Nullable Inbox touches;
   private final Map<ViewKey, Result> partsBefore;
-  private final boolean stopsSharing;
+  final boolean stopsSharing;
 
   /** If not, the view's clock may have passed the threshold, which is that of its last version. */
   private final boolean wasWhole;
@@ -102,7 +102,7 @@ public final class Advance {
     checkedThrough = to.revision();
     partsBefore = shared.partResults;
     before = shared.version;
-    stopsSharing = shared.unwhole > MOST_UNWHOLE;
+    stopsSharing = shared.hasLostParts || shared.unwhole > MOST_UNWHOLE;
     wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;

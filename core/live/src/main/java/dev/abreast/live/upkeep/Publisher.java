@@ -63,12 +63,33 @@ final class Publisher {
     view.memoryBytes = advance.memoryBytes;
     view.advances++;
     context.counters.advances.increment();
+    Fallback fallback = advance.stopsSharing ? view.fallback : null;
     if (advance.failure == null) {
       publish(advance, wasAway);
+      if (fallback != null) {
+        fallback.succeed();
+      }
     } else if (advance.failure.code() == ErrorCode.COMPACTED || advance.mayDoBetter) {
       setBack(view);
     } else {
+      if (advance.failure.code() == ErrorCode.TOO_EXPENSIVE && view.isPart()) {
+        doWithout(view);
+      } else if (advance.failure.code() == ErrorCode.TOO_EXPENSIVE && fallback != null) {
+        fallback.noteFailure(view, advance.failure, fail);
+      }
       fail.accept(view, advance.failure);
+    }
+  }
+
+  /** Has the views that take a part start over, each with the plan that shares nothing. */
+  private void doWithout(SharedView part) {
+    List<SharedView> dependents = List.copyOf(part.dependents());
+    leaveFastPath(part);
+    Fallback.begin(dependents, view -> backlog.putBehind(view, frontier.revision()));
+    for (SharedView view : dependents) {
+      view.hasLostParts = true;
+      backlog.loseTrack(view);
+      takeParts(view, List.of());
     }
   }
 
@@ -135,7 +156,8 @@ final class Publisher {
   }
 
   @SuppressWarnings("ReferenceEquality") // A view keeps its list while the parts stay.
-  private void takeParts(SharedView view, List<ViewKey> keys) {
+  private void takeParts(SharedView view, List<ViewKey> wanted) {
+    List<ViewKey> keys = view.hasLostParts ? List.of() : wanted;
     if (keys == view.partKeys) {
       return;
     }

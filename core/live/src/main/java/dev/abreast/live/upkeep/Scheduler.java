@@ -258,6 +258,9 @@ final class Scheduler implements Dispatcher.Listener {
   /** Frees what a dropped view holds, as soon as no other thread has it. */
   void discard(SharedView view) {
     backlog.inboxes.clear(view);
+    if (view.fallback != null) {
+      view.fallback.noteDropped(view);
+    }
     if (!view.away) {
       context.slowLane.execute(view.runner::close);
     }
@@ -304,7 +307,8 @@ final class Scheduler implements Dispatcher.Listener {
   private void joinLine(SharedView view) {
     publisher.leaveFastPath(view);
     // A part that is evaluated from nothing may take long. It calls this view when it is done.
-    if (view.parts.stream().allMatch(part -> part.version != null)) {
+    if (view.parts.stream().allMatch(part -> part.version != null)
+        && (view.fallback == null || !view.fallback.holdsBack(view))) {
       view.moveTo(ViewState.IN_LINE);
       line.add(view);
     }

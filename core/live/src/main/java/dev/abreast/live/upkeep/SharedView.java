@@ -44,6 +44,12 @@ public final class SharedView {
   /** How many advances in a row have lacked a part. While any has, it has no version. */
   int unwhole;
 
+  /** Whether one of its parts was too expensive, so that it does without any from then on. */
+  boolean hasLostParts;
+
+  /** From then until it is known whether views like it are cheap that way. */
+  @Nullable Fallback fallback;
+
   /** The groups that hold this view, once for each of their slots that does. */
   public final List<Group> groups = new ArrayList<>(1);
 
