@@ -49,6 +49,23 @@ final class LongPlanningTest {
   }
 
   @Test
+  void aSmallReadPassesManyRequestsOfOneMember() {
+    node.slowLane.paused = true;
+    for (int i = 0; i < 10 * MEMBERS; i++) {
+      slow.subscribe(i, Map.of("m", fuelOf(i)));
+    }
+    Screen other = node.connect();
+    node.settle();
+    other.send(new Request.Query(1, Map.of("m", fuelOf(1)), new Freshness.Latest(), 60_000));
+    node.settle();
+    node.slowLane.paused = false;
+    node.threads.run(8 * MEMBERS);
+
+    other.readOnly(Response.Result.class);
+    node.settle();
+  }
+
+  @Test
   void itsViewsStartInTurns() {
     slow.subscribe(1, members);
     node.settle();

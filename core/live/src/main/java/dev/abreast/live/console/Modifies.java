@@ -87,6 +87,7 @@ final class Modifies {
     lane.engine.reads.plan(
         modify.set(),
         subscription.console.caller(),
+        subscription.console.account,
         call,
         set -> {
           Roster next = old.modified(set, modify.drop());

@@ -59,7 +59,7 @@ final class Opening {
   }
 
   void start() {
-    reads.plan(request.members(), caller, call, this::awaitFresh);
+    reads.plan(request.members(), caller, client, call, this::awaitFresh);
   }
 
   private void awaitFresh(Roster roster) {

@@ -23,6 +23,7 @@ final class Rebinding {
     lane.engine.reads.plan(
         old.asked(),
         group.console.caller(),
+        group.console.account,
         call,
         next -> {
           String fingerprint = next.fingerprint(lane.engine.context.cluster.clusterId());

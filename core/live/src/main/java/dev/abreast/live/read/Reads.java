@@ -58,10 +58,14 @@ public final class Reads {
   private final IndexBuilder indexes;
   private final Turns<Account> turns = new Turns<>(MOST_RUNNING);
 
+  /** For the first slice of parsing and planning, which the slow lane takes for a brief task. */
+  private final Turns<Account> firstSlices;
+
   public Reads(Context context, Waits waits, IndexBuilder indexes) {
     this.context = context;
     this.waits = waits;
     this.indexes = indexes;
+    firstSlices = new Turns<>(2 * context.host.slowLaneThreads());
   }
 
   /**
@@ -101,9 +105,10 @@ public final class Reads {
             Definitions then = context.readableGraph().definitionsAt(at);
             resolve(query.members(), asker, then, call, prepare, call::fail);
           };
-      waits.until(at, query.waitMillis(), call, () -> onSlowLane(call, resolveThen));
+      waits.until(at, query.waitMillis(), call, () -> onSlowLane(client, call, resolveThen));
     } else {
-      onSlowLane(call, () -> resolveOrCatchUp(query.members(), asker, call, prepare));
+      onSlowLane(
+          client, call, () -> resolveOrCatchUp(query.members(), asker, client, call, prepare));
     }
     return call;
   }
@@ -155,9 +160,14 @@ public final class Reads {
   }
 
   /** Checks members, and builds the indexes that they want, on the slow lane. */
-  public void plan(Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
+  public void plan(
+      Map<String, Member> members,
+      Caller caller,
+      Account client,
+      Call call,
+      Consumer<Roster> next) {
     Consumer<Roster> prepare = roster -> index(roster, _ -> true, call, next);
-    onSlowLane(call, () -> resolveOrCatchUp(members, caller, call, prepare));
+    onSlowLane(client, call, () -> resolveOrCatchUp(members, caller, client, call, prepare));
   }
 
   private void index(
@@ -177,8 +187,13 @@ public final class Reads {
 
   /** A name is refused only by a node that has seen every definition acknowledged so far. */
   private void resolveOrCatchUp(
-      Map<String, Member> members, Caller caller, Call call, Consumer<Roster> next) {
-    Runnable again = () -> onSlowLane(call, () -> resolve(members, caller, call, next, call::fail));
+      Map<String, Member> members,
+      Caller caller,
+      Account client,
+      Call call,
+      Consumer<Roster> next) {
+    Runnable again =
+        () -> onSlowLane(client, call, () -> resolve(members, caller, call, next, call::fail));
     Consumer<Failure> refuse =
         usesNames(members)
             ? _ -> awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again)
@@ -222,8 +237,17 @@ public final class Reads {
         .start(() -> next.accept(new Roster(List.copyOf(panels))));
   }
 
-  private void onSlowLane(Call call, Runnable step) {
-    call.step(() -> context.slowLane.execute(() -> call.step(step)));
+  private void onSlowLane(Account client, Call call, Runnable step) {
+    Turns<Account>.Turn turn = firstSlices.newTurn(client);
+    Runnable task =
+        () -> {
+          try {
+            call.step(step);
+          } finally {
+            turn.end();
+          }
+        };
+    call.step(() -> turn.take(() -> context.slowLane.execute(task)));
   }
 
   /** Runs {@code next} once the graph has every commit acknowledged anywhere before this call. */
