@@ -37,9 +37,9 @@ public final class LiveEngine {
     context = new Context(graph, options, host, cluster);
     var waits = new Waits(context);
     var indexes = new IndexBuilder(context);
-    coordinator = new Coordinator(context, waits, indexes);
-    reads = new Reads(context, waits, indexes);
     arrears = new Arrears(context);
+    coordinator = new Coordinator(context, waits, indexes, arrears);
+    reads = new Reads(context, waits, indexes);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */

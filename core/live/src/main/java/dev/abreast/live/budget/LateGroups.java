@@ -22,6 +22,10 @@ public final class LateGroups {
     (others < MOST_OF_A_CLIENT ? counted : uncounted).addAndGet(isBehind ? 1 : -1);
   }
 
+  public boolean areNone() {
+    return counted.get() == 0;
+  }
+
   /** Whether they are too many of the node's groups for this client to add another. */
   public boolean areTooManyFor(Account client, int groups) {
     int own = Math.max(0, client.lateGroups.get() - MOST_OF_A_CLIENT);

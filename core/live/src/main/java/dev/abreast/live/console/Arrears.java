@@ -12,7 +12,9 @@ import java.util.Set;
 /**
  * What is kept for groups whose next push must wait: results that their views have left behind, and
  * pushes that are encoded but not sent. Past its room, those that have waited longest lose theirs,
- * and are later sent the members concerned whole. Any thread may call it.
+ * and are later sent the members concerned whole. Groups that wait for a slow member need their old
+ * results, so they have a larger room of their own, past which the latest of them are ended. Any
+ * thread may call it.
  */
 public final class Arrears {
   /** A count is followed by a pause this many times as long. */
@@ -21,7 +23,7 @@ public final class Arrears {
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
   /** What one group keeps. Nobody changes the lists. */
-  static final class Kept {
+  public static final class Kept {
     private final List<Version> old;
     private final List<Version> newest;
     private final List<byte[]> bodies;
@@ -31,7 +33,7 @@ public final class Arrears {
     private final long mostBytes;
 
     /** {@code newest} are the views' own, and {@code giveUp} runs on any thread. */
-    Kept(List<Version> old, List<Version> newest, List<byte[]> bodies, Runnable giveUp) {
+    public Kept(List<Version> old, List<Version> newest, List<byte[]> bodies, Runnable giveUp) {
       this.old = old;
       this.newest = newest;
       this.bodies = bodies;
@@ -52,6 +54,9 @@ public final class Arrears {
   /** By group, the one that has waited longest first. */
   private final SequencedMap<Subscription, Kept> byGroup = new LinkedHashMap<>();
 
+  /** The groups that wait for a member, in the same order. */
+  private List<Kept> awaiting = List.of();
+
   private long mostBytes;
   private boolean isCounting;
   private long nextCountMillis = Long.MIN_VALUE;
@@ -64,7 +69,7 @@ public final class Arrears {
   synchronized void put(Subscription group, Kept kept) {
     Kept before = byGroup.put(group, kept);
     mostBytes += kept.mostBytes - (before == null ? 0 : before.mostBytes);
-    trim();
+    trimIf(mostBytes > roomBytes());
   }
 
   synchronized void remove(Subscription group) {
@@ -72,9 +77,15 @@ public final class Arrears {
     mostBytes -= before == null ? 0 : before.mostBytes;
   }
 
+  /** Notes what all the groups keep that now wait for a member, the longest waiting first. */
+  public synchronized void setAwaiting(List<Kept> groups) {
+    awaiting = groups;
+    trimIf(groups.stream().mapToLong(kept -> kept.mostBytes).sum() > awaitingRoomBytes());
+  }
+
   /** Versions share most of their rows, so only a count tells whether there is too much. */
-  private void trim() {
-    if (mostBytes > roomBytes() && !isCounting && context.nowMillis() >= nextCountMillis) {
+  private void trimIf(boolean mayBeTooMuch) {
+    if (mayBeTooMuch && !isCounting && context.nowMillis() >= nextCountMillis) {
       isCounting = true;
       context.host.workers().execute(this::count);
     }
@@ -82,27 +93,40 @@ public final class Arrears {
 
   private void count() {
     long startMillis = context.nowMillis();
-    List<Kept> all;
+    List<Kept> stalled;
+    List<Kept> slow;
     synchronized (this) {
-      all = List.copyOf(byGroup.values());
+      stalled = List.copyOf(byGroup.values());
+      slow = awaiting;
     }
-    Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
-    all.forEach(kept -> kept.newest.forEach(version -> version.result.bytesBesides(counted)));
-    long roomBytes = roomBytes();
-    for (Kept kept : all.reversed()) {
-      if (roomBytes >= 0) {
-        roomBytes -= kept.bytesBesides(counted);
-      }
-      if (roomBytes < 0) {
-        kept.giveUp.run();
-      }
-    }
+    fit(stalled.reversed(), roomBytes());
+    fit(slow, awaitingRoomBytes());
     synchronized (this) {
       long nowMillis = context.nowMillis();
       nextCountMillis =
           nowMillis + Math.min(LONGEST_PAUSE_MILLIS, PAUSE_FACTOR * (nowMillis - startMillis));
       isCounting = false;
     }
+  }
+
+  /** Has those give up for which the room has run out. */
+  private static void fit(List<Kept> all, long roomBytes) {
+    Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.forEach(kept -> kept.newest.forEach(version -> version.result.bytesBesides(counted)));
+    long leftBytes = roomBytes;
+    for (Kept kept : all) {
+      if (leftBytes >= 0) {
+        leftBytes -= kept.bytesBesides(counted);
+      }
+      if (leftBytes < 0) {
+        kept.giveUp.run();
+      }
+    }
+  }
+
+  /** At least two old results of the largest member. */
+  private long awaitingRoomBytes() {
+    return Math.max(context.options.memoryBytes() / 2, roomBytes() * 3 / 2);
   }
 
   /** Half of what views leave, and some even when they leave nothing. */

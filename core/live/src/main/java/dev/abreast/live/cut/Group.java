@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -215,6 +216,24 @@ public final class Group {
       }
     }
     return null;
+  }
+
+  /** When the open cut took its revision, on the monotonic clock. */
+  public long openedMillis() {
+    return openedMillis;
+  }
+
+  /** Visits the versions of the open cut and of the last one sent, each with its view. */
+  public void forEachKept(BiConsumer<SharedView, Version> visitor) {
+    for (int slot = 0; slot < views.length; slot++) {
+      Version held = open == null ? null : open[slot];
+      if (held != null) {
+        visitor.accept(views[slot], held);
+      }
+      if (sent != null && slot < members && sent[slot] != held) {
+        visitor.accept(views[slot], sent[slot]);
+      }
+    }
   }
 
   /** Takes the view's version for the open cut if it can, and says whether the cut has it now. */

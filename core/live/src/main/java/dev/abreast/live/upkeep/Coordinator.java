@@ -5,6 +5,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.Refusals;
 import dev.abreast.live.ViewCost;
+import dev.abreast.live.console.Arrears;
 import dev.abreast.live.console.Panel;
 import dev.abreast.live.console.Roster;
 import dev.abreast.live.cut.Group;
@@ -43,6 +44,7 @@ public final class Coordinator {
   private final Views views;
   private final Scheduler scheduler;
   private final Housekeeper housekeeper;
+  private final OpenCuts openCuts;
   private final Runnable turn = this::turn;
   private long groupsOpened;
 
@@ -55,7 +57,7 @@ public final class Coordinator {
   private volatile long finishedRevision;
   private volatile long finishedMillis;
 
-  public Coordinator(Context context, Waits waits, IndexBuilder indexes) {
+  public Coordinator(Context context, Waits waits, IndexBuilder indexes, Arrears arrears) {
     this.context = context;
     this.waits = waits;
     frontier = new Frontier(context.graph);
@@ -70,6 +72,7 @@ public final class Coordinator {
             this::fail,
             this::release);
     housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
+    openCuts = new OpenCuts(context, views, arrears, group -> submit(() -> giveUp(group)));
     finishedMillis = context.nowMillis();
   }
 
@@ -192,6 +195,7 @@ public final class Coordinator {
   private void onTick() {
     waits.expire();
     housekeeper.tick(frontier.newest, frontier.turnMillis);
+    openCuts.tick(frontier.turnMillis);
     context.encoded.expire(frontier.turnMillis);
     scheduler.alarms.commitIfNothingElseDoes();
     boolean needRoom = context.memory.isFull();
@@ -224,6 +228,21 @@ public final class Coordinator {
     }
   }
 
+  private void end(Group group, Failure failure) {
+    group.mailbox.fail(failure);
+    scheduler.cutter.post(group.mailbox);
+    end(group);
+  }
+
+  private void giveUp(Group group) {
+    if (!group.closed && group.hasOpenCut()) {
+      end(
+          group,
+          Refusals.overloaded(
+              "this node has no memory for a group that waits so long for a member"));
+    }
+  }
+
   private void release(SharedView view) {
     if (view.dropped || view.isUsed()) {
       return;
@@ -237,7 +256,7 @@ public final class Coordinator {
   }
 
   private void fail(SharedView view, Failure failure) {
-    if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
+    if (failure.code() == ErrorCode.TOO_EXPENSIVE && !view.isPart()) {
       Refusals.logTooExpensive(view.member, failure);
     }
     endGroupsAndDrop(view, failure);
@@ -247,9 +266,7 @@ public final class Coordinator {
     for (Group group : List.copyOf(view.groups)) {
       String name = group.closed ? null : group.nameOf(view);
       if (name != null) {
-        group.mailbox.fail(Refusals.inMember(name, failure));
-        scheduler.cutter.post(group.mailbox);
-        end(group);
+        end(group, Refusals.inMember(name, failure));
       } else if (!group.closed) {
         scheduler.cutter.renew(group);
       }

@@ -1,0 +1,73 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.Context;
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.console.Arrears;
+import dev.abreast.live.cut.Group;
+import dev.abreast.live.cut.Version;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the {@link Arrears} which old results groups keep while their cuts wait for a slow member.
+ * Coordinator only.
+ */
+final class OpenCuts {
+  /** A look at all views is followed by a pause this many times as long. */
+  private static final int PAUSE_FACTOR = 20;
+
+  private final Context context;
+  private final Views views;
+  private final Arrears arrears;
+  private final Consumer<Group> giveUp;
+  private long nextMillis = Long.MIN_VALUE;
+
+  /** It calls {@code giveUp}, on any thread, with a group whose results have no room. */
+  OpenCuts(Context context, Views views, Arrears arrears, Consumer<Group> giveUp) {
+    this.context = context;
+    this.views = views;
+    this.arrears = arrears;
+    this.giveUp = giveUp;
+  }
+
+  void tick(long turnMillis) {
+    if (context.counters.groupsStarting.get() == 0 && context.counters.groupsBehind.areNone()) {
+      arrears.setAwaiting(List.of());
+    } else if (turnMillis >= nextMillis) {
+      long startMillis = context.nowMillis();
+      arrears.setAwaiting(waitingSince(turnMillis - LiveEngine.TIMER_MILLIS));
+      nextMillis = turnMillis + PAUSE_FACTOR * (context.nowMillis() - startMillis);
+    }
+  }
+
+  private List<Arrears.Kept> waitingSince(long millis) {
+    return views
+        .all()
+        .filter(view -> view.awaited)
+        .flatMap(view -> view.groups.stream())
+        .filter(group -> group.hasOpenCut() && group.openedMillis() <= millis)
+        .distinct()
+        .sorted(Comparator.comparingLong(Group::openedMillis))
+        .map(this::keptBy)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private Arrears.@Nullable Kept keptBy(Group group) {
+    List<Version> old = new ArrayList<>(0);
+    List<Version> newest = new ArrayList<>(0);
+    group.forEachKept((view, kept) -> {
+      if (view.version != null && view.version != kept) {
+        old.add(kept);
+        newest.add(view.version);
+      }
+    });
+    return old.isEmpty()
+        ? null
+        : new Arrears.Kept(old, newest, List.of(), () -> giveUp.accept(group));
+  }
+}
