@@ -16,4 +16,5 @@ Those views start over with the plan that shares nothing. If all did so at once,
 Three tests of `SharingTest`: `viewsWhosePartIsTooLargeDoWithoutIt`, `onlyAFewOfThemTryIfTheyAreTooLargeToo` and `viewsLoseTheirPartAtAnyMoment`.
 
 ## Cost
-Groups whose part has really run away end later, after up to six more evaluations. A cheap view still ends if the three before it are too expensive. A view that has lost a part never shares again. Not measured.
+Groups whose part has really run away end later, after up to six more evaluations. A cheap view still ends if the three before it are too expensive. A view that has lost a part never shares again.
+On a busy machine, 300 groups with a runaway part ended after 25 s, and after 7 s on 0.5.0, in one run each.
