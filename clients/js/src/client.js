@@ -27,6 +27,8 @@ import { Writer } from "./writer.js";
 export class Client {
   #session;
   #writer = new Writer();
+  /** @type {Set<Promise<unknown>>} */
+  #openCommits = new Set();
   #namedCluster;
 
   /**
@@ -71,8 +73,10 @@ export class Client {
     const turn = commit.writer === undefined ? this.#writer.nextTurn() : undefined;
     const key = turn && { writer: this.#writer.name, seq: turn.seq };
     const request = { ...commit, ...key, op: "commit" };
+    const answer = call(this.#session, request, "committed", turn);
+    this.#openCommits.add(answer);
     try {
-      const { revision, time, results } = await call(this.#session, request, "committed", turn);
+      const { revision, time, results } = await answer;
       return { revision, time, ...(results && { results }) };
     } catch (error) {
       if (error instanceof AbreastError && error.code === "guard_failed") {
@@ -80,6 +84,8 @@ export class Client {
         if (guard && "member" in guard) error.member = guard.member;
       }
       throw error;
+    } finally {
+      this.#openCommits.delete(answer);
     }
   }
 
@@ -140,7 +146,10 @@ export class Client {
       get error() {
         return watch.error;
       },
-      sync: (min) => watch.sync(min),
+      sync: (min) =>
+        min === undefined && this.#openCommits.size > 0
+          ? Promise.allSettled(this.#openCommits).then(() => watch.sync())
+          : watch.sync(min),
       async modify({ set = {}, drop = [], ...others }) {
         refuseOthers("modify", others);
         return watch.modify(set, drop);

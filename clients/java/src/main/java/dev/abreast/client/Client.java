@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,7 @@ public final class Client implements AutoCloseable {
   private final Session session;
   private final Runnable release;
   private final OpenCommit.Writer writer;
+  private final Map<Long, CompletableFuture<?>> openCommits = new ConcurrentHashMap<>();
   private final @Nullable String namedCluster;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
@@ -75,9 +77,18 @@ public final class Client implements AutoCloseable {
    * bring their own key.
    */
   public CompletableFuture<Committed> commit(Commit commit) {
-    return call(new Request.Commit(session.newId(), commit), Response.Committed.class)
+    long id = session.newId();
+    var open = call(new Request.Commit(id, commit), Response.Committed.class);
+    openCommits.put(id, open);
+    return open.whenComplete((answer, failure) -> openCommits.remove(id))
         .thenApply(
             answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
+  }
+
+  /** Completes once every commit that is open now has an outcome, whichever that is. */
+  private CompletableFuture<?> afterOpenCommits() {
+    return CompletableFuture.allOf(openCommits.values().toArray(CompletableFuture<?>[]::new))
+        .handle((done, failure) -> true);
   }
 
   /** Reads a group once, at a revision that holds every commit acknowledged anywhere so far. */
@@ -123,7 +134,8 @@ public final class Client implements AutoCloseable {
   public Group watch(Map<String, Member> members, Duration every, Consumer<GroupState> listener) {
     encode(new Request.Subscribe(0, members));
     return new Group(
-        subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)));
+        subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)),
+        this::afterOpenCommits);
   }
 
   /**

@@ -10,12 +10,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A watched group. It follows its client from node to node. Any thread may use it. */
 public final class Group implements AutoCloseable {
   private final Watch watch;
+  private final Supplier<CompletableFuture<?>> afterOpenCommits;
 
-  Group(Watch watch) {
+  Group(Watch watch, Supplier<CompletableFuture<?>> afterOpenCommits) {
+    this.afterOpenCommits = afterOpenCommits;
     this.watch = watch;
   }
 
@@ -29,9 +32,9 @@ public final class Group implements AutoCloseable {
     return submit(done -> watch.sync(Math.max(0, minRevision), done));
   }
 
-  /** The first state that shows every commit acknowledged to this client so far. */
+  /** The first state that shows this client's commits so far. It waits for those still open. */
   public CompletableFuture<GroupState> sync() {
-    return sync(watch.session.writtenRevision());
+    return afterOpenCommits.get().thenCompose(done -> sync(watch.session.writtenRevision()));
   }
 
   /**

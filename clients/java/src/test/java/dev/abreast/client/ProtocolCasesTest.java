@@ -178,8 +178,11 @@ class ProtocolCasesTest {
           world.socket().listener.onMessage(ResponseJson.encode(changed));
         }
         case "part" -> world.socket().listener.onProgress();
-        case "sync" ->
-            outcomes.put(subject, groups.get(step.get("group")).sync((Long) step.get("min")));
+        case "sync" -> {
+          Group group = groups.get(step.get("group"));
+          outcomes.put(
+              subject, step.get("min") instanceof Long min ? group.sync(min) : group.sync());
+        }
         case "stop" -> groups.get(subject).close();
         case "accept" -> {
           String url = world.accept().node.toString();

@@ -57,9 +57,12 @@ class ImportRerunTest extends InShell {
     }
   }
 
-  @Test
-  void aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim() throws Exception {
-    interrupt("pay.jsonl");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim(boolean hadBegun) throws Exception {
+    if (hadBegun) {
+      interrupt("pay.jsonl");
+    }
     var rerun = new CompletableFuture<Shell.Program>();
     var hasEnded = new AtomicBoolean();
     // The earlier run is played by one that goes through just as the rerun has checked its files.

@@ -40,11 +40,18 @@ final class Claim {
   private final Bookmark bookmark;
   private final String run;
   private final List<Bookmark> refusal;
+  private final @Nullable RetryKey lastKey;
 
   /** The seq of the next commit that no token guards, or 0 unless it has stepped aside. */
   private long unguardedSeq;
 
-  private Claim(Client client, Bookmark bookmark, String run, List<Bookmark> refusal) {
+  private Claim(
+      Client client,
+      Bookmark bookmark,
+      String run,
+      List<Bookmark> refusal,
+      @Nullable RetryKey lastKey) {
+    this.lastKey = lastKey;
     this.refusal = refusal;
     this.client = client;
     this.bookmark = bookmark;
@@ -56,6 +63,7 @@ final class Claim {
    * @param goesOn whether to keep the count of an earlier run on the same input
    * @param replaced those of other inputs that are to go, so that their runs apply nothing more
    * @param refusal the one that this run goes on from, if any, which lasts as long as its own
+   * @param fence null if the input is safe to repeat
    */
   static Claim take(
       Client client,
@@ -63,7 +71,8 @@ final class Claim {
       List<Bookmark> existing,
       boolean goesOn,
       List<Bookmark> replaced,
-      List<Bookmark> refusal) {
+      List<Bookmark> refusal,
+      @Nullable Fence fence) {
     String run = UUID.randomUUID().toString();
     List<Guard> guards = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
@@ -91,14 +100,21 @@ final class Claim {
         changes.add(other.set(Map.of("overtaken", true)));
       }
     }
-    commit(client, new Commit(guards, changes));
+    RetryKey firstKey = fence != null && !goesOn ? fence.firstKey() : null;
+    long revision;
+    try {
+      revision =
+          commit(client, new Commit(guards, changes, firstKey, Commit.NO_DEADLINE)).revision();
+    } catch (AbreastException e) {
+      throw firstKey != null && Fence.REFUSALS.contains(e.code()) ? Fence.overtaken() : e;
+    }
     // An earlier run's batches may have applied up to the claim.
     Bookmark held =
         wanted
             .findIn(Bookmark.readAll(client))
             .filter(found -> run.equals(found.run()))
             .orElseThrow(Claim::lost);
-    return new Claim(client, held, run, refusal);
+    return new Claim(client, held, run, refusal, fence != null ? fence.lastKey(revision) : null);
   }
 
   static AbreastException lost() {
@@ -161,7 +177,9 @@ final class Claim {
   /** Returns a revision that holds every batch. */
   long finish(long batches) {
     Change mark = bookmark.set(Map.of("finished", true));
-    return commit(client, new Commit(List.of(isAt(batches)), List.of(mark))).revision();
+    return commit(
+            client, new Commit(List.of(isAt(batches)), List.of(mark), lastKey, Commit.NO_DEADLINE))
+        .revision();
   }
 
   /** Tells the user, and then deletes the bookmark along with the refusal. */

@@ -110,6 +110,10 @@ final class Column {
     type = declared;
   }
 
+  Heading heading() {
+    return heading;
+  }
+
   String name() {
     return heading.name();
   }

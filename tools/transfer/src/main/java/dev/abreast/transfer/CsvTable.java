@@ -6,9 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -27,7 +30,9 @@ final class CsvTable {
   private final List<String> givenHeader;
   private final Dialect dialect;
   private @Nullable Syntax syntax;
+  private final Map<TextFile, Boolean> isQuotedThroughout = new HashMap<>();
   private boolean quotesUnlikeHeader;
+  private boolean quotesLessThanHeader;
 
   /**
    * @param givenHeader the names of the columns, or empty if the first file starts with them
@@ -53,6 +58,11 @@ final class CsvTable {
             && syntax.hasEscapes()
             && !dialect.hasEscapes()
             && dialect.comment() != null);
+  }
+
+  /** Once it has been read: whether release 0.5.0 may have found other values in it. */
+  boolean quotesLessThanHeader() {
+    return quotesLessThanHeader;
   }
 
   private Syntax findSyntax() throws IOException {
@@ -140,8 +150,10 @@ final class CsvTable {
       comments += preamble.comments();
       beganWithComments |= file.equals(files.getFirst()) && preamble.comments() > 0;
       isAtTopOfPart = true;
-      isFileQuoted = !header.isEmpty() && (isHeaderQuoted || quotesEveryField(file, preamble));
-      quotesUnlikeHeader |= isFileQuoted && !isHeaderQuoted;
+      if (!isQuotedThroughout.containsKey(file)) {
+        isQuotedThroughout.put(file, quotesEveryField(file, preamble));
+      }
+      isFileQuoted = isQuotedThroughout.get(file);
       places = IntStream.range(0, header.size()).toArray();
       syntax.read(
           file,
@@ -151,16 +163,21 @@ final class CsvTable {
             blame(file, line, () -> take(file, line, withoutMark(fields)));
             return true;
           });
+      quotesUnlikeHeader |= isFileQuoted && !isHeaderQuoted;
+      quotesLessThanHeader |= !isFileQuoted && isHeaderQuoted;
     }
 
-    /** For a file with no header, or with one that has quotes too. */
+    /** Shorter lines, such as comments, don't count, and nor do fields past the last column. */
     private boolean quotesEveryField(TextFile file, Preamble preamble) throws IOException {
       AtomicBoolean all = new AtomicBoolean(!syntax.hasEscapes());
+      AtomicInteger columns = new AtomicInteger(header.size());
       syntax.read(
           file,
           preamble.lines(),
           (_, fields, literal) -> {
-            all.compareAndSet(true, used(fields) == 0 || literal.nextClearBit(0) >= fields.size());
+            columns.compareAndSet(0, used(fields));
+            boolean counts = used(fields) > 0 && fields.size() >= columns.get();
+            all.compareAndSet(true, !counts || literal.nextClearBit(0) >= columns.get());
             return all.get();
           });
       return all.get();
@@ -223,7 +240,6 @@ final class CsvTable {
         throw new IllegalArgumentException("the header has single quotes; " + SingleQuotes.ADVICE);
       }
       isHeaderQuoted = quoted.nextClearBit(0) >= fields.size();
-      isFileQuoted = isHeaderQuoted;
       setHeader(fields);
     }
 

@@ -117,7 +117,8 @@ final class EdgeLayout implements CsvSource.Layout {
 
   private boolean refersToNothing(Row row) {
     return rowsAreVertices
-        && (Column.isNothing(ends.to().ids().text(row)) || ends.from().ids().text(row).isEmpty());
+        && (catalog.isNothing(ends.to().labels(), ends.to().ids().text(row))
+            || ends.from().ids().text(row).isEmpty());
   }
 
   private @Nullable VertexId vertex(EndColumns.End end, Row row) {

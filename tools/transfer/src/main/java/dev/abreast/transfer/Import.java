@@ -122,6 +122,9 @@ public final class Import {
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
     }
+    if (tables.stream().anyMatch(CsvTable::quotesLessThanHeader) || catalog.hasIdLikeNull()) {
+      fingerprint.append("\nthird reading");
+    }
     if (sources.stream().anyMatch(source -> source instanceof CommitFile file && file.hasMarks())) {
       fingerprint.append("\nwithout marks");
     }
@@ -221,8 +224,7 @@ public final class Import {
           && !bookmark.isRepeatable()
           && (canGoOn(look.bookmarks) || canGoOn(first))
           && !canGoOn(existing)) {
-        throw new IllegalArgumentException(
-            "another run of this import has ended since this one began, so this one has loaded nothing. Look at what that run printed: if it has loaded all, running the command again would load it a second time");
+        throw Fence.overtaken();
       }
       reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
@@ -239,7 +241,9 @@ public final class Import {
       reruns.refuseAfter(Receipt.findOrphans(client, unused));
     }
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
-    Claim claim = Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal);
+    Fence fence = bookmark.isRepeatable() ? null : new Fence(bookmark(null).id(), look.revision);
+    Claim claim =
+        Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal, fence);
     Progress progress = new Progress(changes, report);
     Loader loader = new Loader(client, http, claim, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {

@@ -73,7 +73,14 @@ final class LaterHeaders {
     return headings.stream()
         .filter(own -> isId(own) || own.isCalled("id") || own.index() == 0)
         .filter(own -> own.index() < fields.size() && !own.name().isEmpty())
-        .anyMatch(own -> List.of(own.name(), own.text()).contains(fields.get(own.index())));
+        .anyMatch(own -> namesKey(own, fields));
+  }
+
+  /** In another case it may be a row, as ID is in a list of states, unless headers are usual. */
+  private boolean namesKey(Heading own, List<String> fields) {
+    String field = fields.get(own.index());
+    return List.of(own.name(), own.text()).contains(field)
+        || (!isGiven && header.size() > 1 && field.strip().equalsIgnoreCase(own.name()));
   }
 
   private static boolean isId(Heading heading) {

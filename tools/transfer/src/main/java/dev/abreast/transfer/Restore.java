@@ -69,7 +69,8 @@ public final class Restore {
         hasBegun
             ? List.of()
             : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
-    Claim claim = Claim.take(client, bookmark, existing, earlier.isPresent(), others, List.of());
+    Claim claim =
+        Claim.take(client, bookmark, existing, earlier.isPresent(), others, List.of(), null);
     Loader loader = new Loader(client, http, claim, export.newProgress());
     export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     long revision = loader.finish();

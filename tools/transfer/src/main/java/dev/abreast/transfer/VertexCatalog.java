@@ -42,6 +42,7 @@ final class VertexCatalog {
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Set<String> names = new LinkedHashSet<>();
   private final boolean skipsDuplicates;
+  private boolean hasIdLikeNull;
 
   // The labels of which some id has been read as each type.
   private final Set<String> withIntegerIds = new HashSet<>();
@@ -130,6 +131,20 @@ final class VertexCatalog {
     return holders.isEmpty() ? null : vertex(holders.getFirst(), id);
   }
 
+  /** Whether a foreign key names no vertex. Null is also a surname, so the files may have it. */
+  boolean isNothing(List<String> candidates, String id) {
+    return Column.isNothing(id)
+        && !(isLikeNull(id) && candidates.stream().anyMatch(label -> has(new VertexId(label, id))));
+  }
+
+  boolean hasIdLikeNull() {
+    return hasIdLikeNull;
+  }
+
+  private static boolean isLikeNull(String id) {
+    return id.equalsIgnoreCase("NULL") && !id.equals("NULL");
+  }
+
   boolean has(VertexId vertex) {
     Label label = labels.get(vertex.label());
     return label != null && label.ids.contains(hashOfId(vertex.id()));
@@ -168,6 +183,7 @@ final class VertexCatalog {
     }
     if (id instanceof String text) {
       label.lastStringId = text;
+      hasIdLikeNull |= isLikeNull(text);
     } else {
       label.integerIds++;
     }

@@ -23,6 +23,9 @@ final class VertexLayout implements CsvSource.Layout {
   /** An id column with another name than {@code id} is a property of that name too. */
   private final List<Heading> idProperties;
 
+  /** The other column, if any, that sets the same property. */
+  private final Map<Heading, Heading> namesakes = new LinkedHashMap<>();
+
   /** {@code givenLabels} is what the command line says, or empty. */
   VertexLayout(Header header, String givenLabels, VertexCatalog catalog, Dialect dialect) {
     this.header = header;
@@ -41,6 +44,9 @@ final class VertexLayout implements CsvSource.Layout {
         throw new IllegalArgumentException(
             "only the id column may be called \"id\"; rename the other one");
       }
+      idProperties.stream()
+          .filter(part -> part.name().equals(column.name()))
+          .forEach(part -> namesakes.put(part, column.heading()));
     }
   }
 
@@ -73,6 +79,13 @@ final class VertexLayout implements CsvSource.Layout {
     for (Heading part : idProperties) {
       var _ = idProperty(part, row, vertex);
     }
+    namesakes.forEach((part, other) -> {
+      if (row.value(other) != null && !row.name(other).equals(row.name(part))) {
+        throw new IllegalArgumentException(
+            "two columns are called %s, and differ here; rename one, or call the id's just :ID"
+                .formatted(TextFile.shown(part.name())));
+      }
+    });
   }
 
   @Override

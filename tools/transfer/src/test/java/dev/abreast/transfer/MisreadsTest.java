@@ -130,6 +130,38 @@ class MisreadsTest extends WithFiles {
   }
 
   @Test
+  void aQuotedHeaderDoesNotMakeAFileThatQuotesEveryField() throws IOException {
+    addVertices("A", "'id','note','depot'\n'a','','north'\n'b','x',\n".replace('\'', '"'));
+    assertThat(loaded()).contains("'note':''");
+    vertices.clear();
+    addVertices("A", "'id','note',\n'a','',\n# end\n'b','x',\n".replace('\'', '"'));
+    assertThat(loaded()).doesNotContain("'note':''");
+  }
+
+  @Test
+  void anIdNeverOverwritesAnotherValueOfItsName() throws IOException {
+    addVertices("A", "plate:ID,plate\nB1,B1\nB2,\n");
+    assertThat(loaded()).contains("'plate':'B1'", "'plate':'B2'");
+    addVertices("B", "plate:ID,plate\nB1,B 1\n");
+    assertRefused("line 2", "two columns are called");
+  }
+
+  @Test
+  void aKeyCalledNullLinksOnlyIfTheFilesHaveSuchAVertex() throws IOException {
+    addVertices("Customer", "id\nNull\n");
+    addVertices("Load", "id,customer\n1,Null\n2,null\n3,NULL\n4,\n");
+    foreignKeys.add(new Import.ForeignKey("Load", List.of("customer"), "FOR", "Customer"));
+    assertThat(loaded()).containsOnlyOnce("'FOR'").contains("['Load',1],'FOR',['Customer','Null']");
+  }
+
+  @Test
+  void aLaterHeaderThatNamesTheKeyInAnotherCaseIsNoRow() throws IOException {
+    var files = List.of(write("id,lat,lon\n1,52,13\n"), write("ID,Latitude,Longitude\n2,48,11\n"));
+    vertices.add(new Import.Csv("Depot", files, List.of()));
+    assertRefused("looks like a header");
+  }
+
+  @Test
   void aCommentSaysNothingOfEscapes() throws IOException {
     addVertices("A", "id\ts\n1\tC:\\\\in\n% note\n2\t\\N\n");
     dialect = new Dialect(null, null, '%', ';', List.of(), false, false);

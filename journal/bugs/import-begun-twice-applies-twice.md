@@ -1,0 +1,25 @@
+# An import that was begun twice applied every line twice
+
+## Who found it
+
+The tester of the clients and connectors, a model.
+
+## How it showed
+
+A second run began while the first still checked its files. One of them loaded and ended before the other claimed anything, and 300,000 lines of `add` gave 600,000, with exit 0 from both.
+
+## Cause
+
+A run knew of another only by its bookmark, and a run that had begun and ended in the meantime had left none.
+
+## Fix
+
+An import that isn't safe to repeat has a writer name of its own. A run's claim has a seq from the revision at which its command began, and its last commit one from the revision of its claim, so the claim of a run that began earlier expires. A vertex that marks a run while it checks was rejected: a file with a fault, or Ctrl-C, would leave it in the graph.
+
+## Test
+
+`ImportRerunTest.aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim`, with `hadBegun` false.
+
+## Cost
+
+One more read, and a writer name for a day. A run that is paused for longer than that is not stopped.
