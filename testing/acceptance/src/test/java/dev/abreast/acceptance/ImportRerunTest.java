@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -131,7 +130,8 @@ class ImportRerunTest extends InShell {
   void aCountThatIncludesTheFirstLineOfAnExportIsNotGoneOnFrom() throws Exception {
     String mark = "{'if':[{'absent':['_Export','%s']}],'do':[]}";
     String puts = "{'do':[{'put':['A',1]},{'put':['A',2]}]}";
-    write("x.jsonl", 3, List.of(mark.formatted("begins"), puts, mark.formatted("ends"))::get);
+    String text = String.join("\n", mark.formatted("begins"), puts, mark.formatted("ends"), "");
+    Files.writeString(shell.folder.resolve("x.jsonl"), text.replace('\'', '"'));
     // As release 0.5.0 names this input.
     leaveCountOfOne("21f17fe4-bd1b-3d03-b1e7-0b1cdcf2f044", "'x.jsonl'");
     assertLoadsBoth("x.jsonl");
