@@ -74,6 +74,13 @@ final class Session {
   private final Consumer<byte[]> news = this::send;
   private final long openedNanos;
   private volatile @Nullable Grant grant;
+
+  /**
+   * A console's grant that another subject's has replaced, until its commits have their answers.
+   * They wait in its subject's queue, where a later commit would pass them.
+   */
+  private @Nullable Grant formerGrant;
+
   private long toldEpoch;
   private boolean hasNamedOthers;
 
@@ -120,7 +127,10 @@ final class Session {
   }
 
   boolean hasRoom() {
-    return !leaving && openCommits < MAX_OPEN_COMMITS && openCommitBytes < MAX_OPEN_COMMIT_BYTES;
+    return !leaving
+        && formerGrant == null
+        && openCommits < MAX_OPEN_COMMITS
+        && openCommitBytes < MAX_OPEN_COMMIT_BYTES;
   }
 
   void handle(Decoded decoded) {
@@ -130,7 +140,7 @@ final class Session {
       authenticate(auth);
     } else if (allowed == null) {
       refuseAndClose(request.id(), NO_TOKEN, WebSocketCloseStatus.POLICY_VIOLATION);
-    } else if (!endIfExpired(request.id())) {
+    } else if (!endIfExpired(allowed, request.id())) {
       try {
         dispatch(decoded, allowed);
       } catch (AbreastException e) {
@@ -177,12 +187,14 @@ final class Session {
         thread,
         () -> run == commitRun && !leaving && !ended,
         // The connection ends, so that no later commit passes this one under a new token.
-        () -> endIfExpired(Protocol.NO_ID),
+        () -> endIfExpired(formerGrant == null ? grant : formerGrant, Protocol.NO_ID),
         outcome -> answer(id, outcome, bytes));
   }
 
   private void answer(long id, Outcome outcome, int bytes) {
-    openCommits--;
+    if (--openCommits == 0) {
+      formerGrant = null;
+    }
     openCommitBytes -= bytes;
     send(ResponseJson.encode(Response.of(id, outcome)));
     if (leaving) {
@@ -213,7 +225,11 @@ final class Session {
               : WebSocketCloseStatus.POLICY_VIOLATION);
       return;
     }
-    boolean greeted = grant != null;
+    Grant before = grant;
+    boolean greeted = before != null;
+    if (before != null && openCommits > 0 && leavesQueue(before, accepted)) {
+      formerGrant = before;
+    }
     grant = accepted;
     untilExpiry.expireAt(accepted.expiresMillis());
     console.setCaller(accepted.caller());
@@ -257,6 +273,11 @@ final class Session {
     }
   }
 
+  private static boolean leavesQueue(Grant before, Grant after) {
+    return before.caller().isConfined()
+        && !(after.caller().isConfined() && after.subject().equals(before.subject()));
+  }
+
   /** Returns for how many nanoseconds nothing but a silence needs another call. */
   long onTimer(boolean silent) {
     if (grant == null) {
@@ -265,7 +286,7 @@ final class Session {
             new Failure(ErrorCode.UNAUTHORIZED, "no token came within 10 s"),
             WebSocketCloseStatus.POLICY_VIOLATION);
       }
-    } else if (!endIfExpired(Protocol.NO_ID)) {
+    } else if (!endIfExpired(grant, Protocol.NO_ID)) {
       if (thread.lane().isSweepLate()) {
         console.checkLag();
       }
@@ -284,8 +305,8 @@ final class Session {
         Math.min(leftMillis, hasNamedOthers ? CALM_MILLIS : ALONE_MILLIS));
   }
 
-  private boolean endIfExpired(long id) {
-    boolean expired = grant != null && grant.hasExpired(thread.unixMillis());
+  private boolean endIfExpired(@Nullable Grant token, long id) {
+    boolean expired = token != null && token.hasExpired(thread.unixMillis());
     if (expired) {
       refuseAndClose(id, Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION);
     }

@@ -5,24 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Host;
-import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
-import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import dev.abreast.server.ReplicationBridge;
-import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Grant;
-import dev.abreast.server.access.Role;
-import dev.abreast.server.warm.ScratchCluster;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,17 +24,11 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,26 +36,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Long requests and answers, on connections whose threads and sockets the test steps. */
-class HttpConnectionTest {
+class HttpConnectionTest extends WithBackend {
   private static final int PIECE_BYTES = 16 << 10;
   private static final long BEGINNINGS_BYTES = 1 << 20;
   private static final int BACKLOGS_BYTES = 200_000;
 
-  private final Executor idle = _ -> {};
-  private final PortCounters traffic = new PortCounters(100, 100, new PrometheusRegistry());
-  private final ReplicationBridge bridge =
-      new ReplicationBridge(LiveOptions.forHeap(16 << 20), traffic);
-  private final ScratchCluster cluster = new ScratchCluster(bridge, Runnable::run);
-  private final LiveEngine engine =
-      bridge.startEngine(cluster, new Host(idle, idle, 1, idle, 1, () -> 0, () -> 0), idle);
-  private final Backend backend =
-      new Backend(
-          "test",
-          cluster,
-          engine,
-          new AccessCheck(null, Set.of()),
-          traffic,
-          new Background(Runnable::run, Runnable::run, Runnable::run, engine.context.work));
   private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
   private final Beginnings beginnings = new Beginnings(BEGINNINGS_BYTES);
   private final Backlogs backlogs = new Backlogs(BACKLOGS_BYTES);
@@ -80,7 +50,6 @@ class HttpConnectionTest {
   @AfterEach
   void close() {
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
-    cluster.close();
     assertThat(shares.usedBytes()).isZero();
     beginnings.add(BEGINNINGS_BYTES);
     assertThat(beginnings.isFull()).as("whether anything is still counted").isFalse();
@@ -206,21 +175,6 @@ class HttpConnectionTest {
     assertThat(channels)
         .filteredOn(channel -> !channel.isOpen())
         .isEqualTo(channels.subList(5, 10));
-  }
-
-  @Test
-  void aCommitThatWaitedForItsTurnUntilItsTokenExpiredStaysOutOfTheLog() {
-    var grant = new Grant(Role.WRITE, "ann", new Caller(Map.of(), true), Long.MAX_VALUE);
-    List<Outcome> outcomes = new ArrayList<>();
-    Queue<Runnable> thread = new ArrayDeque<>();
-    var hasExpired = new AtomicBoolean();
-    CommitEncoder commit = backend.encoder(new CommitCodec(), grant).finish(Commit.of());
-    backend.commit(commit, thread::add, () -> true, hasExpired::get, outcomes::add);
-
-    hasExpired.set(true);
-    thread.remove().run();
-
-    assertThat(outcomes).containsExactly(Grant.EXPIRED);
   }
 
   @Test

@@ -1,0 +1,101 @@
+package dev.abreast.server.port;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.Caller;
+import dev.abreast.live.Outlet;
+import dev.abreast.live.budget.Account;
+import dev.abreast.model.Commit;
+import dev.abreast.model.MemoryCharge;
+import dev.abreast.model.Outcome;
+import dev.abreast.server.access.Grant;
+import dev.abreast.server.access.Role;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A console's commits that wait for their turns while its token changes or ends. */
+class SessionTest extends WithBackend {
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final Client client = new Client();
+  private final Session session =
+      new Session(
+          client, client, "cluster", backend, new SocketThread(channel.eventLoop(), backend));
+
+  @Test
+  void aCommitThatWaitedForItsTurnUntilItsTokenExpiredStaysOutOfTheLog() {
+    List<Outcome> outcomes = new ArrayList<>();
+    Queue<Runnable> thread = new ArrayDeque<>();
+    var hasExpired = new AtomicBoolean();
+    CommitEncoder commit = backend.encoder(new CommitCodec(), confined("ann")).finish(Commit.of());
+    backend.commit(commit, thread::add, () -> true, hasExpired::get, outcomes::add);
+
+    hasExpired.set(true);
+    thread.remove().run();
+
+    assertThat(outcomes).containsExactly(Grant.EXPIRED);
+  }
+
+  @Test
+  void aNewSubjectsRequestsWaitForTheCommitsOfTheLast() {
+    session.accept(confined("ann"));
+    byte[] commit = "{\"op\":\"commit\",\"id\":1,\"do\":[]}".getBytes(UTF_8);
+    for (int i = 0; i < 30; i++) {
+      session.handle(session.decode(commit, commit.length, MemoryCharge.NONE, new CommitCodec()));
+    }
+    session.accept(confined("ann"));
+    assertThat(session.hasRoom()).as("after a renewal").isTrue();
+
+    session.accept(confined("bob"));
+    assertThat(session.hasRoom()).isFalse();
+
+    channel.runPendingTasks();
+    assertThat(client.messages).filteredOn(message -> message.contains("committed")).hasSize(30);
+    assertThat(session.hasRoom()).isTrue();
+  }
+
+  /** Its commits queue as a console's do, and need no definitions. */
+  private static Grant confined(String subject) {
+    return new Grant(Role.WRITE, subject, new Caller(Map.of(), true), Long.MAX_VALUE);
+  }
+
+  private static final class Client implements Session.Socket, Outlet {
+    final List<String> messages = new ArrayList<>();
+
+    @Override
+    public void send(byte[] bytes, int offset, int length) {
+      messages.add(new String(bytes, offset, length, UTF_8));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void resume() {}
+
+    @Override
+    public void flushSoon() {}
+
+    @Override
+    public @Nullable Account trust(Grant grant) {
+      return null;
+    }
+
+    @Override
+    public void close(WebSocketCloseStatus status) {}
+  }
+}
