@@ -18,7 +18,7 @@ It waits 250 ms for a table, and then lets go of all and tries again. The first 
 
 ## Test
 
-`FollowSchemaTest.anAuditLetsAMigrationTakeItsTablesInAnyOrder`
+`FollowLocksTest.whileItAudits`
 
 ## Cost
 

@@ -18,7 +18,7 @@ A generated column counts only if the publication sends it. Where the catalog ca
 
 The order of commits would have settled the enum, but PostgreSQL 15 and later don't send a transaction that changes only the catalog, and commit times are off by default.
 
-**One form is still a known issue:** the transaction that used the value commits only after the audit. Waiting for open writers would stall the follower behind any long transaction after a harmless migration, so that was not done. What is left to try is to keep the doubt in the bookmark until those transactions have ended, and to audit again when one of them arrives.
+**One form was [fixed later](enum-renamed-under-open-transaction.md), in another way:** the transaction that used the value commits only after the audit. Waiting for open writers would stall the follower behind any long transaction after a harmless migration, so that was not done. What is left to try is to keep the doubt in the bookmark until those transactions have ended, and to audit again when one of them arrives.
 
 ## Test
 

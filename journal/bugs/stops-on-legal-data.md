@@ -20,7 +20,7 @@ Each had its own cause, which the fix names.
 - A domain's precision counts as its column's.
 - An id of over 1,024 bytes is cut, and ends in its digest. A zero character sets it apart from every real key.
 
-**A `bytea` of 9 MB still stops it**, since its text passes the 16 MiB of a vertex. The stop now names the column, and the default mapping of a new copy leaves it out with a note. A mark in place of the value was rejected, since it would turn a stop into a state that PostgreSQL never had.
+**A `bytea` of 9 MB still stopped it, until [a later fix](large-value-stops-follower.md)**, since its text passes the 16 MiB of a vertex. The stop now names the column, and the default mapping of a new copy leaves it out with a note. A mark in place of the value was rejected, since it would turn a stop into a state that PostgreSQL never had.
 
 ## Test
 

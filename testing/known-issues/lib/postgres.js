@@ -82,10 +82,10 @@ async function postgres(settings = {}, port = PORT + 20) {
   await pg.start();
   return pg;
 }
-function follow(url, args = [], nodes = h.nodes) {
+function follow(url, args = [], launcher = LAUNCHER) {
   const f = { out: "", up: true };
   const t0 = now();
-  f.p = cp.spawn(LAUNCHER, ["follow", url, "--url", nodes.map((n) => n.url).join(), ...args], {
+  f.p = cp.spawn(launcher, ["follow", url, "--url", h.nodes.map((n) => n.url).join(), ...args], {
     stdio: ["ignore", "pipe", "pipe"],
     env: {
       ...process.env,

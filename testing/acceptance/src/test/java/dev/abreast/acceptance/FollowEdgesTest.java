@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,36 @@ class FollowEdgesTest extends WithDatabase {
     database.execute("UPDATE trucks SET depot_id = 2 WHERE id = 7");
 
     awaitRows(follow(), EDGES, "[[7, DEPOT, 2], [8, VISITS, 2]]");
+  }
+
+  @Test
+  void theUsersOwnEdgesOutlastAJoinTablesRows() throws Exception {
+    String visits =
+        "MATCH (t:trucks)-[v:VISITS]->(x) RETURN t.id, x.id, v.mine ORDER BY t.id, x.id";
+    for (String removal : List.of("TRUNCATE visits", "DELETE FROM visits")) {
+      Program follower = followFleet();
+      write("MATCH (t:trucks {id: 8}) CREATE (t)-[:VISITS {mine: true}]->(:Fair {id: 5})");
+      database.execute("INSERT INTO visits VALUES (7, 1), (7, 2)");
+      awaitRows(follower, "MATCH (:trucks {id: 7})-[v:VISITS]->() RETURN count(v)", "[[2]]");
+      write("MATCH (t:trucks {id: 7}), (d:depots {id: 1}) CREATE (t)-[:VISITS {mine: true}]->(d)");
+      database.execute(removal);
+      awaitRows(follower, visits, "[[7, 1, true], [8, 5, true]]");
+      follower.process().destroyForcibly().waitFor();
+      write("MATCH (f:Fair) DETACH DELETE f");
+    }
+  }
+
+  @Test
+  void aKeyOfAnotherKindOfTimeGivesNoEdge() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2027-01-05');
+        CREATE TABLE shifts (id int PRIMARY KEY, day timestamp REFERENCES days)\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    database.execute("INSERT INTO shifts VALUES (1, '2027-01-05')");
+    awaitRows(follower, "MATCH (s:shifts) RETURN s.id", "[[1]]");
+    assertThat(follower.err()).contains("No edge: public.shifts (day)");
   }
 
   @Test

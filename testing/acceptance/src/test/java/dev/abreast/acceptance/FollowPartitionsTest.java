@@ -88,6 +88,36 @@ class FollowPartitionsTest extends WithDatabase {
   }
 
   @Test
+  void textsWithOneHashCodeDiffer() throws Exception {
+    expectUnseen("UPDATE docs SET body = 'AP'", unlogged("UPDATE docs SET body = 'B1'"));
+  }
+
+  @Test
+  void infinityIsNoOtherDate() throws Exception {
+    database.execute(
+        DOCS + "; ALTER TABLE docs ADD ends date; UPDATE docs SET ends = '2020-01-01'");
+    Program follower =
+        follow(
+                "--recopy",
+                "--mapping",
+                Files.writeString(
+                    shell.folder.resolve("ends.json"), DOCS_MAPPING.replace("state", "ends")))
+            .awaitOutput("Following");
+    database.execute(unlogged("UPDATE docs SET ends = 'infinity'"));
+    expectStop(follower, "a partition of public.docs has been rewritten");
+  }
+
+  @Test
+  void aNewPartitionThatWasDetachedForATimeStopsIt() throws Exception {
+    whileDown(
+        MAKE_LATE
+            + FILL_LATE
+            + "ALTER TABLE trips DETACH PARTITION late; UPDATE late SET km = 2; ALTER TABLE trips ATTACH PARTITION late"
+            + LATE);
+    expectStop(follow(), "public.late of public.trips has been detached");
+  }
+
+  @Test
   void aForeignKeyThatIsOnlyAnEdgeIsNotClearedUnseen() throws Exception {
     expectUnseen(unlogged("UPDATE docs SET owner_id = NULL"));
   }

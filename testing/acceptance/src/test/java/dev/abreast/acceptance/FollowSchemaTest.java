@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.acceptance.Shell.Program;
 import java.nio.file.Files;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -105,7 +106,7 @@ class FollowSchemaTest extends WithDatabase {
     String add = "ALTER TYPE mood ADD VALUE 'sad'";
     String use = "UPDATE trucks SET moods = '{sad}'";
     expectStopAfter(
-        "public.trucks.moods has other values",
+        "public.trucks.moods has been renamed to 'blue'",
         add,
         use,
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'",
@@ -137,7 +138,58 @@ class FollowSchemaTest extends WithDatabase {
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue';" + add,
         add,
         "UPDATE trucks SET moods = '{sad}'");
-    expectStop(follow(), "public.trucks.moods has other values");
+    expectStop(follow(), "public.trucks.moods has been renamed to 'blue'");
+  }
+
+  @Test
+  void anOpenTransactionDoesNotBringAnEnumsOldName() throws Exception {
+    String add = "ALTER TYPE mood ADD VALUE 'sad';";
+    followAnew().process().destroyForcibly().waitFor();
+    database.execute(add);
+    Program follower;
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; UPDATE trucks SET moods = '{sad}'");
+      database.execute("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue';" + STEP);
+      follower = follow();
+      awaitRows(follower, STEPS, "[[1]]");
+      database.execute(add);
+      statement.execute("COMMIT");
+    }
+    expectStop(follower, "public.trucks.moods has been renamed to 'blue'");
+    assertThat(rows("MATCH (t:trucks) RETURN t.moods")).hasToString("[[[calm]]]");
+
+    follower = follow("--recopy").awaitOutput("Following");
+    database.execute(add.replace("sad", "glad") + STEP);
+    awaitRows(follower, STEPS, "[[2]]");
+  }
+
+  @Test
+  void anEnumsOldNameDoesNotHideInAComposite() throws Exception {
+    database.execute(
+        "CREATE TYPE mood AS ENUM (); CREATE TYPE crew AS (driver mood); CREATE TABLE vans (id int PRIMARY KEY, crew crew)");
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("ALTER TYPE mood ADD VALUE 'sad'");
+    database.execute("INSERT INTO vans VALUES (1, '(sad)')");
+    database.execute("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+    expectStop(follow(), "public.vans.crew has been renamed to 'blue'");
+  }
+
+  /** An audit would keep the backlog's keys in memory, and here it would wait for the lock. */
+  @Test
+  void ordinaryMigrationsNeedNoAudit() throws Exception {
+    database.execute(SCHEMA);
+    database.execute(
+        "CREATE TABLE vans (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED, mood mood)");
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("ALTER TYPE mood ADD VALUE 'sad'; ALTER TYPE mood ADD VALUE 'glad'");
+    database.execute("ALTER TABLE vans DROP twice, ALTER mood SET NOT NULL");
+    database.execute("INSERT INTO vans VALUES (1, 'sad');" + STEP);
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; LOCK vans");
+      awaitRows(follow(), STEPS, "[[1]]");
+    }
   }
 
   @Test
@@ -169,28 +221,6 @@ class FollowSchemaTest extends WithDatabase {
       database.execute(change);
     }
     expectStop(follow(), "public.docs has other values");
-  }
-
-  @Test
-  void anAuditLetsAMigrationTakeItsTablesInAnyOrder() throws Exception {
-    database.execute(SCHEMA + "; CREATE TABLE vans (id int PRIMARY KEY, mood mood)");
-    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
-    for (List<String> order : List.of(List.of("vans", "trucks"), List.of("trucks", "vans"))) {
-      String add = "ALTER TYPE mood ADD VALUE '" + order.getFirst();
-      database.execute(add + "1';" + add + "2'");
-      Program follower;
-      try (Connection open = database.connect();
-          Statement statement = open.createStatement()) {
-        statement.execute("BEGIN; LOCK " + order.getFirst());
-        follower = follow();
-        String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
-        Shell.await(() -> !database.value(waiting).equals("0"));
-        statement.execute(
-            "SELECT pg_sleep(1.5); LOCK " + order.getLast() + ";" + STEP + "; COMMIT");
-      }
-      awaitRows(follower, STEPS, order.getFirst().equals("vans") ? "[[1]]" : "[[2]]");
-      follower.process().destroyForcibly().waitFor();
-    }
   }
 
   @Test
@@ -254,19 +284,67 @@ class FollowSchemaTest extends WithDatabase {
     database.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
     database.crash();
     database.start();
-    var waiting =
-        CompletableFuture.runAsync(
-            () -> {
-              try {
-                database.execute("DROP TABLE trucks;" + STEP);
-              } catch (SQLException _) {
-                // The server is stopped at the end of the test.
-              }
-            },
-            Thread::startVirtualThread);
+    var waiting = commitInBackground("DROP TABLE trucks;" + STEP);
     expectStop(follower, "synchronous_standby_names");
     assertThat(waiting).isNotDone();
     assertThat(rows(STEPS).toString()).isEqualTo("[[0]]");
+  }
+
+  /**
+   * A new slot waits for two generations of open transactions, and then shows what has committed.
+   */
+  @Test
+  void norDoesTheFirstCopyShowIt() throws Exception {
+    database.execute(SCHEMA);
+    database.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    database.execute("ALTER SYSTEM SET synchronous_commit = local");
+    database.crash();
+    database.start();
+    Program follower;
+    try (Connection first = database.connect();
+        Connection second = database.connect()) {
+      String awaited = begin(first);
+      follower = follow();
+      awaitSession(awaited);
+      awaited = begin(second);
+      first.commit();
+      awaitSession(awaited);
+      var _ = commitInBackground("SET synchronous_commit = on;" + STEP);
+      awaitSession("pg_stat_activity WHERE wait_event = 'SyncRep'");
+      second.commit();
+    }
+    awaitSession("pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL");
+    Thread.sleep(5000);
+    assertThat(rows(STEPS)).isEmpty();
+    database.execute(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+    awaitRows(follower, STEPS, "[[1]]");
+  }
+
+  /** Returns where a session shows that waits for this transaction. */
+  private static String begin(Connection connection) throws SQLException {
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT txid_current()")) {
+      row.next();
+      return "pg_locks WHERE NOT granted AND transactionid::text = '" + row.getString(1) + "'";
+    }
+  }
+
+  private void awaitSession(String source) throws Exception {
+    Shell.await(() -> !database.value("SELECT count(*) FROM " + source).equals("0"));
+  }
+
+  private CompletableFuture<Void> commitInBackground(String sql) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            database.execute(sql);
+          } catch (SQLException _) {
+            // The server is stopped at the end of the test.
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private Program followAnew() throws Exception {

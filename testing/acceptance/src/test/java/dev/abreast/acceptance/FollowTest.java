@@ -238,15 +238,46 @@ class FollowTest extends WithDatabase {
     awaitRows(follower, hits, "[[123456789012345678, ab, 1, 3000]]");
     database.execute("UPDATE hits SET site = 2");
     awaitRows(follower, hits, "[[123456789012345678, ab, 2, 3000]]");
+  }
 
-    database.execute("CREATE TABLE files (id int PRIMARY KEY, body bytea)");
-    follower.process().destroyForcibly().waitFor();
-    follower = follow("--recopy").awaitOutput("Following");
-    database.execute("INSERT INTO files VALUES (1, repeat('x', 9000000)::bytea)");
-    expectStop(follower, "public.files.body has a value of over 16 MiB");
-    follower = follow("--recopy");
-    awaitRows(follower, "MATCH (f:files) RETURN f.id, f.body", "[[1, null]]");
-    assertThat(follower.err()).contains("Left out: public.files.body");
+  @Test
+  void onlyTheSpacesAtAKeysEndArePadding() throws Exception {
+    database.execute(
+        "CREATE TABLE codes (id char(4) PRIMARY KEY); INSERT INTO codes VALUES (E'ab \\n'), (E'ab\\n')");
+    follow().awaitOutput("Following");
+    assertThat(rows("MATCH (c:codes) RETURN count(c)")).hasToString("[[2]]");
+  }
+
+  @Test
+  void theNameOfAnObjectIsLeftOut() throws Exception {
+    database.execute(
+        "CREATE TABLE jobs (id int PRIMARY KEY, target regclass); INSERT INTO jobs VALUES (1, 'jobs')");
+    assertThat(follow().awaitOutput("Following").err()).contains("Left out: public.jobs.target");
+    assertThat(rows("MATCH (j:jobs) RETURN j.target")).hasToString("[[null]]");
+  }
+
+  @Test
+  void valuesThatDoNotFitARowAreShortened() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE files (id int PRIMARY KEY, a text, b text, raw bytea);
+        INSERT INTO files VALUES (1, NULL, NULL, repeat('x', 9000000)::bytea)\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    String sizes = "MATCH (f:files) RETURN size(f.a), size(f.b), size(f.raw)";
+    awaitRows(follower, sizes, "[[null, null, 265]]");
+    assertThat(follower.err()).contains("Warning: in public.files.raw");
+    String digest =
+        database.value("SELECT encode(sha256(convert_to(raw::text, 'UTF8')), 'hex') FROM files");
+    assertThat(rows("MATCH (f:files) RETURN f.raw"))
+        .containsExactly(List.of("\\x" + "78".repeat(99) + "\0" + digest));
+
+    database.execute("UPDATE files SET a = repeat('x', 9000000)");
+    awaitRows(follower, sizes, "[[9000000, null, 265]]");
+    database.execute("UPDATE files SET b = repeat('x', 8000000)");
+    awaitRows(follower, sizes, "[[265, 8000000, 265]]");
+    database.execute("UPDATE files SET a = 'short', b = repeat('\"', 9000000)");
+    awaitRows(follower, sizes, "[[5, 265, 265]]");
   }
 
   @Test

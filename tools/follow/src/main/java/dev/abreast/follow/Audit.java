@@ -27,12 +27,11 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes a snapshot of the database, and reads the stream from the graph's place up to that
  * snapshot without applying it. A new partition must then have as many rows as the stream gave it.
  * In a rewritten one each row must be as the stream left it, or else as the graph has it, and its
- * table must have lost none. A column whose name, or that of one of its enum's values, may have
- * meant another in the stream must have the values that the stream left.
+ * table must have lost none. A column whose name may have meant another in the stream must have the
+ * values that the stream left.
  */
 final class Audit implements RowChanges {
   private static final long WAIT_MILLIS = 250;
-  private static final String LOCK_NOT_AVAILABLE = "55P03";
   private static final int CHECK_TRANSACTIONS = 10_000;
   private static final int PAGE_CHARS = 4 << 20;
 
@@ -42,6 +41,7 @@ final class Audit implements RowChanges {
   private final GraphReader graph;
   private final Map<String, Table> tables;
   private final Doubts doubts;
+  private final List<CatalogAssumption> facts;
   private final Snapshot checked;
   private final Snapshot snapshot;
 
@@ -55,6 +55,7 @@ final class Audit implements RowChanges {
   private final Map<Object, @Nullable Object[]> page = new LinkedHashMap<>();
 
   private long pageChars;
+  private boolean doubtsEarlierStates;
 
   /**
    * @param connection for this alone
@@ -73,6 +74,7 @@ final class Audit implements RowChanges {
     this.graph = graph;
     this.tables = tables;
     doubts = watch.beginAudit();
+    facts = watch.facts();
     checked = watch.lastSnapshot();
     doubts.added().keySet().forEach(oid -> counts.put(oid, 0L));
     for (Table table : tables.values()) {
@@ -82,37 +84,14 @@ final class Audit implements RowChanges {
     }
     Set<Table> read = new HashSet<>(streamed.keySet());
     doubts.added().values().forEach(name -> read.add(table(name)));
-    // The lock comes first, since a snapshot from before a rewrite would see no rows.
-    connection.setAutoCommit(false);
-    lock(read);
+    Locks.beginReading(connection, "", read);
     snapshot = Snapshot.of(connection);
     watch.check();
   }
 
   /**
-   * It lets go of all tables whenever one is busy, before PostgreSQL looks for a deadlock. A
-   * migration that takes them in another order would else be aborted.
-   */
-  private void lock(Set<Table> read) throws SQLException {
-    while (true) {
-      try {
-        Postgres.execute(
-            connection,
-            "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = %d; %s; SET LOCAL lock_timeout = 0"
-                .formatted(WAIT_MILLIS, Rows.lock(read)));
-        return;
-      } catch (SQLException e) {
-        if (!LOCK_NOT_AVAILABLE.equals(e.getSQLState())) {
-          throw e;
-        }
-        connection.rollback();
-      }
-    }
-  }
-
-  /**
-   * Returns the position up to which the stream holds only transactions that the watch had looked
-   * past when this began.
+   * Returns the position up to which the stream holds no change of schema that the watch had not
+   * seen when this began.
    *
    * @throws CannotFollow if rows have changed outside the stream
    */
@@ -141,7 +120,16 @@ final class Audit implements RowChanges {
         compare(entry.getKey(), entry.getValue());
       }
     }
-    return checkedLsn;
+    return watch.facts().equals(facts) ? decoder.place().lsn() : checkedLsn;
+  }
+
+  /**
+   * Whether later writes may have covered up what this looked for, since it sees only the last
+   * state of each row. That is so for a doubted column in rows that the stream has, and for a
+   * partition whose rows were written anew outside the stream.
+   */
+  boolean doubtsEarlierStates() {
+    return doubtsEarlierStates;
   }
 
   @Override
@@ -183,6 +171,7 @@ final class Audit implements RowChanges {
     StreamedRows rows = streamed.get(table);
     if (rows != null && snapshot.shows(decoder.transaction())) {
       change.accept(rows);
+      doubtsEarlierStates |= doubts.columns().containsKey(table.relation.name());
     }
   }
 
@@ -243,7 +232,7 @@ final class Audit implements RowChanges {
   private static CannotFollow otherValues(String subject) {
     return CannotFollow.withoutNewCopy(
             subject
-                + " has other values than PostgreSQL sent, as after the name of a column or of an enum's value has passed to another")
+                + " has other values than PostgreSQL sent, as after the name of a column has passed to another")
         .kept();
   }
 
@@ -266,6 +255,7 @@ final class Audit implements RowChanges {
           StreamedRows.Row sent = touched.get(key);
           if (sent == null) {
             require(!touched.isTruncated() && !touched.has(key), table);
+            doubtsEarlierStates |= isRewritten(table);
             compareWithGraph(table, key, row);
           } else {
             compareSent(table, sent, row);

@@ -1,6 +1,7 @@
 package dev.abreast.follow;
 
 import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
 import java.sql.Connection;
@@ -92,6 +93,9 @@ final class Batch implements RowChanges {
           readBack(table, reference, key, values);
         }
       }
+      if (Table.isLarge(values)) {
+        readBack(table.properties, key, values); // All must fit together.
+      }
       keep(key, new Row(table, values, earlier != null && earlier.isNew()));
     } else {
       readBack(table, oldKey, values);
@@ -110,18 +114,30 @@ final class Batch implements RowChanges {
     truncated.add(table);
     rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
     Table.Reference link = table.link;
-    before
-        .get()
-        .vertices(
-            table.start.label(),
-            (VertexId vertex) -> {
-              if (link == null) {
-                remove(table, vertex);
-              } else {
-                charge(ROW_BYTES);
-                unlinks.add(new Change.Unlink(new EdgePattern(vertex, link.type(), null)));
-              }
-            });
+    if (link == null) {
+      before.get().vertices(table.start.label(), vertex -> remove(table, vertex));
+      return;
+    }
+    List<VertexId> starts = new ArrayList<>();
+    GraphReader graph = before.get();
+    graph.vertices(
+        table.start.label(),
+        vertex -> {
+          charge(ROW_BYTES);
+          starts.add(vertex);
+        });
+    // Edges to other labels are the user's own, so a pattern won't do where there are any.
+    Set<VertexId> mixed = graph.leadingElsewhere(starts, link.type(), link.to().label());
+    starts.stream()
+        .filter(start -> !mixed.contains(start))
+        .forEach(
+            start -> unlinks.add(new Change.Unlink(new EdgePattern(start, link.type(), null, ""))));
+    if (!mixed.isEmpty()) {
+      for (EdgeId edge : graph.edgesAt(List.copyOf(mixed), true, link.type(), link.to().label())) {
+        charge(ROW_BYTES);
+        unlinks.add(Table.removal(edge));
+      }
+    }
   }
 
   @Override
@@ -136,12 +152,14 @@ final class Batch implements RowChanges {
     removing.clear();
   }
 
+  OldEdges.Outdated outdatedEdges(Connection database) throws SQLException {
+    return new OldEdges(rows, deleted, truncated, before, database).outdated(tables);
+  }
+
   /** Gives the changes, with every vertex before any edge. */
-  void write(Connection database, Consumer<Change> out) throws SQLException {
-    List<Change> outdated =
-        new OldEdges(rows, deleted, truncated, before, database).outdated(tables);
+  void write(OldEdges.Outdated outdated, Consumer<Change> out) {
     unlinks.forEach(out);
-    outdated.forEach(out);
+    outdated.unlinks().forEach(out);
     rows.forEach((key, row) -> {
       if (row.values() == null || deleted.contains(key)) {
         out.accept(Table.removal(key));

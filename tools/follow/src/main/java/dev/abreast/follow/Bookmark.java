@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
  * @param unreached the lines of those that are {@link Unreached}
  * @param labels those under which a copy, whole or not, may have left vertices
+ * @param departures the count of {@link Departures} that the place has accounted for
+ * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
  */
 record Bookmark(
@@ -26,6 +28,8 @@ record Bookmark(
     List<String> facts,
     List<String> unreached,
     List<String> labels,
+    long departures,
+    long wholeLsn,
     @Nullable String stop) {
   static final String LABEL = "AbreastFollower";
 
@@ -44,6 +48,8 @@ record Bookmark(
           texts(facts),
           properties.get("unreached") instanceof List<?> lines ? texts(lines) : List.of(),
           labels,
+          properties.get("departures") instanceof Long departures ? departures : 0,
+          properties.get("whole") instanceof Long wholeLsn ? wholeLsn : 0,
           properties.get("stop") instanceof String stop ? stop : null);
     }
     throw new CannotFollow(
@@ -90,11 +96,22 @@ record Bookmark(
         new VertexId(LABEL, name), Update.setting(Map.of("unreached", unreached)));
   }
 
+  static Change accountFor(String name, long departures) {
+    return new Change.Put(
+        new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
+  }
+
+  static Change keepWhole(String name, long wholeLsn) {
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("whole", wholeLsn)));
+  }
+
   Change write(String name) {
     Map<String, @Nullable Object> properties = place.properties();
     properties.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited, "facts", facts));
     properties.put("labels", hasCopy() ? null : labels);
     properties.put("unreached", unreached.isEmpty() ? null : unreached);
+    properties.put("departures", departures == 0 ? null : departures);
+    properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
     properties.put("stop", stop);
     return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
   }

@@ -46,6 +46,16 @@ record Catalog(Map<String, Catalog.Relation> tables) {
     boolean isEnum() {
       return baseType.equals("anyenum");
     }
+
+    boolean isDated() {
+      return baseType.matches("date|timestamp|timestamptz");
+    }
+
+    /** Whether its text is the name of a table, a role or the like, which changes unsent. */
+    boolean namesAnObject() {
+      return baseType.matches(
+          "reg(class|collation|config|dictionary|namespace|oper|operator|proc|procedure|role|type)|aclitem");
+    }
   }
 
   /** Each column refers to the one at the same place in {@code referred}. */

@@ -14,7 +14,7 @@ import java.util.Locale;
  * @param column the column that it belongs to, or nothing
  * @param isInKey whether that column is in its table's primary key or replica identity
  * @param oid of the relation or the enum that it is about, or 0
- * @param label an enum's value, or nothing
+ * @param label an enum's value, or for an enum a composite or range type around it, or nothing
  */
 record CatalogAssumption(
     CatalogAssumption.Kind kind,
@@ -102,7 +102,9 @@ record CatalogAssumption(
         WHERE contype = 'f' AND convalidated AND conparentid = 0
         UNION ALL SELECT CASE relkind WHEN 'p' THEN 'branch' ELSE 'partition' END, t, '', part, '',
           concat_ws('.', part, attached, relpersistence) FROM parts WHERE part <> t
-        UNION ALL SELECT 'enum', t, name, type, '', type::text
+        UNION ALL SELECT 'enum', t, name, type, coalesce((
+            SELECT min(typname::text) FROM types other JOIN pg_type y ON y.oid = other.type
+            WHERE (other.t, other.name) = (types.t, types.name) AND typtype IN ('c', 'r')), ''), type::text
         FROM types JOIN pg_type y ON y.oid = type AND typtype = 'e'
         UNION ALL SELECT 'enum_value', t, name, 0, enumlabel::text, e.oid || '.' || e.xmin
         FROM types JOIN pg_enum e ON enumtypid = type
@@ -139,6 +141,11 @@ record CatalogAssumption(
   private boolean isUsedBy(Mapping mapping) {
     Mapping.Entry entry = mapping.tables().get(table);
     return entry == null ? table.isEmpty() : column.isEmpty() || isInKey || entry.names(column);
+  }
+
+  /** Whether both belong to one column. */
+  boolean isBeside(CatalogAssumption other) {
+    return table.equals(other.table) && column.equals(other.column);
   }
 
   /** As the bookmark keeps it: what it is about, a tab, and the detail. */

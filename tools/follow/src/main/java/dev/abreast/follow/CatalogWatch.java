@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * none, unless the check leaves {@link Doubts}.
  */
 final class CatalogWatch {
+  private static final long FIRST_PAUSE_NANOS = 20_000;
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A snapshot, and a digest of the catalog's rows from which the facts come. It is quick. */
@@ -67,7 +68,7 @@ final class CatalogWatch {
    *
    * @param added the new partitions that have had rows, each with its table
    * @param rewritten the partitions that may have been unlogged for a time, each with its table
-   * @param columns for each table, those whose names or enum values may have been another's
+   * @param columns for each table, those whose names may have been another's
    * @param isOfAllRows whether something else may have overwritten rows in the graph
    */
   record Doubts(
@@ -160,6 +161,10 @@ final class CatalogWatch {
         Bookmark.relyOn(publication, relied), Bookmark.expect(publication, unreached.lines()));
   }
 
+  List<CatalogAssumption> facts() {
+    return facts;
+  }
+
   /** The transactions whose changes of schema the last check has seen. */
   Snapshot lastSnapshot() {
     return lastSnapshot;
@@ -186,14 +191,8 @@ final class CatalogWatch {
    */
   void check() throws SQLException {
     Stamp stamp = stamp();
-    // A commit reaches the stream a moment before it shows, or after a synchronous standby has it.
-    for (long pauseNanos = 20_000; !showsAllRead(stamp.snapshot()); stamp = stamp()) {
-      if (pauseNanos > LONGEST_PAUSE_NANOS) {
-        requireNotAwaited();
-      } else {
-        pauseNanos += pauseNanos / 4;
-      }
-      LockSupport.parkNanos(pauseNanos);
+    for (long pauseNanos = FIRST_PAUSE_NANOS; !showsAllRead(stamp.snapshot()); stamp = stamp()) {
+      pauseNanos = pause(connection, pauseNanos);
     }
     unchecked.clear();
     lastSnapshot = stamp.snapshot();
@@ -265,8 +264,27 @@ final class CatalogWatch {
     return unchecked.stream().allMatch(snapshot::shows);
   }
 
+  /** Waits until PostgreSQL's own readers see all that a new slot's snapshot shows. */
+  static void awaitShown(Connection connection, Snapshot ofSlot) throws SQLException {
+    for (long pauseNanos = FIRST_PAUSE_NANOS; !Snapshot.of(connection).covers(ofSlot); ) {
+      pauseNanos = pause(connection, pauseNanos);
+    }
+  }
+
+  /**
+   * A commit reaches the slot a moment before it shows, or before a synchronous standby has it.
+   * Returns the length of the next pause.
+   */
+  private static long pause(Connection connection, long nanos) throws SQLException {
+    if (nanos > LONGEST_PAUSE_NANOS) {
+      requireNotAwaited(connection);
+    }
+    LockSupport.parkNanos(nanos);
+    return nanos > LONGEST_PAUSE_NANOS ? nanos : nanos + nanos / 4;
+  }
+
   /** If PostgreSQL's commits waited for the follower, each would wait for the other for ever. */
-  private void requireNotAwaited() throws SQLException {
+  private static void requireNotAwaited(Connection connection) throws SQLException {
     String standbys = texts(connection, "SHOW synchronous_standby_names").getFirst();
     if (standbys.contains("*") || standbys.contains(Postgres.APPLICATION)) {
       throw new CannotFollow(
@@ -326,37 +344,55 @@ final class CatalogWatch {
     if (!added.isEmpty()) {
       unreached.add(added, Snapshot.of(connection));
     }
+    requireNoEnumNamePassed(added, found);
     for (CatalogAssumption fact : added) {
-      if (!isAuditing && mayHaveMeantAnother(fact, found)) {
+      if (!isAuditing && fact.kind() == Kind.VERSION && mayHaveMeantAnother(fact, found)) {
         doubtedColumns.computeIfAbsent(fact.table(), _ -> new HashSet<>()).add(fact.column());
       }
     }
   }
 
   /**
-   * Whether the stream may use the name of a new enum value for another new one, or that of an
-   * altered column for another whose place doesn't give it away.
+   * A value that was renamed before it was first seen may come by its old name, even in a
+   * transaction that is still open. That name would pass for a new value's, or go unseen inside a
+   * composite or a range.
    */
-  private boolean mayHaveMeantAnother(CatalogAssumption fact, List<CatalogAssumption> found)
+  private void requireNoEnumNamePassed(List<CatalogAssumption> added, List<CatalogAssumption> found)
       throws SQLException {
-    for (CatalogAssumption other : found) {
-      if (!other.table().equals(fact.table()) || other.equals(fact)) {
+    List<CatalogAssumption> values =
+        added.stream().filter(fact -> fact.kind() == Kind.ENUM_VALUE).toList();
+    List<String> renamed =
+        values.isEmpty() ? List.of() : EarlierVersions.renamedEnumValues(connection, publication);
+    for (CatalogAssumption fact : found) {
+      if (fact.kind() != Kind.ENUM_VALUE || !renamed.contains(fact.detail())) {
         continue;
       }
-      boolean mayHave =
-          switch (other.kind()) {
-            case ENUM_VALUE ->
-                fact.kind() == Kind.ENUM_VALUE
-                    && other.column().equals(fact.column())
-                    && unreached.has(other);
-            case TABLE, PARTITION ->
-                fact.kind() == Kind.VERSION
-                    && ordersOf(other.oid(), other.table(), found).stream()
-                        .anyMatch(order -> order.name().equals(fact.column()) && order.isLoose());
-            default -> false;
-          };
-      if (mayHave) {
-        return true;
+      boolean isHidden =
+          found.stream()
+              .anyMatch(other ->
+                  other.kind() == Kind.ENUM && other.isBeside(fact) && !other.label().isEmpty());
+      if (values.stream()
+          .anyMatch(value -> value.isBeside(fact) && (isHidden || !value.equals(fact)))) {
+        throw CannotFollow.withoutNewCopy(
+            "an enum value of %s.%s has been renamed to '%s', and rows may come with its old name"
+                .formatted(fact.table(), fact.column(), fact.label()));
+      }
+    }
+  }
+
+  /**
+   * Whether the stream may use the name of an altered column for another, whose place doesn't give
+   * it away.
+   */
+  private boolean mayHaveMeantAnother(CatalogAssumption version, List<CatalogAssumption> found)
+      throws SQLException {
+    for (CatalogAssumption other : found) {
+      if ((other.kind() == Kind.TABLE || other.kind() == Kind.PARTITION)
+          && other.table().equals(version.table())
+          && ordersOf(other.oid(), other.table(), found).stream()
+              .anyMatch(order -> order.name().equals(version.column()) && order.isLoose())) {
+        return EarlierVersions.twiceAlteredColumns(connection, version.table())
+            .contains(version.column());
       }
     }
     return false;
@@ -370,6 +406,11 @@ final class CatalogWatch {
     for (NewPartition partition : Postgres.query(connection, NEW_PARTITION, reader, fact.oid())) {
       if (partition.isUnlogged() || (partition.isAttached() && partition.hasHadRows())) {
         throw CannotFollow.unseenPartition(partition.name(), fact.table());
+      }
+      if (partition.hasHadRows() && Departures.hasLeftBefore(connection, fact.oid())) {
+        throw CannotFollow.withoutNewCopy(
+            "the new partition %s of %s has been detached for a time"
+                .formatted(partition.name(), fact.table()));
       }
       if (partition.hasHadRows() && fact.kind() == Kind.PARTITION) {
         addedPartitions.put(fact.oid(), fact.table());

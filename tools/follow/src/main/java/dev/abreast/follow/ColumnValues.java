@@ -3,6 +3,7 @@ package dev.abreast.follow;
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.model.DateTime;
 import dev.abreast.model.IsoDuration;
+import dev.abreast.model.Limits;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -39,9 +40,12 @@ final class ColumnValues {
 
   private final String name;
   private final boolean isArray;
+  private final boolean mayBeInfinite;
+  private final boolean isDate;
   private final Function<String, Object> scalar;
   private final Consumer<String> notes;
   private boolean hasWarned;
+  private boolean hasShortened;
 
   ColumnValues(String table, Column column, Mapping.Entry entry, Consumer<String> notes) {
     this.notes = notes;
@@ -49,6 +53,8 @@ final class ColumnValues {
     boolean mayRound = entry.rounded().contains(column.name());
     name = table + "." + column.name();
     isArray = column.isArray() && !asText;
+    mayBeInfinite = column.isDated() && !asText;
+    isDate = column.baseType().equals("date");
     scalar =
         switch (asText ? "text" : column.baseType()) {
           case "bool" -> text -> text.equals("t");
@@ -85,14 +91,22 @@ final class ColumnValues {
 
   /** The spaces that fill a {@code char(n)} are no part of its value. */
   static String unpadded(String text) {
-    return text.replaceFirst(" +$", "");
+    return text.replaceFirst(" +\\z", "");
   }
 
   /** Whether a property has this text's value, as this release or an earlier one would store it. */
   boolean matches(String text, @Nullable Object stored) {
-    return (text.contains("infinity") && !(stored instanceof String))
-        ? stored != null
-        : isSame(parse(text), stored);
+    if (stored != null && LongTexts.isShortened(stored)) {
+      return stored.equals(LongTexts.shortened(text));
+    }
+    return isSame(parse(text), stored)
+        || (mayBeInfinite && isSame(parse(withFourDigitYears(text)), stored));
+  }
+
+  /** Releases before 0.5.0 stored the infinities as these. */
+  private String withFourDigitYears(String text) {
+    return text.replace("-infinity", isDate ? "0001-01-01" : "0001-01-01 00:00")
+        .replace("infinity", isDate ? "9999-12-31" : "9999-12-31 23:59:59");
   }
 
   private static boolean isSame(Object value, @Nullable Object stored) {
@@ -118,6 +132,17 @@ final class ColumnValues {
       }
       return text;
     }
+  }
+
+  /** What stands in for a value that does not fit its vertex or edge. */
+  String shortened(String text) {
+    if (!hasShortened) {
+      hasShortened = true;
+      notes.accept(
+          "Warning: in %s, a value takes its row past %d MiB, so only its beginning and its digest are kept."
+              .formatted(name, Limits.REQUEST_BYTES >> 20));
+    }
+    return LongTexts.shortened(text);
   }
 
   private List<Object> list(String text) {

@@ -3,11 +3,9 @@ package dev.abreast.follow;
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.follow.Catalog.ForeignKey;
 import dev.abreast.follow.Catalog.Relation;
-import dev.abreast.model.Limits;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,15 +29,6 @@ final class DefaultMapping {
         AND (NOT convalidated OR pg_partition_root(conrelid) <> conrelid) ORDER BY 1\
       """
           .formatted(Catalog.NAMES.formatted("conkey", "conrelid"));
-
-  /** No value that PostgreSQL stores in fewer bytes is too large, however well it compresses. */
-  private static final int SMALL_BYTES = 16 << 10;
-
-  private static final String HAS_LARGE_VALUES =
-      """
-      SELECT 1 FROM pg_class WHERE coalesce(pg_partition_root(oid), oid) = ?::oid
-        AND pg_relation_size(reltoastrelid) > 0\
-      """;
 
   private final Map<String, Relation> usable = new LinkedHashMap<>();
   private final Connection connection;
@@ -80,7 +69,7 @@ final class DefaultMapping {
         keys.add(key);
       } else {
         notes.accept(
-            "No edge: %s (%s) spells a key otherwise than %s does, as in another case."
+            "No edge: %s (%s) spells a key otherwise than %s does, as in another case or type."
                 .formatted(table.name(), key.name(), key.table()));
       }
     }
@@ -134,29 +123,24 @@ final class DefaultMapping {
     return wide;
   }
 
-  /** The columns that hold a value which no property can. */
-  private List<String> tooLarge(Relation table) throws SQLException {
-    if (Postgres.texts(connection, HAS_LARGE_VALUES, table.oid()).isEmpty()) {
-      return List.of();
-    }
-    List<String> names = List.copyOf(table.columns().keySet());
-    String tests =
-        names.stream()
-            .map(name ->
-                "bool_or(CASE WHEN pg_column_size(%1$s) > %2$d THEN octet_length(%1$s::text) > %3$d END)"
-                    .formatted(Postgres.quoted(name), SMALL_BYTES, Limits.REQUEST_BYTES))
-            .collect(Collectors.joining(", "));
-    String sql =
-        "SELECT array_positions(ARRAY[%s], true) FROM %s".formatted(tests, Slot.only(table));
-    Integer[] places =
-        Postgres.query(connection, sql, row -> (Integer[]) row.getArray(1).getArray()).getFirst();
-    return Arrays.stream(places).map(place -> names.get(place - 1)).toList();
-  }
-
   /** An id is a key's text, so an edge needs each reference to have that very text. */
   private boolean isSpeltAlike(Relation table, ForeignKey key) throws SQLException {
-    if (target(key).columns().values().stream()
-        .noneMatch(column -> column.ignoresCase() && key.referred().contains(column.name()))) {
+    boolean mayDiffer = false;
+    for (int i = 0; i < key.columns().size(); i++) {
+      Column own = Objects.requireNonNull(table.columns().get(key.columns().get(i)));
+      Column referred = Objects.requireNonNull(target(key).columns().get(key.referred().get(i)));
+      String type = referred.baseType();
+      boolean isOfOtherType = !own.baseType().equals(type);
+      if (isOfOtherType && referred.isDated()) {
+        return false;
+      }
+      // A range may refer to any that covers it.
+      mayDiffer |=
+          referred.ignoresCase()
+              || type.endsWith("range")
+              || (isOfOtherType && type.startsWith("float"));
+    }
+    if (!mayDiffer) {
       return true;
     }
     String sql =
@@ -208,17 +192,18 @@ final class DefaultMapping {
     return Objects.requireNonNull(usable.get(key.table()));
   }
 
-  private Map<String, String> properties(Relation table, List<String> leftOut) throws SQLException {
+  private Map<String, String> properties(Relation table, List<String> leftOut) {
     Map<String, String> properties = new LinkedHashMap<>();
     Set<String> taken = new HashSet<>(table.columns().keySet());
-    List<String> tooLarge = tooLarge(table);
     for (Column column : table.columns().values()) {
       String name = column.name();
       if (column.isGenerated()) {
         notes.accept(
             "Left out: " + table.name() + "." + name + " " + MappingResolver.GENERATED + ".");
-      } else if (tooLarge.contains(name)) {
-        notes.accept("Left out: " + table.name() + "." + name + " " + Table.TOO_LARGE + ".");
+      } else if (column.namesAnObject()) {
+        notes.accept(
+            "Left out: %s.%s names an object, and PostgreSQL does not say when that is renamed."
+                .formatted(table.name(), name));
       } else if (!leftOut.contains(name)) {
         properties.put(name, name.equals("id") ? unused(name, taken) : name);
       }

@@ -35,11 +35,7 @@ final class FirstCopy {
     this.connection = connection;
     this.tables = tables;
     this.notes = notes;
-    connection.setAutoCommit(false);
-    Postgres.execute(
-        connection,
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'; %s"
-            .formatted(snapshot, Rows.lock(tables)));
+    Locks.beginReading(connection, snapshot, tables);
     for (Table table : tables) {
       if (!Postgres.texts(connection, REWRITTEN, table.relation.oid()).isEmpty()) {
         // An older snapshot would see it as empty.

@@ -220,7 +220,8 @@ public final class Follower {
     Place attempt = Place.ofCopy(ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0));
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
-    Bookmark claim = new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, null);
+    Bookmark claim =
+        new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, 0, 0, null);
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -243,19 +244,23 @@ public final class Follower {
               .make();
       String snapshot = String.valueOf(made.getSnapshotName());
       FirstCopy copy = new FirstCopy(reading, snapshot, schema.tables.values(), notes);
+      CatalogWatch.awaitShown(slot.connection, Snapshot.of(reading));
       if (!Catalog.read(reading).tables().values().containsAll(relations(schema))) {
         throw new SQLException("a table changed as the copy began", "40001");
       }
-      List<String> facts =
-          CatalogAssumption.lines(CatalogAssumption.read(reading, slot.name, mapping));
+      List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
+      Departures departures = new Departures(slot.connection, schema.tables.values(), 0);
+      departures.haveGrown(facts);
       Bookmark bookmark =
           new Bookmark(
               Place.ofCopy(made.getConsistentPoint().asLong()),
               mapping,
               isEdited,
-              facts,
+              CatalogAssumption.lines(facts),
               List.of(),
               mapping.labels(),
+              departures.takeChange().orElse(0),
+              0,
               null);
       for (String label : replaced) {
         graph.vertices(label, vertex -> sender.accept(new Change.Delete(vertex)));

@@ -9,8 +9,10 @@ import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +150,24 @@ final class GraphReader {
       }
     }
     return edges;
+  }
+
+  /**
+   * Those of these vertices, all of one label, that have an edge of a type to any other than {@code
+   * label}.
+   */
+  Set<VertexId> leadingElsewhere(List<VertexId> vertices, String type, String label) {
+    Set<VertexId> found = new LinkedHashSet<>();
+    for (List<VertexId> page : pages(vertices)) {
+      String own = page.getFirst().label();
+      String query =
+          "UNWIND $ids AS id MATCH (v:%s {id: id})-[:%s]->(other) WHERE labels(v)[0] = $own AND labels(other)[0] <> $label RETURN DISTINCT id"
+              .formatted(quoted(own), quoted(type));
+      List<Object> ids = page.stream().map(VertexId::id).toList();
+      rows(query, Map.of("ids", ids, "own", own, "label", label))
+          .forEach(row -> found.add(new VertexId(own, requireNonNull(row.getFirst()))));
+    }
+    return found;
   }
 
   /** How many edges of a type lead from these vertices to a label, or else the other way. */

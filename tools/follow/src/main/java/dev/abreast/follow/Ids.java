@@ -3,19 +3,12 @@ package dev.abreast.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** Makes a vertex's id from the values of a key, and takes it apart again. */
 final class Ids {
-  /** No text of PostgreSQL has this character, so no other key gives a shortened id. */
-  private static final String CUT = "\0";
-
-  private static final int KEPT_CODE_POINTS = 200;
   private static final int MOST_BYTES_IN_CHAR = 3;
 
   private Ids() {}
@@ -30,15 +23,11 @@ final class Ids {
     return fitted(joined.toString());
   }
 
-  static boolean isShortened(Object id) {
-    return id instanceof String text && text.contains(CUT);
-  }
-
   /** The texts of a key with {@code count} parts, or none if the id doesn't hold them. */
   static List<String> parts(Object id, int count) {
     String text = id.toString();
     List<String> parts = count == 1 ? List.of(text) : split(text);
-    return parts.size() == count && !isShortened(id) ? parts : List.of();
+    return parts.size() == count && !LongTexts.isShortened(id) ? parts : List.of();
   }
 
   private static List<String> split(String text) {
@@ -63,16 +52,6 @@ final class Ids {
     if (text.length() * (long) MOST_BYTES_IN_CHAR <= Limits.ID_BYTES) {
       return text;
     }
-    byte[] bytes = text.getBytes(UTF_8);
-    if (bytes.length <= Limits.ID_BYTES) {
-      return text;
-    }
-    try {
-      return text.substring(0, text.offsetByCodePoints(0, KEPT_CODE_POINTS))
-          + CUT
-          + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return text.getBytes(UTF_8).length <= Limits.ID_BYTES ? text : LongTexts.shortened(text);
   }
 }

@@ -4,6 +4,7 @@ import dev.abreast.follow.Batch.Row;
 import dev.abreast.follow.Table.Reference;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -27,6 +28,13 @@ import org.jspecify.annotations.Nullable;
  * back.
  */
 final class OldEdges {
+  /**
+   * @param unlinks remove the edges whose foreign keys now lead elsewhere
+   * @param isForPresent whether an edge counts as the user's own only since PostgreSQL has no row
+   *     for it by now
+   */
+  record Outdated(List<Change> unlinks, boolean isForPresent) {}
+
   private final Map<Object, Row> rows;
   private final Set<Object> deleted;
   private final Set<Table> truncated;
@@ -37,6 +45,7 @@ final class OldEdges {
   private final Map<Table, List<Object>> oldKeys = new HashMap<>();
 
   private final Map<String, List<VertexId>> deletedByLabel = new HashMap<>();
+  private boolean hasAskedDatabase;
 
   OldEdges(
       Map<Object, Row> rows,
@@ -60,11 +69,9 @@ final class OldEdges {
   }
 
   /**
-   * The changes that remove the edges whose foreign keys now lead elsewhere.
-   *
    * @throws CannotFollow if a row still refers to one that is deleted
    */
-  List<Change> outdated(Collection<Table> tables) throws SQLException {
+  Outdated outdated(Collection<Table> tables) throws SQLException {
     List<Change> unlinks = new ArrayList<>();
     for (Table table : tables) {
       for (Reference reference : table.references) {
@@ -73,7 +80,7 @@ final class OldEdges {
         for (EdgeId edge : rewritten) {
           var values = valuesOf(edge.from());
           if (values != null && !edge.to().equals(table.vertex(reference.to(), values))) {
-            unlinks.add(Table.removal(edge));
+            unlinks.add(new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to())));
           }
         }
       }
@@ -84,7 +91,7 @@ final class OldEdges {
         requireOnly(removed, table, table.link, true);
       }
     }
-    return unlinks;
+    return new Outdated(unlinks, hasAskedDatabase);
   }
 
   /**
@@ -124,7 +131,9 @@ final class OldEdges {
       return;
     }
     for (EdgeId edge : before.get().edgesAt(ends, isAtStart, reference.type(), other)) {
-      if (!released.contains(edge) && isOfRow(edge, table, reference)) {
+      if (!released.contains(edge)
+          && !isRuledOut(edge, table, reference)
+          && isOfRow(edge, table, reference)) {
         throw CannotFollow.withoutNewCopy(
             "a foreign key does not hold, or spells its key otherwise: a row of %s still refers to a row under %s that is gone"
                 .formatted(table.relation.name(), label));
@@ -132,8 +141,33 @@ final class OldEdges {
     }
   }
 
+  /** Whether the graph's own row shows that an edge is not its foreign key's. */
+  private boolean isRuledOut(EdgeId edge, Table table, Reference reference) {
+    if (table.link != null) {
+      return false;
+    }
+    Map<Integer, String> key = Table.texts(reference.to(), edge.to());
+    Map<?, ?> stored = before.get().properties(edge.from());
+    for (Table.Property property : table.properties) {
+      String text = key.get(property.place());
+      Object value = stored.get(property.name());
+      if (text != null && (value == null || differs(value, text))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Other types can spell one key in several ways, and a text may be padded. */
+  private static boolean differs(Object stored, String key) {
+    return stored instanceof Long number
+        ? !number.toString().equals(key)
+        : stored instanceof String text && !text.startsWith(key);
+  }
+
   /** Whether PostgreSQL has a row for an edge, which is otherwise the user's own. */
   private boolean isOfRow(EdgeId edge, Table table, Reference reference) throws SQLException {
+    hasAskedDatabase = true;
     Map<Integer, String> wanted = Table.texts(table.start, edge.from());
     wanted.putAll(Table.texts(reference.to(), edge.to()));
     List<EdgeId> found = new ArrayList<>();

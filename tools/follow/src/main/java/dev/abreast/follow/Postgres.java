@@ -72,13 +72,13 @@ public final class Postgres {
   }
 
   Connection connect() throws SQLException {
-    return connect(properties);
+    return connect(properties, SETTINGS + ";" + Locks.WAIT_BRIEFLY);
   }
 
-  private Connection connect(Properties with) throws SQLException {
+  private Connection connect(Properties with, String settings) throws SQLException {
     Connection connection = DriverManager.getConnection(jdbcUrl, with);
     try {
-      execute(connection, SETTINGS);
+      execute(connection, settings);
       // Under any timeout, the driver takes a pause within a message of the stream for its end.
       connection.setNetworkTimeout(Runnable::run, 0);
       return connection;
@@ -94,12 +94,12 @@ public final class Postgres {
     replicating.setProperty("replication", "database");
     replicating.setProperty("assumeMinServerVersion", "14");
     replicating.setProperty("preferQueryMode", "simple");
-    return connect(replicating);
+    return connect(replicating, SETTINGS);
   }
 
   static void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      Locks.retrying(connection, () -> statement.execute(sql));
     }
   }
 
@@ -111,7 +111,7 @@ public final class Postgres {
         statement.setObject(i + 1, parameters[i]);
       }
       List<T> rows = new ArrayList<>();
-      try (ResultSet result = statement.executeQuery()) {
+      try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
         while (result.next()) {
           rows.add(reader.read(result));
         }

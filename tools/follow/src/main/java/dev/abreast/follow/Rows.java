@@ -7,7 +7,6 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,13 +18,6 @@ final class Rows {
   private static final int FETCH_ROWS = 1000;
 
   private Rows() {}
-
-  /** The statement that keeps these tables from changing shape. */
-  static String lock(Collection<Table> tables) {
-    return tables.stream()
-        .map(table -> Slot.only(table.relation))
-        .collect(joining(", ", "LOCK ", " IN ACCESS SHARE MODE"));
-  }
 
   static long count(Connection connection, String source) throws SQLException {
     return Long.parseLong(Postgres.texts(connection, "SELECT count(*) FROM " + source).getFirst());
@@ -78,7 +70,7 @@ final class Rows {
       for (int i = 0; i < parameters.size(); i++) {
         statement.setObject(i + 1, parameters.get(i), Types.OTHER);
       }
-      try (ResultSet result = statement.executeQuery()) {
+      try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
         while (result.next()) {
           @Nullable Object[] row = new @Nullable Object[names.size()];
           for (int i = 0; i < row.length; i++) {

@@ -99,13 +99,14 @@ final class Slot {
           connection.getMetaData().getDatabaseMajorVersion() >= PUBLISHES_GENERATED_VERSION
               ? "WITH (publish_generated_columns = stored)"
               : "";
-      Postgres.execute(
+      Locks.runDespiteVacuum(
           connection,
           "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s FOR TABLE %2$s %3$s"
               .formatted(
                   name,
                   tables.stream().map(table -> only(table.relation)).collect(joining(", ")),
-                  with));
+                  with),
+          tables);
     }
   }
 

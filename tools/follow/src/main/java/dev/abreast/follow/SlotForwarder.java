@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Passes transactions from a slot to the graph. Those that wait together go in one commit. */
 final class SlotForwarder {
@@ -18,6 +19,9 @@ final class SlotForwarder {
   private static final long BACKLOG_BYTES =
       Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  /** The same for transactions that must apply together or not at all. */
+  private static final long WHOLE_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
   /** Each batch costs PostgreSQL a check of its catalog, so batches begin this far apart. */
   private static final long PACE_NANOS = 2_000_000;
 
@@ -25,6 +29,9 @@ final class SlotForwarder {
 
   /** How much of its log PostgreSQL may have to keep because only other tables are changing. */
   private static final long IDLE_LOG_BYTES = 16 << 20;
+
+  /** Where a batch may end at the earliest, and why. */
+  private record Reach(long lsn, String doubt) {}
 
   private final Slot slot;
   private final SlotStream stream;
@@ -37,6 +44,7 @@ final class SlotForwarder {
 
   private Batch batch;
   private long sentLsn;
+  private @Nullable Reach reach;
 
   SlotForwarder(
       Slot slot,
@@ -81,15 +89,22 @@ final class SlotForwarder {
   /**
    * Returns only when the watch has doubts.
    *
-   * <p>A partition that came and went between two looks at the catalog leaves no trace, and the
-   * states between would lack its rows. So if it can, the first batch reaches to the first look.
-   * The same goes for an audit, which has compared only the last state of each row.
+   * <p>What the follower asks of PostgreSQL is answered for the present. If that leaves the states
+   * before in doubt, a batch must reach the present, so that none of them becomes a revision. The
+   * first batch also tries to where a doubt might have gone unnoticed.
    *
    * @param auditedLsn the position up to which an audit has settled all doubts, or 0
    */
-  void run(long auditedLsn) throws SQLException, InterruptedException {
+  void run(Bookmark bookmark, long auditedLsn) throws SQLException, InterruptedException {
     boolean hasPartitions = tables.stream().anyMatch(table -> table.relation.isPartitioned());
     long backlogLsn = auditedLsn == 0 ? slot.endOfLog() : auditedLsn;
+    Departures departures = new Departures(slot.connection, tables, bookmark.departures());
+    if (bookmark.wholeLsn() > sentLsn) {
+      reach =
+          new Reach(
+              bookmark.wholeLsn(),
+              "a partition has been rewritten, or a column may have lent its name to another");
+    }
     while (true) {
       ByteBuffer message = stream.next(IDLE_MILLIS);
       if (message != null) {
@@ -99,6 +114,12 @@ final class SlotForwarder {
         continue;
       }
       long lsn = decoder.place().lsn();
+      if (fallsShort(lsn)) {
+        if (message == null) {
+          watch.check();
+        }
+        continue;
+      }
       if (message == null && lsn < backlogLsn && slot.hasSent(backlogLsn)) {
         backlogLsn = 0;
       }
@@ -113,22 +134,55 @@ final class SlotForwarder {
         if (watch.hasDoubts() && lsn > auditedLsn) {
           return;
         }
-        pass(message == null, lsn == auditedLsn && lsn > sentLsn, startNanos);
+        if (departures.haveGrown(watch.facts())) {
+          reachPresent("a partition has come and gone, and PostgreSQL did not send its rows");
+          continue;
+        }
+        OldEdges.Outdated outdated = batch.outdatedEdges(slot.connection);
+        if (outdated.isForPresent() && reach == null) {
+          reachPresent("a deleted row had an edge that a foreign key may have needed since");
+          continue;
+        }
+        List<Change> news = watch.takeNews();
+        departures.takeChange().ifPresent(count -> news.add(Bookmark.accountFor(slot.name, count)));
+        pass(outdated, news, message == null, lsn == auditedLsn && lsn > sentLsn, startNanos);
       }
     }
   }
 
-  private void pass(boolean isIdle, boolean mustMove, long startNanos) throws SQLException {
-    List<Change> news = watch.takeNews();
+  private void reachPresent(String doubt) throws SQLException {
+    reach = new Reach(slot.sendHeartbeat(), doubt);
+  }
+
+  /** Whether the batch must take more transactions. It throws if it has no room for them. */
+  private boolean fallsShort(long lsn) {
+    if (reach == null || lsn >= reach.lsn()) {
+      return false;
+    }
+    if (batch.heapBytes() > WHOLE_BYTES || pace.isFull(batch.transactions(), lsn, true)) {
+      throw CannotFollow.withoutNewCopy(
+          reach.doubt() + ", so the backlog must apply at one revision, for which it is too large");
+    }
+    return true;
+  }
+
+  private void pass(
+      OldEdges.Outdated outdated,
+      List<Change> news,
+      boolean isIdle,
+      boolean mustMove,
+      long startNanos)
+      throws SQLException {
     Place read = decoder.place();
     if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
       pace.sending(batch.transactions(), read.lsn());
-      batch.write(slot.connection, sender);
+      batch.write(outdated, sender);
       news.forEach(sender);
       sender.finish(Bookmark.moveTo(slot.name, read), read);
       sentLsn = read.lsn();
     }
     batch = new Batch(tables, this::settledGraph);
+    reach = null;
     // The next batch is what arrives during these waits.
     sender.awaitRoom();
     LockSupport.parkNanos(startNanos + PACE_NANOS - System.nanoTime());

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Which transactions a reader of PostgreSQL sees. The stream gives only the low half of a
@@ -23,6 +24,12 @@ record Snapshot(int end, Set<Integer> open) {
 
   static Snapshot of(Connection connection) throws SQLException {
     return parse(Postgres.texts(connection, "SELECT pg_current_snapshot()").getFirst());
+  }
+
+  /** Whether this shows every transaction that another does. */
+  boolean covers(Snapshot other) {
+    return open.stream().noneMatch(other::shows)
+        && IntStream.range(0, other.end - end).noneMatch(later -> other.shows(end + later));
   }
 
   boolean shows(int transaction) {

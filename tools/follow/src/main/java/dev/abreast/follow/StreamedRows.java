@@ -1,8 +1,11 @@
 package dev.abreast.follow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What the stream has done to the rows of one table, with a digest in place of each value. */
@@ -122,7 +125,9 @@ final class StreamedRows {
     if (value == null) {
       return NULL;
     }
-    int hash = value.hashCode();
+    CRC32C checksum = new CRC32C();
+    checksum.update(value.toString().getBytes(UTF_8));
+    int hash = (int) checksum.getValue();
     return hash == UNSENT || hash == NULL ? ~hash : hash;
   }
 }

@@ -5,6 +5,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -85,9 +86,13 @@ final class Streams {
       requireSameHistory(place);
       Decoder decoder = new Decoder(schema, watch, place, notes);
       if (watch.hasDoubts() && place.lsn() >= auditedLsn) {
-        List<Change> news = watch.newsAfterAudit();
+        List<Change> news = new ArrayList<>(watch.newsAfterAudit());
         try (Connection reading = sessions.open()) {
-          auditedLsn = new Audit(reading, watch, decoder, graph, schema.tables).run(slot, stream);
+          Audit audit = new Audit(reading, watch, decoder, graph, schema.tables);
+          auditedLsn = audit.run(slot, stream);
+          if (audit.doubtsEarlierStates()) {
+            news.add(Bookmark.keepWhole(slot.name, decoder.place().lsn()));
+          }
         } catch (CannotFollow stop) {
           ownBookmark(); // The graph says nothing if another follower has gone on meanwhile.
           throw stop;
@@ -106,7 +111,9 @@ final class Streams {
         notes.accept("Following from " + position + ". The graph is ready.");
         onReady.run();
       }
-      forwarder.run(auditedLsn);
+      forwarder.run(bookmark, auditedLsn);
+      // A batch that had to reach further than the audit needs a new one.
+      auditedLsn = Math.min(auditedLsn, place.lsn());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.follow.Catalog.Relation;
 import dev.abreast.model.Change;
@@ -8,7 +10,10 @@ import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.ValueJson;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +28,11 @@ final class Table {
   /** A large value that an update left alone, which PostgreSQL does not send again. */
   static final Object UNCHANGED = new Object();
 
-  static final String TOO_LARGE =
-      "has a value of over " + (Limits.REQUEST_BYTES >> 20) + " MiB, which no property can hold";
+  /** What the values of a row may take as JSON. The rest of a request is for its id and guard. */
+  private static final int MOST_JSON_BYTES = Limits.REQUEST_BYTES - (16 << 10);
+
+  /** No row whose texts have fewer characters comes near that, whatever their types. */
+  private static final int SMALL_CHARS = MOST_JSON_BYTES / 32;
 
   /** A value that was read back from the graph. */
   record Stored(Object value) {}
@@ -83,7 +91,7 @@ final class Table {
 
   static Change removal(Object key) {
     return key instanceof EdgeId edge
-        ? new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to()))
+        ? new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to(), edge.key()))
         : new Change.Delete((VertexId) key);
   }
 
@@ -131,19 +139,51 @@ final class Table {
     for (Property property : properties) {
       Object value = row[property.place()];
       if (value instanceof String text) {
-        if (text.length() > Limits.REQUEST_BYTES) {
-          throw CannotFollow.withoutNewCopy(
-              "%s.%s %s. A mapping can leave the column out, as the default one now will"
-                  .formatted(relation.name(), columns.get(property.place()).name(), TOO_LARGE));
-        }
-        set.put(property.name(), property.values().parse(text));
+        ColumnValues values = property.values();
+        set.put(
+            property.name(),
+            text.length() > MOST_JSON_BYTES ? values.shortened(text) : values.parse(text));
       } else if (value instanceof Stored stored) {
         set.put(property.name(), stored.value());
       } else if (value == null && !isNew) {
         set.put(property.name(), null);
       }
     }
+    if (isLarge(row)) {
+      fit(set, row);
+    }
     return Update.setting(set);
+  }
+
+  /** Whether a row may have values that must be shortened. */
+  static boolean isLarge(@Nullable Object[] row) {
+    long chars = 0;
+    for (Object value : row) {
+      chars += value instanceof String text ? text.length() : 0;
+    }
+    return chars > SMALL_CHARS;
+  }
+
+  /** Shortens the largest values, until all fit one vertex or edge. */
+  private void fit(Map<String, @Nullable Object> set, @Nullable Object[] row) {
+    Map<Property, Integer> sizes = new HashMap<>();
+    properties.forEach(each -> sizes.put(each, jsonBytes(each, set)));
+    long bytes = sizes.values().stream().mapToLong(size -> size).sum();
+    for (Property property :
+        properties.stream()
+            .sorted(Comparator.comparingInt(each -> -requireNonNull(sizes.get(each))))
+            .toList()) {
+      Object value = row[property.place()];
+      if (bytes > MOST_JSON_BYTES
+          && (value instanceof Stored stored ? stored.value() : value) instanceof String text) {
+        set.put(property.name(), property.values().shortened(text));
+        bytes += jsonBytes(property, set) - requireNonNull(sizes.get(property));
+      }
+    }
+  }
+
+  private static int jsonBytes(Property property, Map<String, @Nullable Object> set) {
+    return ValueJson.encode(Arrays.asList(property.name(), set.get(property.name()))).length;
   }
 
   CannotFollow keyLeftOut(int place) {

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The partitions and enum values that the catalog has, but which may not have existed yet where the
- * stream is. Each stays here until the stream passes the snapshot in which it was found.
+ * The partitions that the catalog has, but which may not have existed yet where the stream is. Each
+ * stays here until the stream passes the snapshot in which it was found.
  */
 final class Unreached {
   private final Set<String> lines;
@@ -27,7 +27,7 @@ final class Unreached {
    */
   void add(List<CatalogAssumption> added, Snapshot now) {
     for (CatalogAssumption fact : added) {
-      if (fact.kind() == Kind.PARTITION || fact.kind() == Kind.ENUM_VALUE) {
+      if (fact.kind() == Kind.PARTITION) {
         hasChanged |= lines.add(fact.line());
         foundBy = now;
       }
