@@ -8,6 +8,9 @@ import { Link } from "./link.js";
 
 const MOST_OPERATIONS = 100_000;
 
+/** A timer that is set for longer fires at once. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
 /** @type {Failure} */
 export const CLOSED = { code: "unavailable", message: "the group, feed or client has been closed" };
 
@@ -42,7 +45,7 @@ export class Session {
    * @param {ClientOptions} options
    */
   constructor(urls, options) {
-    this.timeoutMs = options.timeoutMs ?? 30_000;
+    this.timeoutMs = Math.min(options.timeoutMs ?? 30_000, LONGEST_TIMER_MS);
     const linkOptions = { ...options, timeoutMs: this.timeoutMs };
     this.link = new Link(urls, linkOptions, {
       onState: (connection) => {

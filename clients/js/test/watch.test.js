@@ -29,6 +29,16 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
+test("a timeout that no timer can hold does not end at once", async () => {
+  const openSocket = (url) => new FakeSocket(url);
+  const patient = connect("a:1", { timeoutMs: Number.POSITIVE_INFINITY, openSocket });
+  const failed = vi.fn();
+  patient.commit({ do: [] }).catch(failed);
+  await vi.advanceTimersByTimeAsync(60_000);
+  expect(failed).not.toHaveBeenCalled();
+  patient.close();
+});
+
 function push(lateMs, name = "m", more = {}) {
   const members = { [name]: { columns: ["n"], rows: [[revision]] } };
   const time = Date.now() - lateMs;

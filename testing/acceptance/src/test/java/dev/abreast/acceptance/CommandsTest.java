@@ -69,6 +69,26 @@ class CommandsTest extends InShell {
   }
 
   @Test
+  void aCommitThatMayHaveAppliedHasAnExitCodeOfItsOwn() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    String commit = "{\"do\":[{\"put\":[\"A\",1],\"set\":{\"s\":\"" + "x".repeat(50_000) + "\"}}]}";
+    try (var link = new HoldingLink(port, bytes -> bytes > 20_000)) {
+      var command = shell.abreast("commit", link.url(), "--timeout", 15, commit);
+      assertThat(command.awaitOutput("unknown_outcome").exitCode()).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void aPlainParameterKeepsItsQuotes() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    for (String text : new String[] {"5\" pipe", "x\\\"\\\"\"'=1"}) {
+      String answer =
+          shell.abreast("query", url, "--json", "-p", "s=" + text, "q=RETURN $s").result();
+      assertThat(Wire.json(answer).at("/members/q/rows/0/0").asString()).isEqualTo(text);
+    }
+  }
+
+  @Test
   void aCommandFailsIfItsOutputIsLost() throws Exception {
     shell.cluster(port, "--voters", 1);
     for (String command :

@@ -67,6 +67,7 @@ public final class Abreast {
     CommandLine command =
         new CommandLine(new Abreast())
             .registerConverter(Address.class, Abreast::address)
+            .registerConverter(Assignment.class, Assignment::parse)
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler(Exit::onBadUsage)

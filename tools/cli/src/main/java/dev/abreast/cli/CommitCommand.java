@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -54,7 +56,7 @@ final class CommitCommand implements Callable<Integer> {
       names = {"-p", "--param"},
       paramLabel = "NAME=VALUE",
       description = "A parameter of --cypher: JSON such as 17, or else plain text.")
-  private Map<String, String> params = new LinkedHashMap<>();
+  private List<Assignment> params = new ArrayList<>();
 
   @Mixin private Format format;
 
@@ -67,7 +69,7 @@ final class CommitCommand implements Callable<Integer> {
         throw new IllegalArgumentException("give --cypher or a commit's JSON, not both");
       }
       Map<String, @Nullable Object> values = new LinkedHashMap<>();
-      params.forEach((name, text) -> values.put(name, Members.value(text)));
+      params.forEach(each -> values.put(each.name(), Members.value(each.text())));
       return send(Commit.of(new Change.Cypher(new Member(statement, values))), null);
     }
     if (!params.isEmpty()) {

@@ -26,6 +26,7 @@ final class Exit {
   static final int REFUSED = 3;
   static final int UNAVAILABLE = 4;
   static final int DENIED = 5;
+  static final int IN_DOUBT = 6;
 
   private Exit() {}
 
@@ -37,6 +38,7 @@ final class Exit {
     meanings.put(" " + REFUSED, "refused on the data, such as by a guard");
     meanings.put(" " + UNAVAILABLE, "the cluster can't answer now; try again");
     meanings.put(" " + DENIED, "no valid token, or the token lacks the right");
+    meanings.put(" " + IN_DOUBT, "the commit may have applied; look before you send it again");
     return meanings;
   }
 
@@ -98,7 +100,12 @@ final class Exit {
     return switch (problem) {
       case AbreastException expected -> {
         tell(command, expected.code().wireName() + ": " + expected.getMessage());
-        yield codeFor(expected.code());
+        // The other commands that write are safe to run again.
+        boolean isInDoubt =
+            command.getCommand() instanceof CommitCommand
+                && (expected.code() == ErrorCode.UNKNOWN_OUTCOME
+                    || expected.code() == ErrorCode.OUTCOME_FORGOTTEN);
+        yield isInDoubt ? IN_DOUBT : codeFor(expected.code());
       }
       case IOException failure -> {
         tell(command, describe(failure));

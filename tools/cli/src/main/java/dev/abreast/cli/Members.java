@@ -34,7 +34,7 @@ final class Members {
       names = {"-p", "--param"},
       paramLabel = "NAME=VALUE",
       description = "A parameter: JSON such as 17 or '\"17\"', or else plain text.")
-  private Map<String, String> params = new LinkedHashMap<>();
+  private List<Assignment> params = new ArrayList<>();
 
   @Option(
       names = "--file",
@@ -81,7 +81,7 @@ final class Members {
 
   private Member withParams(Member member) {
     Map<String, @Nullable Object> values = new LinkedHashMap<>(member.params());
-    params.forEach((name, text) -> values.put(name, value(text)));
+    params.forEach(each -> values.put(each.name(), value(each.text())));
     return member.withParams(values);
   }
 

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -55,7 +57,7 @@ final class TokenCommand implements Callable<Integer> {
       names = "--claim",
       paramLabel = "NAME=VALUE",
       description = "For queries to read as $$auth.NAME: JSON such as 17, or else plain text.")
-  private Map<String, String> claims = new LinkedHashMap<>();
+  private List<Assignment> claims = new ArrayList<>();
 
   @Option(
       names = "--seconds",
@@ -76,7 +78,7 @@ final class TokenCommand implements Callable<Integer> {
           "--seconds must be from 1 to " + MAX_SECONDS + ", not " + seconds);
     }
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
-    claims.forEach((name, text) -> values.put(name, claim(text)));
+    claims.forEach(each -> values.put(each.name(), claim(each.text())));
     if (!Collections.disjoint(values.keySet(), Set.of("role", "sub", "exp"))) {
       throw new IllegalArgumentException(
           "give role, sub and exp as --role, --subject and --seconds");
