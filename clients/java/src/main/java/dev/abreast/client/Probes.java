@@ -1,8 +1,5 @@
 package dev.abreast.client;
 
-import dev.abreast.protocol.ProtocolViolation;
-import dev.abreast.protocol.Response;
-import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -29,53 +26,31 @@ final class Probes {
     List.copyOf(open.values()).forEach(Probe::end);
   }
 
-  private final class Probe implements Environment.SocketListener {
-    private final URI node;
-    private final Runnable onGreeted;
-    private final Environment.Socket socket;
+  private final class Probe extends SideConnection {
+    private final Runnable whenGreeted;
     private final Environment.Timer limit;
 
-    Probe(URI node, Runnable onGreeted) {
-      this.node = node;
-      this.onGreeted = onGreeted;
-      socket = environment.open(node, this);
+    Probe(URI node, Runnable whenGreeted) {
+      super(environment, link, node);
+      this.whenGreeted = whenGreeted;
       limit = environment.schedule(link.helloTimeoutMillis(), this::end);
     }
 
     @Override
-    public void onOpen() {
-      if (equals(open.get(node))) {
-        link.presentOn(socket);
-      }
+    void onGreeted() {
+      whenGreeted.run();
+      end();
     }
 
     @Override
-    public void onProgress() {}
-
-    @Override
-    public void onMessage(byte[] message) {
-      try {
-        Response response = ResponseJson.decode(message, 0, message.length);
-        if (response instanceof Response.Hello hello && link.objection(hello) == null) {
-          onGreeted.run();
-        }
-        if (response instanceof Response.Hello || response instanceof Response.Refused) {
-          end();
-        }
-      } catch (ProtocolViolation e) {
-        end();
-      }
-    }
-
-    @Override
-    public void onClose(String reason) {
+    void onLost() {
       end();
     }
 
     void end() {
       if (open.remove(node, this)) {
         limit.cancel();
-        socket.close();
+        super.close();
       }
     }
   }

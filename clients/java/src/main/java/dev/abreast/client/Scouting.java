@@ -2,9 +2,7 @@ package dev.abreast.client;
 
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.NodeDirectory;
-import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
-import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -58,62 +56,31 @@ final class Scouting implements Lookout.Client {
     return watched == null ? null : nodes.besides(watched).map(Scout::new).orElse(null);
   }
 
-  private final class Scout implements Lookout.Scout, Environment.SocketListener {
-    private final URI node;
-    private final Environment.Socket socket;
+  private final class Scout extends SideConnection implements Lookout.Scout {
     private boolean greeted;
-    private boolean closed;
 
     Scout(URI node) {
-      this.node = node;
-      socket = environment.open(node, this);
+      super(environment, link, node);
     }
 
     @Override
-    public void onOpen() {
-      if (!closed) {
-        link.presentOn(socket);
-      }
+    void onGreeted() {
+      greeted = true;
+      nodes.reached(node);
+      lookout.onScoutLag(0);
     }
 
     @Override
-    public void onProgress() {}
-
-    @Override
-    public void onMessage(byte[] message) {
-      try {
-        if (!closed) {
-          receive(ResponseJson.decode(message, 0, message.length));
-        }
-      } catch (ProtocolViolation e) {
-        onClose(e.toString());
-      }
-    }
-
-    private void receive(Response response) {
-      if (response instanceof Response.Hello hello && link.objection(hello) == null) {
-        greeted = true;
-        nodes.reached(node);
-        lookout.onScoutLag(0);
-      } else if (response instanceof Response.NodeLag lag && greeted) {
+    void onOther(Response response) {
+      if (response instanceof Response.NodeLag lag && greeted) {
         lookout.onScoutLag(lag.millis());
-      } else if (response instanceof Response.Hello || response instanceof Response.Refused) {
-        onClose("refused");
       }
     }
 
     @Override
-    public void onClose(String reason) {
-      if (!closed) {
-        nodes.failed(node);
-        lookout.onScoutLost();
-      }
-    }
-
-    @Override
-    public void close() {
-      closed = true;
-      socket.close();
+    void onLost() {
+      nodes.failed(node);
+      lookout.onScoutLost();
     }
 
     @Override
