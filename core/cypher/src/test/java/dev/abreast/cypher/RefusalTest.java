@@ -103,6 +103,11 @@ final class RefusalTest {
           CALL db.labels()                                    @ procedures
           RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace
           RETURN 1 IS :: INTEGER                              @ type predicates
+          RETURN CASE 4 WHEN > 3 THEN 1 END                   @ both its sides
+          MATCH (n:%) RETURN n                                @ leave it out
+          MATCH (n IS Truck) RETURN n                         @ use a colon
+          MATCH ANY (a)-->+(b) RETURN b                       @ SHORTEST or CHEAPEST
+          MATCH (n) ORDER BY n.id RETURN n                    @ WITH *
           EXPLAIN RETURN 1                                    @ abreast explain
           """)
   void whatIsLeftOutIsRefusedWithAWayOut(String query, String message) {

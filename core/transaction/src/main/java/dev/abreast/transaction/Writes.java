@@ -22,9 +22,12 @@ import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,15 @@ final class Writes {
   private final Reader reader;
   private final Transaction transaction;
 
+  /** The edges that went with a vertex, and that a later DELETE has yet to name. In order. */
+  private final Map<Edge, Vertex> owed = new LinkedHashMap<>();
+
+  /** How many of the statement's DELETE clauses have not begun. */
+  private long deletesLeft;
+
   Writes(Run run, Transaction transaction) {
+    deletesLeft =
+        run.program.writes.stream().filter(step -> step.write() instanceof Write.Delete).count();
     this.run = run;
     this.reader = run.reader;
     this.transaction = transaction;
@@ -210,6 +221,7 @@ final class Writes {
   }
 
   private void delete(Write.Delete delete, List<Row> rows) {
+    deletesLeft--;
     List<Vertex> vertices = new ArrayList<>();
     List<Edge> edges = new ArrayList<>();
     for (Row row : rows) {
@@ -230,27 +242,46 @@ final class Writes {
     }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
+      owed.remove(edge);
       if (!reader.isDeleted(edge)) {
         reader.deleted.add(id);
         transaction.write(
             new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
       }
     }
+    if (delete.detach() && !owed.isEmpty()) {
+      run.budget.tick(owed.size());
+      Set<Vertex> detached = new HashSet<>(vertices);
+      owed.keySet()
+          .removeIf(edge -> detached.contains(edge.from()) || detached.contains(edge.to()));
+    }
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
+    if (deletesLeft == 0 && !owed.isEmpty()) {
+      throw stillHasEdges(owed.values().iterator().next());
+    }
+  }
+
+  private static QueryError stillHasEdges(Vertex vertex) {
+    return new QueryError(
+        vertex.id() + " still has edges; delete them first, or use DETACH DELETE");
   }
 
   private void deleteVertex(Vertex vertex, boolean detach) {
     if (!reader.deleted.add(vertex.id())) {
       return;
     }
+    boolean mayOwe = deletesLeft > 0 && isAtLeast(Edition.FOURTH);
     for (boolean outgoing : new boolean[] {true, false}) {
-      if (!detach && transaction.data.edges(vertex, null, outgoing, 0) == null) {
-        throw new QueryError(
-            vertex.id() + " still has edges; delete them first, or use DETACH DELETE");
+      if (!detach && !mayOwe && transaction.data.edges(vertex, null, outgoing, 0) == null) {
+        throw stillHasEdges(vertex);
       }
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         run.budget.charge(4);
         reader.deleted.add(edge.id());
+        if (!detach) {
+          run.budget.take(HeapBytes.TRACKED);
+          owed.put(edge, vertex);
+        }
       }
     }
     transaction.write(new Change.Delete(vertex.id()));

@@ -5,10 +5,15 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.antlr.v4.runtime.Token;
 
 /** Names the Cypher that is left out, and says what to do instead. */
 public final class UnsupportedCypher {
+  private static final Set<String> COMPARISONS =
+      Set.of("=", "<>", "!=", "<", "<=", ">", ">=", "=~", "IS");
+
+  private static final Set<String> OPENERS = Set.of("(", "[");
 
   private UnsupportedCypher() {}
 
@@ -79,6 +84,7 @@ public final class UnsupportedCypher {
       throw position.unsupported(
           "type predicates are not supported; use a conversion such as toIntegerOrNull()");
     }
+    checkNewerSyntax(position, word(tokens, stop - 2), before, word, after);
     if (word.equals("(") && (before.equals("(") || (before.equals(")") && after.equals("(")))) {
       throw quantifiedPattern(position);
     }
@@ -91,6 +97,29 @@ public final class UnsupportedCypher {
       checkFunction(tokens.get(first).getText(), start);
       throw start.unsupported(
           "functions in a namespace, such as APOC's, are not supported; use the built-in ones");
+    }
+  }
+
+  private static void checkNewerSyntax(
+      Position position, String earlier, String before, String word, String after) {
+    if (before.equals("WHEN") && COMPARISONS.contains(word)) {
+      throw position.unsupported(
+          "a comparison after WHEN needs both its sides; write CASE WHEN x > 3 THEN");
+    }
+    if (word.equals("%") && Set.of(":", "|", "&", "!").contains(before)) {
+      throw position.unsupported(
+          "the label % is not supported; leave it out, as everything has a label or a type");
+    }
+    if (word.equals("IS") && (OPENERS.contains(before) || OPENERS.contains(earlier))) {
+      throw position.unsupported("IS is not supported in a pattern; use a colon, as in (t:Truck)");
+    }
+    if (word.equals("(") && (before.equals("ANY") || before.equals("ALL"))) {
+      throw position.unsupported(
+          before + " is supported before a pattern only with SHORTEST or CHEAPEST after it");
+    }
+    if (word.equals("ORDER") && after.equals("BY")) {
+      throw position.unsupported(
+          "ORDER BY is supported only right after the items of WITH or RETURN; put WITH * before it");
     }
   }
 
