@@ -35,9 +35,15 @@ Waiting is the wrong tool for a permission that lies beyond the row: if it turns
 The probes and the copy [refused ordinary work](bugs/probe-fills-view.md), because they ran for every row before a selective filter. No order gives both secrecy and the old cost, so the filters are split in two.
 
 - A flag goes first, unless its row is looked up by a single id. It tells one fixed fact about a row, and only through the total work, which is less harm than a refusal. That undoes the exception for `id IN`.
-- Any other filter still waits, since one with a parameter lets a caller halve its way to an exact value, which is worse than a clear refusal. So a probe for each of 400,000 rows can still fill a view,
-  and a write over 6,000 rows with a subquery under an `OR` can still be too expensive. Both have scripts in `testing/known-issues/tenants`. Following a to-one hop in the main plan might mend the first, and was not tried.
+- Any other filter still waits, since one with a parameter lets a caller halve its way to an exact value, which is worse than a clear refusal. So the permission itself had to get cheaper, [in a view](bugs/probe-before-comparison-fills-view.md)
+  and [in a write](bugs/or-permission-before-comparison-refuses-write.md).
 - A view runs a subquery once for the copy and the `OR`. The first try looked it up by identity, and found nothing: the two are equal, but no longer one object when they reach the planner.
+
+### Why a comparison can't go first and stay secret
+
+Suppose that the answer doesn't depend on hidden values. Then a query that is served must also be served when every hidden row passes its comparison. In that graph the comparison rejects no hidden row, so
+the permission has to be decided for all of them within the limit. So a secret query can be no cheaper than its permission over all the rows that it comes to. Leaving the work on rejected rows uncounted doesn't help: it needs a limit
+too, and that limit tells the same. A query whose permission alone is too expensive must therefore be refused or must leak. All that can be gained is a cheaper permission.
 
 ## What remains, and why
 
@@ -46,8 +52,10 @@ The probes and the copy [refused ordinary work](bugs/probe-fills-view.md), becau
 - **The permission's own operands** are read on hidden rows, since nothing else can tell that they are hidden.
 - **A side branch that ends at a named vertex with no id** can't be told from a second half of the query, as in `(d)<--(l {late: true}), (d)<--(t {idle: true})`. If each waited for the
   other, the product of both would be built before either was filtered (see [the bug](bugs/auth-query-builds-product.md) that this caused). A probe checks its edges and its ties to the claims, if it is narrow.
-  Its other conditions are left out, since each half would otherwise run its filters on the other's hidden rows. Only costly conditions wait for those, and only if the branch is nearer to the claims than their own row.
-- **A plain filter on a row that a key or one edge from the user accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each.
+  It checks [fixed conditions too](bugs/named-vertex-flag-tells-a-price.md). Conditions with a parameter or a loop are left out, since each half would otherwise run its filters on the other's hidden rows.
+  Where both sides have only fixed conditions, nothing in the text says which is the permission.
+- **A plain filter on a row that a key or one edge from the user accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each. By the argument above, the choice is between this leak and
+  refusing the commonest queries. `testing/known-issues/tenants/comparison-on-watched-row-tells-a-price.js` shows it.
 - **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
   For the same reason, a flag is tested before a subquery that is the only permission, and before a probe.
 - **Values that mix claims with parameters, and rows that an earlier clause has compared with the user,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,8 +29,9 @@ public final class Lookahead {
   private static final int VISITS_FOR_ONE = 256;
 
   /**
-   * Rejects a row for which some hops and their ties to the claims have no match. The clause would
-   * reject that row later, so a probe may be left out, and a condition that fails in it accepts.
+   * Rejects a row for which some hops, their ties to the claims and their fixed conditions have no
+   * match. The clause would reject that row later, so a probe may be left out, and a condition that
+   * fails in it accepts.
    *
    * @param pattern binds variables that the clause binds again later
    * @param after the variables that are bound before it, as in {@link Permission#waitsFor}
@@ -64,6 +66,12 @@ public final class Lookahead {
 
   private final List<Expr> ties = new ArrayList<>();
 
+  /** The other conditions that are {@linkplain Permission#isFixed fixed}. */
+  private final Set<Expr> fixed = new LinkedHashSet<>();
+
+  /** The anchors that this clause itself names, so that a row has one of each. */
+  private final Set<Variable> users = new HashSet<>();
+
   public Lookahead(Clause.Match match, Permission permission) {
     this.match = match;
     this.permission = permission;
@@ -81,6 +89,7 @@ public final class Lookahead {
         anchors.addAll(permission.namedById(condition));
       }
     }
+    users.addAll(anchors);
     hops.stream()
         .filter(hop -> hop.length() == null && members(hop).anyMatch(anchors::contains))
         .forEach(hop -> members(hop).forEach(owned::add));
@@ -100,6 +109,8 @@ public final class Lookahead {
         if (rest.size() == 1 && permission.rank(condition) == 0) {
           owned.addAll(rest);
         }
+      } else if (permission.isFixed(condition)) {
+        fixed.add(condition);
       }
     }
   }
@@ -196,7 +207,11 @@ public final class Lookahead {
   private Probe probe(Clause.Match part, List<Set<Variable>> pending, Use use, int visits) {
     Set<Variable> needs = variables(part, true);
     int last = pending.size() - 1;
-    int step = part.conditions().stream().anyMatch(permission::isSteered) ? last : 0;
+    int step =
+        part.conditions().stream()
+                .anyMatch(each -> permission.isSteered(each) && !fixed.contains(each))
+            ? last
+            : 0;
     while (!Collections.disjoint(needs, pending.get(step))) {
       step++;
     }
@@ -207,8 +222,8 @@ public final class Lookahead {
   }
 
   /**
-   * Each connected part of what is unbound that may lead to the claims, with its ties alone. One
-   * that joins two bound vertices may do so through either.
+   * Each connected part of what is unbound that may lead to the claims, with its ties and its fixed
+   * conditions. One that joins two bound vertices may do so through either.
    */
   private List<Clause.Match> tiedParts(Set<Variable> unbound) {
     List<Clause.Match> parts = new ArrayList<>();
@@ -223,8 +238,16 @@ public final class Lookahead {
     hops.stream()
         .filter(hop -> unbound.contains(hop.edge()) && !seen.contains(hop.edge()))
         .forEach(hop -> parts.add(part(Set.of(hop.edge()), unbound)));
-    parts.removeIf(part -> part.conditions().isEmpty() && variables(part, true).size() < 2);
+    parts.removeIf(part -> !mayBePermission(part));
     return parts;
+  }
+
+  /** With only fixed conditions and one end, it is a filter, unless that end is the user. */
+  private boolean mayBePermission(Clause.Match part) {
+    Set<Variable> ends = variables(part, true);
+    return ends.size() > 1
+        || !fixed.containsAll(part.conditions())
+        || (!part.conditions().isEmpty() && !Collections.disjoint(ends, users));
   }
 
   private Set<Variable> connectedTo(Variable start, Set<Variable> unbound) {
@@ -241,14 +264,20 @@ public final class Lookahead {
 
   private Clause.Match part(Set<Variable> own, Set<Variable> unbound) {
     List<Hop> itsHops = hops.stream().filter(hop -> own.contains(hop.edge())).toList();
-    List<Expr> itsTies = new ArrayList<>();
+    List<Expr> tests = new ArrayList<>();
     Set<Variable> named = new HashSet<>(own);
     itsHops.stream().flatMap(Lookahead::members).forEach(named::add);
     for (Expr tie : ties) {
       Set<Variable> rest = new HashSet<>(permission.reads(tie));
       if (rest.removeAll(own) && anchors.containsAll(rest) && Collections.disjoint(rest, unbound)) {
-        itsTies.add(tie);
+        tests.add(tie);
         named.addAll(rest);
+      }
+    }
+    for (Expr condition : fixed) {
+      Set<Variable> reads = Parts.freeVariables(condition);
+      if (!reads.isEmpty() && own.containsAll(reads) && permission.mayGuardOthers(own)) {
+        tests.add(condition);
       }
     }
     List<PatternVertex> nodes =
@@ -263,7 +292,7 @@ public final class Lookahead {
     nodes.stream()
         .filter(node -> node.bound() && anchors.contains(node.variable()))
         .forEach(node -> trusted.add(node.variable()));
-    return new Clause.Match(match.stage(), nodes, itsHops, itsTies, trusted);
+    return match.with(nodes, itsHops, tests, trusted);
   }
 
   private static Set<Variable> variables(Clause.Match part, boolean bound) {

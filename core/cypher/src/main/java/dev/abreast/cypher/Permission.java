@@ -11,6 +11,7 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.UnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When the conditions of a clause that depends on a token's claims may be tested. Their order
@@ -58,12 +60,19 @@ public final class Permission {
   private final List<Expr> conditions;
   private final List<Hop> hops;
   private final Set<Expr> trusted;
+  private final Set<Expr> constants;
   private final Edition edition;
   private final Ties ties;
   private final IdentityHashMap<Expr, Test> tests = new IdentityHashMap<>();
   private final Set<Expr> narrowing = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private final Map<Variable, Set<Variable>> nearer = new HashMap<>();
+
+  /** The vertices and edges of the pattern. */
+  private final Set<Variable> elements = new HashSet<>();
+
+  /** Those that a caller's parameters or a loop filter. They are rows, rather than permissions. */
+  private final Set<Variable> chosen = new HashSet<>();
 
   /** The vertices that a condition names by id. */
   private final Set<Variable> named = new HashSet<>();
@@ -73,24 +82,28 @@ public final class Permission {
       List<PatternVertex> nodes,
       List<Hop> hops,
       List<Expr> trusted,
+      List<Expr> constants,
       Edition edition) {
     this.edition = edition;
+    this.constants = Set.copyOf(constants);
     this.conditions = conditions;
     this.hops = hops;
     this.trusted = Set.copyOf(trusted);
     this.ties = new Ties(this.trusted);
     if (!trusted.isEmpty()) {
       tie(nodes);
-      Set<Variable> own = new HashSet<>();
-      nodes.forEach(node -> own.add(node.variable()));
-      hops.forEach(hop -> own.add(hop.edge()));
-      List<Expr> keys = conditions.stream().filter(each -> kind(each, own) == Kind.KEY).toList();
+      nodes.forEach(node -> elements.add(node.variable()));
+      hops.forEach(hop -> elements.add(hop.edge()));
+      List<Expr> keys = conditions.stream().filter(each -> kind(each) == Kind.KEY).toList();
       Set<Expr> joined = Reach.from(this::isTrusted, hops, keys);
-      conditions.forEach(each -> tests.put(each, test(each, own, joined)));
+      conditions.forEach(each -> tests.put(each, test(each, joined)));
       if (edition.atLeast(Edition.THIRD)) {
         deferNarrowing();
       }
       hastenFlags(joined);
+      if (edition.atLeast(Edition.FOURTH) && !ties.isCoarse()) {
+        deferToFixed();
+      }
     }
   }
 
@@ -125,7 +138,24 @@ public final class Permission {
 
   public static Permission of(Clause.Match match, Edition edition) {
     return new Permission(
-        match.conditions(), match.nodes(), match.hops(), match.trusted(), edition);
+        match.conditions(),
+        match.nodes(),
+        match.hops(),
+        match.trusted(),
+        match.constants(),
+        edition);
+  }
+
+  /**
+   * That of a probe's pattern. It has no probes of its own, so fixed filters wait for all of it.
+   */
+  public static Permission ofProbe(Clause.Match pattern, Edition edition) {
+    Permission permission = of(pattern, edition);
+    permission.tests.replaceAll((condition, test) ->
+        test.kind == Kind.FILTER && permission.isFixed(condition)
+            ? new Test(test.kind, test.reads, permission.ties.variables(), test.rank)
+            : test);
+    return permission;
   }
 
   /** That of conditions with no pattern. */
@@ -134,12 +164,25 @@ public final class Permission {
   }
 
   public static Permission of(List<Expr> conditions, List<Expr> trusted, Edition edition) {
-    return new Permission(conditions, List.of(), List.of(), trusted, edition);
+    return new Permission(conditions, List.of(), List.of(), trusted, List.of(), edition);
   }
 
   /** Whether its plans have a {@link Lookahead}. In a coarse clause, all conditions wait. */
   boolean looksAhead() {
     return isNeeded() && edition.atLeast(Edition.THIRD) && !ties.isCoarse();
+  }
+
+  /**
+   * Whether it has no loop and no parameter, as {@code c.active} has. It may be a permission though
+   * it reads no claim, and no caller can search for a value with it.
+   */
+  boolean isFixed(Expr condition) {
+    return edition.atLeast(Edition.FOURTH)
+        && !isCostly(condition)
+        && !narrowsAnother(condition)
+        && elements.containsAll(reads(condition))
+        && Parts.of(condition)
+            .allMatch(part -> !(part instanceof Expr.Parameter) || constants.contains(part));
   }
 
   /** The variables that a condition reads, and that are not trusted. */
@@ -149,6 +192,11 @@ public final class Permission {
 
   boolean isSteered(Expr condition) {
     return tests.getOrDefault(condition, AT_ONCE).kind.compareTo(Kind.STEERED_TIE) >= 0;
+  }
+
+  /** Whether the fixed conditions on these variables may be the permission of some other row. */
+  boolean mayGuardOthers(Set<Variable> variables) {
+    return !variables.containsAll(chosen);
   }
 
   /** Whether it only adds filters to the alternatives of the condition before it. */
@@ -236,10 +284,10 @@ public final class Permission {
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
-  private Test test(Expr condition, Set<Variable> own, Set<Expr> joined) {
+  private Test test(Expr condition, Set<Expr> joined) {
     Set<Variable> reads = untrustedIn(condition);
     boolean isCostly = isCostly(condition);
-    Kind kind = kind(condition, own);
+    Kind kind = kind(condition);
     if (kind == Kind.KEY) {
       return new Test(kind, reads, Set.of(), 0);
     }
@@ -274,7 +322,7 @@ public final class Permission {
   }
 
   /** Whether one condition is another with more operands in its ANDs. */
-  private static boolean narrows(Expr narrow, Expr wide) {
+  private boolean narrows(Expr narrow, Expr wide) {
     if (narrow instanceof Expr.Or(var some) && wide instanceof Expr.Or(var others)) {
       return some.size() == others.size()
           && IntStream.range(0, some.size()).allMatch(i -> narrows(some.get(i), others.get(i)));
@@ -286,7 +334,30 @@ public final class Permission {
       }
       return found == kept.size();
     }
-    return narrow.equals(wide);
+    return narrow.equals(wide) || lenient(narrow, edition).equals(wide);
+  }
+
+  /**
+   * A flag as it is tested before a permission under an OR, where its error would count even if the
+   * permission gave null. This accepts a value that is no boolean, and leaves that to the OR
+   * itself.
+   */
+  public static Expr lenient(Expr flag, Edition edition) {
+    Expr.Property property = flagged(flag);
+    if (property == null || !edition.atLeast(Edition.FOURTH)) {
+      return flag;
+    }
+    boolean wanted = true;
+    Expr rest = flag;
+    while (rest instanceof Expr.Unary(var operator, var operand) && operator == UnaryOperator.NOT) {
+      wanted = !wanted;
+      rest = operand;
+    }
+    return rest.equals(property)
+        ? new Expr.Unary(
+            UnaryOperator.NOT,
+            new Expr.Binary(BinaryOperator.EQUAL, property, new Expr.Literal(!wanted)))
+        : flag;
   }
 
   private static boolean isCostlyTie(Kind kind) {
@@ -313,6 +384,36 @@ public final class Permission {
   }
 
   /**
+   * Where two variables are each on the way to the other, the one that the caller filters or names
+   * is the row. So its filters go after the other's fixed conditions.
+   */
+  private void deferToFixed() {
+    Map<Variable, Integer> lastFixed = new HashMap<>();
+    tests.forEach((condition, test) -> {
+      if (isSteered(condition) && !isFixed(condition)) {
+        chosen.addAll(test.reads);
+      } else if (test.kind == Kind.FILTER && test.reads.size() == 1) {
+        test.reads.forEach(each -> lastFixed.merge(each, test.rank, Math::max));
+      }
+    });
+    tests.replaceAll((condition, test) -> {
+      if (test.kind != Kind.FILTER
+          || Collections.disjoint(test.reads, chosen)
+          || !namedById(condition).isEmpty()
+          || thinsRows(condition)) {
+        return test;
+      }
+      boolean isFixed = isFixed(condition);
+      int rank =
+          test.waitsFor.stream()
+              .filter(each -> !test.reads.contains(each) && !(isFixed && chosen.contains(each)))
+              .mapToInt(each -> lastFixed.getOrDefault(each, 0) + 1)
+              .reduce(test.rank, Math::max);
+      return new Test(test.kind, test.reads, test.waitsFor, rank);
+    });
+  }
+
+  /**
    * Whether it is a flag on rows that may be many. It goes before their probes, for the reason that
    * it goes before a costly tie, and so before the other filters, which wait for those.
    */
@@ -324,12 +425,18 @@ public final class Permission {
 
   /** Whether it only asks if one property is true, false or null. */
   public static boolean isFlag(Expr condition) {
+    return flagged(condition) != null;
+  }
+
+  /** The property that a flag asks about. Its answer is the same for all texts, and all lists. */
+  public static Expr.@Nullable Property flagged(Expr condition) {
     return switch (condition) {
-      case Expr.Property(Variable _, _) -> true;
-      case Expr.Unary(_, Expr operand) -> isFlag(operand);
-      case Expr.Binary(var operator, Expr left, Expr.Literal _) ->
-          operator == BinaryOperator.EQUAL && isFlag(left);
-      default -> false;
+      case Expr.Property property when property.subject() instanceof Variable -> property;
+      case Expr.Unary(_, Expr operand) -> flagged(operand);
+      case Expr.Binary(var operator, Expr left, Expr.Literal _)
+          when operator == BinaryOperator.EQUAL ->
+          flagged(left);
+      default -> null;
     };
   }
 
@@ -366,12 +473,12 @@ public final class Permission {
         });
   }
 
-  private Kind kind(Expr condition, Set<Variable> own) {
+  private Kind kind(Expr condition) {
     Set<Variable> reads = untrustedIn(condition);
     boolean isCostly = isCostly(condition);
     boolean joins = reads.size() > 1;
     boolean isSteered =
-        !own.containsAll(reads)
+        !elements.containsAll(reads)
             || Parts.of(condition)
                 .anyMatch(part -> part instanceof Expr.Parameter && !trusted.contains(part));
     if (!isSteered && (joins || readsTrusted(condition))) {

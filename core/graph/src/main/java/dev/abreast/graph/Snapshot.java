@@ -100,6 +100,9 @@ public interface Snapshot {
   /** The value, or null if there is none. The id is not a property here. */
   @Nullable Object vertexProperty(int vertex, Name property);
 
+  /** The same, but a text or a list is given as an empty one, and is not read. */
+  @Nullable Object vertexOutline(int vertex, Name property);
+
   /** All properties, in order of name. */
   Map<String, Object> vertexProperties(int vertex);
 
@@ -119,6 +122,9 @@ public interface Snapshot {
   String key(long edge);
 
   @Nullable Object edgeProperty(long edge, Name property);
+
+  /** As {@link #vertexOutline}. */
+  @Nullable Object edgeOutline(long edge, Name property);
 
   /** All properties, in order of name. */
   Map<String, Object> edgeProperties(long edge);

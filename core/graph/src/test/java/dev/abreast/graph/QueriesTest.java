@@ -189,6 +189,8 @@ final class QueriesTest {
           CREATE (:Truck {id: 1.5})                                 | QUERY_FAILED  | string or an integer
           MATCH (t:Truck {id: 1}) SET t.id = 3                      | QUERY_FAILED  | cannot change
           MATCH (t:Truck {id: 1}) DELETE t                          | QUERY_FAILED  | still has edges
+          MATCH (t:Truck {id: 1})-->(o) DELETE t DELETE o           | QUERY_FAILED  | still has edges
+          MATCH (t)-[r]->() DELETE t WITH r LIMIT 0 DELETE r        | QUERY_FAILED  | still has edges
           MATCH (t:Truck {id: 1}) DETACH DELETE t SET t.x = 1       | QUERY_FAILED  | has deleted
           MATCH (t:Truck) DETACH DELETE t MERGE (:Truck {id: 1})    | QUERY_FAILED  | later change
           MATCH (t:Truck {id: 1}) SET t.x = {a: 1}                  | BAD_VALUE     | must be a boolean
@@ -204,6 +206,28 @@ final class QueriesTest {
     apply(Commit.of());
     assertThat(Graphs.contents(voter.pinNewest()).vertices()).isEqualTo(before.vertices());
     assertThat(Graphs.contents(voter.pinNewest()).edges()).isEqualTo(before.edges());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DELETE r, 1", "WITH r DELETE r, 1", "DETACH DELETE o, 0"})
+  void aVertexMayBeDeletedBeforeItsEdges(String rest, long verticesLeft) {
+    apply(Commit.of(put(truck(1)), put(truck(2)), Graphs.link(truck(1), "TOWS", truck(2))));
+    assertThat(apply(Commit.of(cypher("MATCH (t)-[r]->(o) DELETE t " + rest))))
+        .isInstanceOf(Committed.class);
+    assertThat(voter.stats().vertices()).isEqualTo(verticesLeft);
+    assertThat(voter.stats().edges()).isZero();
+  }
+
+  @Test
+  void theActionsOfAMergeSeeItsPath() {
+    Change merge =
+        cypher(
+            "MERGE p = (t:Truck {id: 1})-[:TOWS]->(:Truck {id: 2}) ON CREATE SET t.n = length(p)"
+                + " ON MATCH SET t.n = size(nodes(p)) RETURN t.n, length(p)");
+    for (long n = 1; n <= 2; n++) {
+      assertThat(((Committed) apply(Commit.of(merge))).results().getFirst().rows())
+          .containsExactly(List.of(n, 1L));
+    }
   }
 
   @Test

@@ -52,11 +52,17 @@ public interface Data {
   /** Those of a type, or of all if that is null. */
   @Nullable List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing, long most);
 
+  /** Whether there are more of those than this. */
+  boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most);
+
   @Nullable List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to, long most);
 
   @Nullable Edge find(Vertex from, String type, Vertex to, String key);
 
   @Nullable Object property(Entity entity, String name);
+
+  /** The same, but a text or a list is given as an empty one, and is not read. */
+  @Nullable Object outline(Entity entity, String name);
 
   Map<String, Object> properties(Entity entity);
 

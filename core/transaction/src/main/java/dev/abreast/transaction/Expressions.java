@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
@@ -87,6 +88,32 @@ final class Expressions {
             .forEach(found -> column.add(budget.weigh(found.get(body.columns().getFirst()))));
         yield made(column);
       }
+    };
+  }
+
+  /**
+   * Evaluates a condition. A flag may go before a permission, so no value's size may show in it.
+   */
+  @Nullable Object test(Expr condition, Row row) {
+    return run.program.edition.atLeast(Edition.FOURTH) && Permission.isFlag(condition)
+        ? flag(condition, row)
+        : eval(condition, row);
+  }
+
+  private @Nullable Object flag(Expr part, Row row) {
+    return switch (part) {
+      case Expr.Unary(var operator, var operand) -> {
+        budget.tick(1);
+        yield operator.apply(flag(operand, row));
+      }
+      case Expr.Binary(_, var left, Expr.Literal(var value)) -> {
+        budget.tick(1);
+        yield Equality.equal(flag(left, row), value);
+      }
+      case Expr.Property(Expr.Variable subject, var name)
+          when row.get(subject) instanceof Entity entity && !name.equals(Entities.ID) ->
+          run.reader.outline(entity, name);
+      default -> eval(part, row);
     };
   }
 
@@ -208,7 +235,7 @@ final class Expressions {
     for (Expr operand : operands) {
       Object truth;
       try {
-        truth = Logic.truth(eval(operand, row));
+        truth = Logic.truth(test(operand, row));
       } catch (QueryError error) {
         truth = error;
       }

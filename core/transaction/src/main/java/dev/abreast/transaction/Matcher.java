@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Matcher {
   private static final List<@Nullable String> ANY_TYPE = Collections.singletonList(null);
 
+  /** To meet so few edges costs less than to list more than so many. */
+  private static final int FEW_EDGES = 4;
+
+  private static final int MANY_EDGES = 6;
+
   private final Run run;
   private final Reader reader;
   private final List<Move> moves;
@@ -93,7 +98,7 @@ final class Matcher {
 
   private boolean accepts(Expr condition) {
     try {
-      return Logic.accepts(run.expressions.eval(condition, row));
+      return Logic.accepts(run.expressions.test(condition, row));
     } catch (QueryError error) {
       pending = error.atStage(stage).least(pending);
       return true;
@@ -104,14 +109,7 @@ final class Matcher {
     switch (moves.get(index)) {
       case Move.Scan(var node) -> bindEach(node, reader.vertices(node.label()), index);
       case Move.Seek seek -> bindEach(seek.node(), seek(seek), index);
-      case Move.Expand expand -> {
-        Hop hop = expand.hop();
-        walk(
-            index,
-            expand,
-            (Vertex) requireNonNull(row.get(expand.startsLeft() ? hop.left() : hop.right())),
-            0);
-      }
+      case Move.Expand expand -> walk(index, expand, start(expand), 0);
       case Move.Test _ -> from(index);
       case Move.Probe probe -> {
         run.budget.tick(1L + probe.moves().size());
@@ -123,6 +121,10 @@ final class Matcher {
         }
       }
     }
+  }
+
+  private Vertex start(Move.Expand expand) {
+    return (Vertex) requireNonNull(row.get(expand.near()));
   }
 
   private void bindEach(PatternVertex node, Collection<Vertex> vertices, int index) {
@@ -180,17 +182,17 @@ final class Matcher {
     Vertex goal =
         expand.closes() && edges == most - 1 ? (Vertex) row.get(expand.far().variable()) : null;
     boolean isEither = hop.direction() == Hop.Direction.EITHER;
-    boolean isForwards = expand.startsLeft() == (hop.direction() == Hop.Direction.LEFT_TO_RIGHT);
+    boolean isForwards = expand.isForwards();
     for (String type : hop.types().isEmpty() ? ANY_TYPE : hop.types()) {
       if (isEither || isForwards) {
         for (Edge edge :
-            goal == null ? edges(at, type, true) : reader.edgesBetween(at, type, goal)) {
+            goal == null ? edges(expand, at, type, true) : reader.edgesBetween(at, type, goal)) {
           cross(index, expand, edge, edge.to(), edges);
         }
       }
       if (isEither || !isForwards) {
         for (Edge edge :
-            goal == null ? edges(at, type, false) : reader.edgesBetween(goal, type, at)) {
+            goal == null ? edges(expand, at, type, false) : reader.edgesBetween(goal, type, at)) {
           if (!isEither || !edge.from().equals(at)) {
             cross(index, expand, edge, edge.from(), edges);
           }
@@ -199,9 +201,10 @@ final class Matcher {
     }
   }
 
-  private List<Edge> edges(Vertex at, @Nullable String type, boolean outgoing) {
+  private List<Edge> edges(Move.Expand expand, Vertex at, @Nullable String type, boolean outgoing) {
     if (found != null) {
-      return reader.edges(at, type, outgoing);
+      List<Edge> meeting = meeting(expand.back(), at, type, outgoing);
+      return meeting != null ? meeting : reader.edges(at, type, outgoing);
     }
     List<Edge> few = reader.fewEdges(at, type, outgoing, edgesLeft);
     if (few == null) {
@@ -210,6 +213,31 @@ final class Matcher {
     }
     edgesLeft -= few.size();
     return few;
+  }
+
+  /**
+   * Those of a vertex's many edges that meet the few of another hop, in their usual order. Null if
+   * there is no such hop.
+   */
+  private @Nullable List<Edge> meeting(
+      Move.@Nullable Expand back, Vertex at, @Nullable String type, boolean outgoing) {
+    if (back == null || !reader.hasMoreEdges(at, type, outgoing, MANY_EDGES)) {
+      return null;
+    }
+    String backType = back.hop().types().isEmpty() ? null : back.hop().types().getFirst();
+    if (reader.hasMoreEdges(start(back), backType, back.isForwards(), FEW_EDGES)) {
+      return null;
+    }
+    List<Edge> meeting = new ArrayList<>();
+    reader.edges(start(back), backType, back.isForwards()).stream()
+        .map(edge -> back.isForwards() ? edge.to() : edge.from())
+        .distinct()
+        .forEach(far ->
+            meeting.addAll(
+                outgoing
+                    ? reader.edgesBetween(at, type, far)
+                    : reader.edgesBetween(far, type, at)));
+    return meeting;
   }
 
   private void cross(int index, Move.Expand expand, Edge edge, Vertex to, int edges) {

@@ -1,10 +1,12 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step in matching a pattern. {@link MoveOrder} puts them in order. */
 sealed interface Move {
@@ -32,6 +34,19 @@ sealed interface Move {
    * Follows a hop from one of its ends to {@code far}.
    *
    * @param closes whether {@code far} is bound too
+   * @param back a hop to {@code far} from another bound vertex, which the next move will close. If
+   *     it has few edges and this hop has many, only the edges that meet those are listed
    */
-  record Expand(Hop hop, boolean startsLeft, PatternVertex far, boolean closes) implements Move {}
+  record Expand(
+      Hop hop, boolean startsLeft, PatternVertex far, boolean closes, @Nullable Expand back)
+      implements Move {
+    Variable near() {
+      return startsLeft ? hop.left() : hop.right();
+    }
+
+    /** Whether its edges point away from {@link #near}, if they have a direction. */
+    boolean isForwards() {
+      return startsLeft == (hop.direction() == Hop.Direction.LEFT_TO_RIGHT);
+    }
+  }
 }

@@ -42,6 +42,9 @@ final class MoveOrder {
   private final List<Expr> conditions;
   private final Permission permission;
 
+  /** A permission is tested for more rows than a filter is, so it has to be cheap for each. */
+  private final boolean meetsHalfway;
+
   /** The variables that each condition, and each of its operands, reads. */
   private final IdentityHashMap<Expr, Set<Variable>> reads = new IdentityHashMap<>();
 
@@ -56,10 +59,11 @@ final class MoveOrder {
   /** The variables still to be bound at the start, and after each of those moves. */
   private final List<Set<Variable>> pending = new ArrayList<>();
 
-  private MoveOrder(Clause.Match match, Edition edition) {
+  private MoveOrder(Clause.Match match, Permission permission, Edition edition) {
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
-    permission = Permission.of(match, edition);
+    this.permission = permission;
+    meetsHalfway = permission.isNeeded() && edition.atLeast(Edition.FOURTH);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     match.nodes().stream()
         .filter(node -> !node.bound())
@@ -71,10 +75,12 @@ final class MoveOrder {
     if (match.hops().stream().anyMatch(hop -> hop.search() != null)) {
       throw UnsupportedCypher.searchInCommit();
     }
-    MoveOrder order = new MoveOrder(match, edition).complete();
+    MoveOrder order = new MoveOrder(match, Permission.of(match, edition), edition).complete();
     for (var probe :
         new Lookahead(match, order.permission).probes(order.pending, false, PROBED_EDGES)) {
-      order.add(probe, new MoveOrder(probe.pattern(), edition).complete().inOrder());
+      var ahead =
+          new MoveOrder(probe.pattern(), Permission.ofProbe(probe.pattern(), edition), edition);
+      order.add(probe, ahead.complete().inOrder());
     }
     return order.inOrder();
   }
@@ -146,7 +152,10 @@ final class MoveOrder {
       boolean startsLeft = !unbound.contains(hop.left());
       Variable far = startsLeft ? hop.right() : hop.left();
       unbound.remove(hop.edge());
-      return new Move.Expand(hop, startsLeft, requireNonNull(nodes.get(far)), !unbound.remove(far));
+      PatternVertex node = requireNonNull(nodes.get(far));
+      boolean closes = !unbound.remove(far);
+      Move.Expand back = meetsHalfway && !closes && hop.length() == null ? wayBack(node) : null;
+      return new Move.Expand(hop, startsLeft, node, closes, back);
     }
     if (!seeks.isEmpty()) {
       Move.Seek seek = byId != null ? byId : (due.isEmpty() ? seeks : due).getFirst();
@@ -160,6 +169,17 @@ final class MoveOrder {
             .orElseThrow();
     unbound.remove(start.variable());
     return new Move.Scan(start);
+  }
+
+  private Move.@Nullable Expand wayBack(PatternVertex node) {
+    Hop next = hopWithBoundEnds(2, Set.of());
+    return next == null
+            || next.length() != null
+            || next.types().size() > 1
+            || next.direction() == Hop.Direction.EITHER
+            || next.left().equals(next.right())
+        ? null
+        : new Move.Expand(next, next.right().equals(node.variable()), node, false, null);
   }
 
   private @Nullable Hop hopWithBoundEnds(int count, Set<Variable> avoided) {

@@ -232,6 +232,11 @@ final class Reader implements GraphReader {
     return current(sorted(edges, outgoing ? Reader::compareOut : Reader::compareIn));
   }
 
+  /** It is free, since it looks at only a few, and a listing that is paid for follows it. */
+  boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int few) {
+    return data.hasMoreEdges(vertex, type, outgoing, few);
+  }
+
   List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
     return current(sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut));
   }
@@ -241,6 +246,13 @@ final class Reader implements GraphReader {
     budget.charge(1);
     requireAlive(entity);
     return weighed(entity, name);
+  }
+
+  /** As {@link Data#outline}, at one price whatever the value is. */
+  @Nullable Object outline(Entity entity, String name) {
+    budget.charge(1);
+    requireAlive(entity);
+    return data.outline(entity, name);
   }
 
   private @Nullable Object weighed(Entity entity, String name) {

@@ -140,7 +140,7 @@ final class Run {
     QueryError pending = null;
     for (Expr condition : program.testsOf(filter)) {
       try {
-        if (!Logic.accepts(expressions.eval(condition, row))) {
+        if (!Logic.accepts(expressions.test(condition, row))) {
           return false;
         }
       } catch (QueryError error) {

@@ -86,6 +86,43 @@ final class CheapPermissionTest {
   }
 
   @Test
+  void aSubqueryInAWriteStartsAtTheEndWithFewEdges() {
+    Member write =
+        query(
+            "MATCH (t:Truck) WHERE (t.ref < 'R10' AND EXISTS {"
+                + " (:User {id: $auth.sub})-[:USES]->()<-[:AT]-(t) }) OR $auth.sub = 'root'"
+                + " SET t.seen = true");
+    try (Graph graph = depots()) {
+      assertThat(graph.apply(10_000, Commit.of(new Change.Cypher(write))))
+          .isInstanceOfSatisfying(
+              Committed.class,
+              done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(2L)));
+    }
+  }
+
+  @Test
+  void aPermissionOneEdgeBeyondEachRowTakesNoMoreMemoryThanItsHop() {
+    String match =
+        "MATCH (:User {id: $auth.sub})-[:USES]->()<-[:AT]-(l:Load)"
+            + "-[:FROM]->(NAME:Depot {carrier: $auth.sub}) WHERE l.ref < 'R10'";
+    try (Graph graph = depots()) {
+      assertThat(bytesOf(query(match.replace("NAME", "d")), graph))
+          .isLessThan(bytesOf(query(match.replace("NAME", "")), graph) * 5 / 4);
+    }
+  }
+
+  private static long bytesOf(Member query, Graph graph) {
+    Planner planner = planner();
+    var watched = new Watched(planner, planner.key(query), graph);
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(1L));
+    return watched.view.memoryBytes();
+  }
+
+  private static Planner planner() {
+    return new Planner(new ViewLimits(1000, 1 << 30, 1 << 28), Tuning.DEFAULT, new Interest());
+  }
+
+  @Test
   void aSubqueryUnderAnOrRunsOnceForARow() {
     String match =
         "MATCH (l:Load) WHERE (l.ref ENDS WITH '00' AND EXISTS {"
@@ -107,8 +144,7 @@ final class CheapPermissionTest {
   }
 
   private static long workOf(Member query, Graph graph, long count) {
-    var planner =
-        new Planner(new ViewLimits(1000, 1 << 30, 1 << 28), Tuning.DEFAULT, new Interest());
+    Planner planner = planner();
     View view = planner.read(planner.key(query), graph.pinNewest());
     view.begin(null, graph.pinNewest(), 0, Map.of());
     while (!view.proceed(1000)) {}

@@ -120,11 +120,28 @@ class SearchTest {
         "-[r:ROAD*0..#]->(b) WHERE b.id > 2 WITH b, min(length(p)) AS n RETURN n, count(b)"
       })
   void theLeastLengthOfUnboundedPathsIsThatOfAllPaths(String rest) {
-    String query = "MATCH p = (:Depot {id: 0})" + rest;
     try (Roads roads = new Roads(3, 4)) {
-      assertThat(roads.read(new Member(query.replace("#", ""))).rows())
-          .isNotEmpty()
-          .isEqualTo(roads.read(new Member(query.replace("*#", "*..8").replace("#", "8"))).rows());
+      for (String match : List.of("MATCH", "UNWIND [1, 2] AS i OPTIONAL MATCH")) {
+        String query = match + " p = (:Depot {id: 0})" + rest;
+        String bounded = query.replace("*#", "*..8").replace("#", "8");
+        // A clause that reads each path makes the query list them all.
+        String listed = bounded.replaceFirst(" (WITH|RETURN)", " WITH * WHERE size([r]) = 1$0");
+        assertThat(roads.read(new Member(query.replace("#", ""))).rows())
+            .isNotEmpty()
+            .isEqualTo(roads.read(new Member(bounded)).rows())
+            .isEqualTo(roads.read(new Member(listed)).rows());
+      }
+    }
+  }
+
+  @Test
+  void theLeastLengthOfBoundedPathsIsSearchedFor() {
+    try (Roads roads = new Roads(4, 4)) {
+      Watched watched =
+          roads.watch(
+              new Member("MATCH p = (:Depot {id: 0})-[:ROAD*..7]-(b) RETURN min(length(p))"));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(1L));
+      assertThat(watched.view.work()).isLessThan(5000);
     }
   }
 

@@ -18,10 +18,15 @@ final class TenantQueries {
   /** It leads to the other tenant's loads too. */
   private static final String NEAR = ME + "-[:KNOWS]->(d)<-[:AT]-LOAD";
 
+  /** It shows which vertex is the row, where the permission is a fixed condition on another. */
+  private static final String CHOSEN = "l.price >= $least";
+
+  private static final String WATCHED = ME + "-[:WATCHES]->(l:Load {id: $id})";
+
   /**
    * {@code LOAD} stands for the load's pattern, {@code TESTS} for a WHERE that is not at the end,
    * and {@code test} for the part of the permission that is written among the other conditions. A
-   * {@code FILTER} in that is one more of those.
+   * {@code FILTER} or a {@code FLAG} in that is one more of those.
    */
   private record Form(String match, String test) {
     /** Whether it needs no subquery, loop or probe. */
@@ -94,8 +99,19 @@ final class TenantQueries {
               "MATCH " + ME + "-[:KNOWS]->(d) MATCH (d)<-[:AT]-LOAD<-[:OWNS]-(c:Carrier)",
               "c.name = $auth.carrier"),
           new Form("MATCH " + NEAR + ", (d)<-[:RUNS]-(c:Carrier {name: $auth.carrier})", ""),
+          new Form("MATCH " + WATCHED + "<-[:OWNS]-(c {active: true})<-[:WORKS_FOR]-(u)", ""),
+          new Form("MATCH " + WATCHED + "<-[:OWNS]-(c)<-[w:WORKS_FOR]-(u)", "w.level > 2"),
+          new Form(
+              "MATCH " + NEAR + "<-[:OWNS]-(c:Carrier)<-[:WORKS_FOR]-(u)",
+              "c.name = 'bolt' AND " + CHOSEN),
+          new Form(
+              "MATCH " + NEAR + "<-[:OWNS]-(c {active: true})-[:IN]->(g {member: $auth.sub})",
+              CHOSEN),
+          new Form("MATCH " + NEAR + ", (u)-[:WORKS_FOR]->(c:Carrier {name: 'admins'})", CHOSEN),
+          new Form("MATCH " + NEAR + "-[:FOR]->(c:Carrier {name: $auth.carrier})", ""),
+          new Form("MATCH " + NEAR + "-[:FOR]->(c {region: $auth.sub, active: true})", CHOSEN),
           new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
-          new Form("MATCH LOAD", "((FILTER AND l.fragile AND " + OWN + ") OR $auth.sub = 'root')"),
+          new Form("MATCH LOAD", "((FILTER AND FLAG AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),
           new Form("MATCH LOAD WITH l", "($auth.sub = 'root' OR (FILTER AND " + OWN + "))"),
           new Form(
@@ -107,6 +123,10 @@ final class TenantQueries {
           new Form("MATCH LOAD", "EXISTS { " + ME + "-[m:KNOWS]->()<-[:AT]-(l) WHERE m.active }"));
 
   private static final String BY_IDS = "l.id IN [$id, 'bolt-1']";
+
+  /** They have one answer in both graphs, though the values differ in size. */
+  private static final List<String> COMMON_FLAGS =
+      List.of("l.fragile", "l.note IS NOT NULL", "NOT l.tags IS NULL", "NOT l.note = true");
 
   private static final List<String> FILTERS =
       List.of(
@@ -132,21 +152,26 @@ final class TenantQueries {
           "l.id, COUNT { (l)-[:HAS]->() }");
 
   private final Random random;
-  private int turn;
 
-  TenantQueries(long seed) {
+  private TenantQueries(long seed) {
     random = new Random(seed);
-    turn = random.nextInt(FORMS.size());
   }
 
-  /** How many queries it takes to come to each form. */
-  static int forms() {
-    return FORMS.size();
+  /** Two queries in each form: one with a flag among its conditions, and one without. */
+  static List<Member> of(long seed) {
+    var queries = new TenantQueries(seed);
+    List<Member> all = new ArrayList<>();
+    for (Form form : FORMS) {
+      all.add(queries.query(form, false));
+      all.add(queries.query(form, true));
+    }
+    Collections.shuffle(all, queries.random);
+    return all;
   }
 
-  Member next() {
-    Form form = FORMS.get(turn++ % FORMS.size());
-    List<String> tests = new ArrayList<>(List.of(form.test.replace("FILTER", pick(FILTERS))));
+  private Member query(Form form, boolean hasFlag) {
+    List<String> tests = new ArrayList<>();
+    tests.add(form.test.replace("FILTER", pick(FILTERS)).replace("FLAG", pick(COMMON_FLAGS)));
     String load = pick(List.of("(l:Load)", "(l:Load {id: $id})", "(l:Load {id: $id})"));
     if (load.equals("(l:Load)") && !form.match.contains("LOAD WITH") && random.nextBoolean()) {
       tests.add(BY_IDS);
@@ -157,8 +182,8 @@ final class TenantQueries {
     // Over many rows a flag goes before a subquery or a probe, and the work tells how many have it.
     // So those get one that is the same in both graphs.
     boolean hidesFlag = load.contains("$id") || (tests.contains(BY_IDS) && form.isPlain());
-    if (random.nextBoolean()) {
-      tests.add(hidesFlag && !form.match.contains("LOAD WITH") ? "l.late" : "l.fragile");
+    if (hasFlag) {
+      tests.add(hidesFlag && !form.match.contains("LOAD WITH") ? "l.late" : pick(COMMON_FLAGS));
     }
     if (form.match.contains("[e:") && random.nextBoolean()) {
       tests.add("e.bay > $least");

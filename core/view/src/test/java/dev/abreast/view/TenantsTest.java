@@ -37,7 +37,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  * the budget to the brim could tell the graphs apart. {@code -Dseeds=N} runs more seeds.
  */
 final class TenantsTest {
-  private static final int QUERIES = TenantQueries.forms();
   private static final int LOADS = 40;
   private static final long LATER = 1_000_000_000;
 
@@ -53,9 +52,7 @@ final class TenantsTest {
   void readsTakeTheSameWorkAndGiveTheSameAnswers(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      var queries = new TenantQueries(seed);
-      for (int i = 0; i < QUERIES; i++) {
-        Member query = queries.next();
+      for (Member query : TenantQueries.of(seed)) {
         // The first use of a regular expression in the process pays for compiling it.
         var _ = one.read(new Member("RETURN 'x' =~ '.*x'"));
         same(query, one, other, world -> world.read(query));
@@ -68,9 +65,7 @@ final class TenantsTest {
   void viewsGiveTheRightAnswersWhateverTheOtherTenantWrites(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      var queries = new TenantQueries(seed);
-      for (int i = 0; i < QUERIES; i++) {
-        Member query = queries.next();
+      for (Member query : TenantQueries.of(seed)) {
         same(query, one, other, world -> world.watch(query));
       }
     }
@@ -81,9 +76,7 @@ final class TenantsTest {
   void guardsAndStatementsTakeTheSameStepsAndGiveTheSameAnswers(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      var queries = new TenantQueries(seed);
-      for (int i = 0; i < QUERIES; i++) {
-        Member query = queries.next();
+      for (Member query : TenantQueries.of(seed)) {
         if (!query.query().contains("SHORTEST")) {
           same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
           same(query, one, other, world -> world.stepsLeftAfter(query));
@@ -104,6 +97,37 @@ final class TenantsTest {
         World other = new World(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
+  @Test
+  void anIndexAnswersOnlyTheBoundsOfItsProperty() {
+    var query =
+        new Member(
+            "MATCH (l:Load) WHERE l.price >= $least AND toLower(l.carrier) CONTAINS $auth.sub"
+                + " AND size(CASE WHEN l.price > 0 THEN l.tags + l.tags + l.tags END) >= 0 RETURN l.id",
+            Map.of("auth.sub", "bolt", "least", 0L));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      assertThat(one.explain(query)).contains("range of price");
+      same(query, one, other, world -> world.read(query));
+    }
+  }
+
+  @Test
+  void aFlagThatHoldsNoBooleanIsNoErrorWhereThePermissionGivesNull() {
+    for (String flag : List.of("l.sealed", "NOT l.sealed")) {
+      var query =
+          new Member(
+              "MATCH (l:Load) WHERE (%s AND any(c IN $auth.carriers WHERE c = l.agent))"
+                      .formatted(flag)
+                  + " OR $auth.sub = 'root' RETURN l.id",
+              Map.of("auth.sub", "bolt", "auth.carriers", List.of("bolt")));
+      try (World one = new World(0, false);
+          World other = new World(0, true)) {
+        same(query, one, other, world -> world.watch(query));
+        same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
+      }
     }
   }
 
@@ -138,9 +162,15 @@ final class TenantsTest {
       planner =
           new Planner(LIMITS, seed % 2 == 0 ? Tuning.DEFAULT : Tuning.small(seed), new Interest());
       List<Change> changes = new ArrayList<>(List.of(put("Yard", 1L, Map.of())));
+      changes.add(put("Group", 1L, Map.of("member", "bolt")));
       for (String tenant : List.of("bolt", "acme")) {
+        boolean isOwn = tenant.equals("bolt");
         changes.add(put("User", tenant, Map.of("carrier", tenant)));
-        changes.add(put("Carrier", tenant, Map.of("name", tenant)));
+        changes.add(
+            put("Carrier", tenant, Map.of("name", tenant, "active", isOwn, "region", "bolt")));
+        changes.add(link("Carrier", tenant, "IN", "Group", 1L, Map.of()));
+        changes.add(
+            link("User", "bolt", "WORKS_FOR", "Carrier", tenant, Map.of("level", isOwn ? 3L : 1L)));
         changes.add(put("Depot", tenant, Map.of("owner", tenant)));
         changes.add(link("Carrier", tenant, "RUNS", "Depot", tenant, Map.of()));
         changes.add(link("User", tenant, "MAY_SEE", "Depot", tenant, Map.of()));
@@ -151,8 +181,9 @@ final class TenantsTest {
           changes.add(link("Load", id, "HAS", "Part", id, Map.of()));
           changes.add(link("Load", id, "AT", "Depot", tenant, Map.of()));
           changes.add(link("Carrier", tenant, "OWNS", "Load", id, Map.of()));
+          changes.add(link("Load", id, "FOR", "Carrier", tenant, Map.of()));
+          changes.add(link("User", "bolt", "WATCHES", "Load", id, Map.of()));
         }
-        boolean isOwn = tenant.equals("bolt");
         changes.add(
             link(
                 "User",
@@ -195,12 +226,16 @@ final class TenantsTest {
       return outcome instanceof Committed done ? done.results() : ((Failure) outcome).message();
     }
 
-    /** The longest range that a guard may build before this one, for the log still to decide it. */
+    /**
+     * The longest range that a guard may pay for before this one, for the log still to decide it.
+     * That takes no time, since a range is paid for before its float is refused.
+     */
     List<Object> stepsLeftAfter(Member query) {
       long low = 0;
       Object answer = "too long";
-      for (long step = 1 << 16; step > 0; step /= 2) {
-        Member filler = new Member("RETURN size(range(1, $n))", Map.of("n", low + step));
+      for (long step = 1 << 18; step > 0; step /= 2) {
+        Member filler =
+            new Member("RETURN range(1, $n) IS NULL OR true", Map.of("n", (double) (low + step)));
         Object next =
             commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
         if (!next.equals(Verdicts.NEEDED.message())) {
@@ -215,10 +250,13 @@ final class TenantsTest {
       return planner.explain(planner.key(query), graph.pinNewest());
     }
 
+    /** The odd world has to answer as the other does, and the oracle is slow on its long values. */
     private Object checked(Member query, Result result) {
-      assertThat(result.toMemberResult())
-          .as(query.query())
-          .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));
+      if (!isOdd) {
+        assertThat(result.toMemberResult())
+            .as(query.query())
+            .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));
+      }
       return result.toMemberResult();
     }
 
@@ -239,6 +277,7 @@ final class TenantsTest {
       values.put(
           "price", isLarge && number % 4 == 0 ? "free" : (Object) (long) random.nextInt(100));
       values.put("late", random.nextBoolean());
+      values.put("sealed", isLarge ? "yes" : (Object) true);
       values.put("fragile", number % 3 > 0);
       values.put("due", random.nextBoolean() ? 0 : LATER);
       values.put("note", "x".repeat(isLarge ? 100_000 : random.nextInt(5)));

@@ -23,16 +23,28 @@ public sealed interface Clause {
    *     dev.abreast.cypher.value.Logic#accepts}
    * @param trusted the claims that it reads, and the earlier variables that come from claims. They
    *     change no row: see {@link dev.abreast.cypher.Permission}
+   * @param constants if it trusts anything, those of its parameters that were written as literals,
+   *     so that no caller can choose them
    */
   record Match(
       int stage,
       List<PatternVertex> nodes,
       List<Hop> hops,
       List<Expr> conditions,
-      List<Expr> trusted)
+      List<Expr> trusted,
+      List<Expr> constants)
       implements Clause {
     public Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions) {
-      this(stage, nodes, hops, conditions, List.of());
+      this(stage, nodes, hops, conditions, List.of(), List.of());
+    }
+
+    /** A match that is made from this one, with its stage and its constants. */
+    public Match with(
+        List<PatternVertex> newNodes,
+        List<Hop> newHops,
+        List<Expr> newConditions,
+        List<Expr> newTrusted) {
+      return new Match(stage, newNodes, newHops, newConditions, newTrusted, constants);
     }
   }
 

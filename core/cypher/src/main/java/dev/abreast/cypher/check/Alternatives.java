@@ -3,6 +3,7 @@ package dev.abreast.cypher.check;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.value.Edition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,7 +30,12 @@ final class Alternatives {
   /** In a whole query. A copy may hold subqueries with copies, which would double at each depth. */
   private static final int MOST_COPIED_PARTS = 4096;
 
+  private final Edition edition;
   private long copied;
+
+  Alternatives(Edition edition) {
+    this.edition = edition;
+  }
 
   /**
    * The conditions, with its permission before each OR that holds more than that.
@@ -88,7 +94,7 @@ final class Alternatives {
     };
   }
 
-  private static Expr permissionIn(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
+  private Expr permissionIn(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
     if (!(test instanceof Expr.Or || test instanceof Expr.And)) {
       return test;
     }
@@ -104,6 +110,7 @@ final class Alternatives {
     return new Expr.And(
         operands.stream()
             .filter(each -> roles.apply(each) == best || (keepsFlags && flags.test(each)))
+            .map(each -> roles.apply(each) == best ? each : Permission.lenient(each, edition))
             .toList());
   }
 }

@@ -27,7 +27,7 @@ public final class Checker {
   final Calls calls = new Calls(this);
   final CompoundCalls compounds = new CompoundCalls(this);
 
-  final Trust trust = new Trust(this);
+  final Trust trust;
   final Edition edition;
 
   private int slots;
@@ -35,6 +35,7 @@ public final class Checker {
 
   private Checker(Edition edition) {
     this.edition = edition;
+    trust = new Trust(this, edition);
   }
 
   /**
@@ -64,7 +65,9 @@ public final class Checker {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
     return new CheckedQuery(
-        patterns.longChains.isEmpty() ? shape : Reachability.require(shape, patterns.longChains),
+        patterns.longChains.isEmpty()
+            ? shape
+            : Reachability.require(shape, patterns.longChains, edition),
         body.names(),
         slots,
         parameters.sources(),

@@ -19,12 +19,13 @@ final class LeastLengths {
   /** The arguments of min(), and the paths and chains whose lengths those are. */
   private final Set<Variable> minimised = new HashSet<>();
 
-  private final Set<Variable> measured = new HashSet<>();
+  private final Set<Variable> measured;
 
   /** The variables that are read in any other way. */
   private final Set<Variable> read;
 
-  LeastLengths(Collection<Variable> columns) {
+  LeastLengths(Collection<Variable> columns, Collection<Variable> measuredLater) {
+    measured = new HashSet<>(measuredLater);
     read = new HashSet<>(columns);
   }
 

@@ -238,14 +238,7 @@ final class Patterns {
       chosenPaths.forEach(
           (i, chosen) -> hops.set(i, chosen.resolve(hops.get(i), hops, scope, conditions)));
       checker.expressions.endInlining(paths);
-      clauses.add(
-          checker.trust.tie(
-              new Clause.Match(
-                  checker.stage(syntax),
-                  List.copyOf(nodes.values()),
-                  List.copyOf(hops),
-                  List.copyOf(conditions)),
-              firstSlot));
+      clauses.add(checker.trust.tie(syntax, nodes.values(), hops, conditions, firstSlot));
       if (!paths.isEmpty()) {
         List<Binding> bindings = new ArrayList<>();
         paths.forEach((path, value) -> bindings.add(new Binding(path, value)));

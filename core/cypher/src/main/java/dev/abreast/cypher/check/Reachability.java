@@ -10,6 +10,7 @@ import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
@@ -33,27 +34,39 @@ public final class Reachability {
   /** The chains that have to be, and where they were written. */
   private final Map<Variable, Position> required;
 
-  private Reachability(BiPredicate<Hop, Search> isWanted, Map<Variable, Position> required) {
+  private final Edition edition;
+
+  private Reachability(
+      BiPredicate<Hop, Search> isWanted, Map<Variable, Position> required, Edition edition) {
+    this.edition = edition;
     this.isWanted = isWanted;
     this.required = required;
   }
 
   /** The same query, with a search for each chain that may have one and that the caller wants. */
   public static Block rewrite(Block query, BiPredicate<Hop, Search> isWanted) {
-    return new Reachability(isWanted, Map.of()).block(query, query.columns(), true);
+    return new Reachability(isWanted, Map.of(), Edition.NEWEST).block(query, query.columns(), true);
   }
 
   /** The same for chains that are too long to be listed. It refuses one that can't be searched. */
-  static Block require(Block query, Map<Variable, Position> chains) {
-    return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains)
+  static Block require(Block query, Map<Variable, Position> chains, Edition edition) {
+    return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains, edition)
         .block(query, query.columns(), true);
   }
 
   /** {@code isCounted} says whether a row that comes twice differs from one that comes once. */
   private Block block(Block block, List<Variable> wanted, boolean isCounted) {
+    return block(block, wanted, List.of(), isCounted);
+  }
+
+  /** Of the wanted columns that are {@code measured}, only the least length is wanted. */
+  private Block block(
+      Block block, List<Variable> wanted, List<Variable> measured, boolean isCounted) {
     Set<Variable> read = new HashSet<>(wanted);
+    measured.forEach(read::remove);
     block.order().forEach(key -> read.add(key.variable()));
-    var lengths = new LeastLengths(read);
+    var lengths = new LeastLengths(read, measured);
+    read.addAll(measured);
     boolean counted = isCounted;
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : block.clauses().reversed()) {
@@ -92,7 +105,13 @@ public final class Reachability {
       case Clause.Apply(int stage, var body, boolean optional) ->
           new Clause.Apply(
               stage,
-              block(body, body.columns().stream().filter(read::contains).toList(), isCounted),
+              block(
+                  body,
+                  body.columns().stream().filter(read::contains).toList(),
+                  edition.atLeast(Edition.FOURTH)
+                      ? body.columns().stream().filter(lengths::has).toList()
+                      : List.of(),
+                  isCounted),
               optional);
       case Clause.Union(int stage, var branches, var columns) ->
           new Clause.Union(
@@ -127,8 +146,7 @@ public final class Reachability {
                     search.goal(), search.count(), search.roles(), all(search.tests()), cost)));
         continue;
       }
-      boolean wantsShortest =
-          required.containsKey(hop.edge()) && match.hops().size() == 1 && lengths.has(hop.edge());
+      boolean wantsShortest = match.hops().size() == 1 && lengths.has(hop.edge());
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
         List<Expr> rest = steps.takeFrom(conditions);
@@ -146,8 +164,7 @@ public final class Reachability {
       refuse(hop, required.get(hop.edge()));
       hops.add(hop);
     }
-    return new Clause.Match(
-        match.stage(), match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
+    return match.with(match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
   }
 
   /** A match uses no edge twice. That can be tested only against hops that list all their edges. */

@@ -4,15 +4,19 @@ import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.Edition;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /**
  * Follows a token's claims through a query, to the variables that come from them. A {@link
@@ -24,14 +28,15 @@ import java.util.stream.Stream;
  */
 final class Trust {
   private final Checker checker;
-  private final Alternatives alternatives = new Alternatives();
+  private final Alternatives alternatives;
   private final Set<Variable> firm = new HashSet<>();
 
   /** Those that are firm or steered. */
   private final Set<Variable> derived = new HashSet<>();
 
-  Trust(Checker checker) {
+  Trust(Checker checker, Edition edition) {
     this.checker = checker;
+    alternatives = new Alternatives(edition);
   }
 
   /** Notes that a variable is computed from an expression, or tested by it. */
@@ -46,8 +51,16 @@ final class Trust {
     }
   }
 
-  /** The match with what it trusts. The variables that it ties to that are trusted after it. */
-  Clause.Match tie(Clause.Match match, int firstSlot) {
+  /** A match, with what it trusts. The variables that it ties to that are trusted after it. */
+  Clause.Match tie(
+      ParserRuleContext syntax,
+      Collection<PatternVertex> nodes,
+      List<Hop> hops,
+      List<Expr> written,
+      int firstSlot) {
+    var match =
+        new Clause.Match(
+            checker.stage(syntax), List.copyOf(nodes), List.copyOf(hops), List.copyOf(written));
     List<Expr> trusted = among(Parts.of(List.of(match)), firstSlot);
     if (trusted.isEmpty()) {
       return match;
@@ -56,7 +69,14 @@ final class Trust {
     List<Expr> unsteered = conditions.stream().filter(each -> !isSteered(each, firstSlot)).toList();
     firm.addAll(own(Reach.from(this::isFirm, match.hops(), unsteered), firstSlot));
     derived.addAll(own(Reach.from(this::isDerived, match.hops(), conditions), firstSlot));
-    return new Clause.Match(match.stage(), match.nodes(), match.hops(), conditions, trusted);
+    List<Expr> constants =
+        conditions.stream()
+            .flatMap(Parts::of)
+            .filter(part -> part instanceof Expr.Parameter && checker.parameters.isConstant(part))
+            .distinct()
+            .toList();
+    return new Clause.Match(
+        match.stage(), match.nodes(), match.hops(), conditions, trusted, constants);
   }
 
   /** A filter with what it trusts. */

@@ -39,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -90,10 +91,14 @@ final class Writes {
       throw Position.of(unlabelled)
           .unsupported("a new vertex needs a label, as in (t:Truck {id: 17})");
     }
+    namePaths();
+    return write;
+  }
+
+  private void namePaths() {
     for (Binding path : paths) {
       scope = scope.with(path.variable().name(), path.variable());
     }
-    return write;
   }
 
   private Write merge(MergeContext syntax) {
@@ -113,25 +118,22 @@ final class Writes {
         conditions.add(new Expr.Binary(BinaryOperator.EQUAL, property, map.values().get(i)));
       }
     }
-    return new Write.Merge(
-        checker.trust.tie(
-            new Clause.Match(
-                checker.stage(syntax),
-                List.copyOf(nodes.values()),
-                List.copyOf(hops),
-                List.copyOf(conditions)),
-            firstSlot),
-        new Write.Create(List.copyOf(elements)),
-        assign(
-            syntax.mergeAction().stream()
-                .filter(on -> on.CREATE() != null)
-                .map(MergeActionContext::set)
-                .toList()),
-        assign(
-            syntax.mergeAction().stream()
-                .filter(on -> on.MATCH() != null)
-                .map(MergeActionContext::set)
-                .toList()));
+    Clause.Match match = checker.trust.tie(syntax, nodes.values(), hops, conditions, firstSlot);
+    Map<Variable, Expr> unbound = new LinkedHashMap<>();
+    if (checker.edition.atLeast(Edition.FOURTH)) {
+      namePaths();
+      paths.forEach(path -> unbound.put(path.variable(), path.value()));
+    }
+    checker.expressions.beginInlining(unbound);
+    Write.Assign onCreate = actions(syntax, on -> on.CREATE() != null);
+    Write.Assign onMatch = actions(syntax, on -> on.MATCH() != null);
+    checker.expressions.endInlining(unbound);
+    return new Write.Merge(match, new Write.Create(List.copyOf(elements)), onCreate, onMatch);
+  }
+
+  private Write.Assign actions(MergeContext syntax, Predicate<MergeActionContext> isWanted) {
+    return assign(
+        syntax.mergeAction().stream().filter(isWanted).map(MergeActionContext::set).toList());
   }
 
   private void addPath(PathContext syntax) {

@@ -155,9 +155,23 @@ final class QueryData implements Data {
   @Override
   public @Nullable List<Edge> edges(
       Vertex vertex, @Nullable String type, boolean outgoing, long most) {
+    openEdges(vertex, type, outgoing);
+    return listEdges(vertex, type, outgoing, most);
+  }
+
+  @Override
+  public boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most) {
+    openEdges(vertex, type, outgoing);
+    int count = 0;
+    while (count <= most && cursor.next()) {
+      count++;
+    }
+    return count > most;
+  }
+
+  private void openEdges(Vertex vertex, @Nullable String type, boolean outgoing) {
     Direction direction = outgoing ? Direction.OUT : Direction.IN;
     data.edges(visit(vertex), type == null ? null : name(type), direction, cursor);
-    return listEdges(vertex, type, outgoing, most);
   }
 
   @Override
@@ -204,6 +218,13 @@ final class QueryData implements Data {
     return entity instanceof Vertex vertex
         ? data.vertexProperty(visit(vertex), name(name))
         : data.edgeProperty(visit((Edge) entity), name(name));
+  }
+
+  @Override
+  public @Nullable Object outline(Entity entity, String name) {
+    return entity instanceof Vertex vertex
+        ? data.vertexOutline(visit(vertex), name(name))
+        : data.edgeOutline(visit((Edge) entity), name(name));
   }
 
   @Override

@@ -61,6 +61,10 @@ public final class Properties {
 
   /** Views the field that {@code in} is about to read, for as long as {@code in} is unchanged. */
   public Properties open(Bytes in, Cells parts, long position) {
+    return open(in, parts, position, Cells.MAX_LENGTH);
+  }
+
+  Properties open(Bytes in, Cells parts, long position, int maxBytes) {
     long field = in.readVarlong();
     root = 0;
     if ((field & 1) == 0) {
@@ -73,7 +77,7 @@ public final class Properties {
       }
     } else {
       cell = (int) (field >>> 1);
-      bytes = parts.read(cell, position, spilled);
+      bytes = parts.read(cell, position, maxBytes, spilled);
       start = 0;
       end = bytes.length;
     }
@@ -150,16 +154,35 @@ public final class Properties {
       PropertyTree found = inTree(number, number);
       return found.next() ? found.read().get(number) : null;
     }
+    int tag = seek(number);
+    return tag == Values.NULL ? null : Values.read(tag, bytes);
+  }
+
+  /** The same, but a text or a list is empty, so that the time doesn't depend on its length. */
+  public @Nullable Object outline(int number) {
+    if (root != 0) {
+      PropertyTree found = inTree(number, number);
+      return found.next() ? found.readStart(2 * MOST_ELEMENT_BYTES).outline(number) : null;
+    }
+    int tag = seek(number);
+    return switch (tag) {
+      case Values.NULL -> null;
+      case Values.STRING -> "";
+      case Values.LIST -> List.of();
+      default -> Values.read(tag, bytes);
+    };
+  }
+
+  /** Goes to a property's payload and returns its tag, or {@link Values#NULL} if there is none. */
+  private int seek(int number) {
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
       if (header >>> Values.TAG_BITS >= number) {
-        return header >>> Values.TAG_BITS == number
-            ? Values.read(header & Values.TAG_MASK, in)
-            : null;
+        return header >>> Values.TAG_BITS == number ? header & Values.TAG_MASK : Values.NULL;
       }
       Values.skip(header & Values.TAG_MASK, in);
     }
-    return null;
+    return Values.NULL;
   }
 
   /** Those whose {@linkplain Names.Entry#bit bits} are in {@code mask}, in order of name. */

@@ -39,6 +39,11 @@ final class PropertyTree {
     return Properties.lengthOfField(walk.field(), parts);
   }
 
+  /** Reads the current property, of which no more than this many bytes are then of use. */
+  Properties readStart(int maxBytes) {
+    return one.open(walk.field(), parts, position, maxBytes);
+  }
+
   /** Reads the current property. */
   Properties read() {
     return walk.properties(parts, position, one);

@@ -206,6 +206,12 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
+  public @Nullable Object vertexOutline(int vertex, Name property) {
+    Names.Entry known = find(store.propertyNames, property);
+    return known == null ? null : propertiesOfVertex(vertex).outline(known.number);
+  }
+
+  @Override
   public Map<String, Object> vertexProperties(int vertex) {
     return vertexProperties(vertex, Keys.ALL_PROPERTIES);
   }
@@ -274,6 +280,12 @@ public final class StoreSnapshot implements Snapshot {
   public @Nullable Object edgeProperty(long edge, Name property) {
     Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : propertiesOfEdge(edge).get(known.number);
+  }
+
+  @Override
+  public @Nullable Object edgeOutline(long edge, Name property) {
+    Names.Entry known = find(store.propertyNames, property);
+    return known == null ? null : propertiesOfEdge(edge).outline(known.number);
   }
 
   @Override

@@ -76,12 +76,18 @@ public final class Cells {
    * @throws dev.abreast.model.AbreastException {@code compacted}
    */
   public Bytes read(int cell, long position, Bytes out) {
+    return read(cell, position, MAX_LENGTH, out);
+  }
+
+  /** The same, but at most this many bytes from its start. */
+  public Bytes read(int cell, long position, int maxBytes, Bytes out) {
     if (position == NEWEST) {
-      return readNewest(cell, out);
+      readStart(cell, maxBytes, out);
+      return out;
     }
     long slot = slot(cell);
-    if (!readIfUnchanged(slot, position, out.clear())) {
-      undo.read(memory.getAcquire(slot), position, out);
+    if (!readIfUnchanged(slot, position, maxBytes, out.clear())) {
+      undo.read(memory.getAcquire(slot), position, maxBytes, out);
     }
     horizon.checkPosition(position);
     return out;
@@ -93,26 +99,19 @@ public final class Cells {
     memory.read(address(value), Math.min(length(value), maxBytes), out.clear());
   }
 
-  /** The writer races with nobody. */
-  private Bytes readNewest(int cell, Bytes out) {
-    long value = memory.getLong(slot(cell) + VALUE_AT);
-    memory.read(address(value), length(value), out.clear());
-    return out;
-  }
-
   /**
    * Appends the cell's value to {@code out} and returns true, if it is unchanged since {@code
    * position}. This needs no history. On false, garbage may have been appended.
    */
   public boolean readIfUnchanged(int cell, long position, Bytes out) {
-    return readIfUnchanged(slot(cell), position, out);
+    return readIfUnchanged(slot(cell), position, MAX_LENGTH, out);
   }
 
-  private boolean readIfUnchanged(long slot, long position, Bytes out) {
+  private boolean readIfUnchanged(long slot, long position, int maxBytes, Bytes out) {
     for (int start = out.length; memory.getAcquire(slot) < position; out.length = start) {
       int passesBefore = passes;
       long value = memory.getAcquire(slot + VALUE_AT);
-      memory.read(address(value), length(value), out);
+      memory.read(address(value), Math.min(length(value), maxBytes), out);
       VarHandle.acquireFence();
       if (memory.getAcquire(slot + VALUE_AT) == value && passes == passesBefore) {
         return memory.getAcquire(slot) < position;

@@ -152,7 +152,7 @@ public final class UndoLog {
   }
 
   /** Reads a cell's value at {@code position}, given its newest entry, which is not before that. */
-  void read(long newest, long position, Bytes out) {
+  void read(long newest, long position, int maxBytes, Bytes out) {
     long entry = newest;
     while (true) {
       long jump = log.get(entry + JUMP_AT);
@@ -160,7 +160,7 @@ public final class UndoLog {
       int length = length(entry);
       horizon.checkPosition(position);
       if (older < position) {
-        readValue(entry, length, out.clear());
+        readValue(entry, Math.min(length, maxBytes), out.clear());
         return;
       }
       entry = older;

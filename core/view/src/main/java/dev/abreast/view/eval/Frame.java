@@ -269,6 +269,14 @@ public class Frame implements GraphReader {
         : graph.edgeProperty(((EdgeRef) entity).edge(), name);
   }
 
+  /** As {@link Snapshot#vertexOutline}. */
+  final @Nullable Object outline(Entity entity, Name name) {
+    read(entity, name);
+    return entity instanceof VertexRef vertex
+        ? graph.vertexOutline(vertex.vertex(), name)
+        : graph.edgeOutline(((EdgeRef) entity).edge(), name);
+  }
+
   @Override
   public final @Nullable Object property(Entity entity, String name) {
     chargeFor(name);

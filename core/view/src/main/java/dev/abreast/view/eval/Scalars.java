@@ -38,7 +38,7 @@ public final class Scalars {
 
   private Scalars() {}
 
-  public static Scalar property(Scalar subject, String text) {
+  public static Scalar property(Scalar subject, String text, boolean isOutline) {
     if (text.equals(Entities.ID)) {
       return frame -> Entities.property(subject.eval(frame), text, frame);
     }
@@ -46,7 +46,9 @@ public final class Scalars {
     return frame -> {
       Object value = subject.eval(frame);
       return value instanceof Entity entity
-          ? frame.chargeFor(frame.property(entity, name))
+          ? (isOutline
+              ? frame.outline(entity, name)
+              : frame.chargeFor(frame.property(entity, name)))
           : Entities.property(value, text, frame);
     };
   }

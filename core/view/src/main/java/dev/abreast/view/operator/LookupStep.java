@@ -11,7 +11,9 @@ import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,7 +247,7 @@ public abstract class LookupStep extends StatefulStep {
 
   /** Such as "eta, due of each Load found", if any property of that kind is read. */
   final List<String> describeLoads(Load.Kind kind, String subject) {
-    List<String> names = new ArrayList<>();
+    Set<String> names = new LinkedHashSet<>();
     for (Load load : loads) {
       if (load.kind() == kind) {
         names.add(String.valueOf(load.name()));

@@ -44,6 +44,13 @@ sealed interface Binding {
       return step.offers.offer(load(name), flow::newSlot);
     }
 
+    /** The same, for a use that can't tell one text from another, or one list from another. */
+    int outline(String name) {
+      Load whole = load(name);
+      return step.offers.offer(
+          new Load(whole.kind(), whole.name(), whole.canChange()), flow::newSlot);
+    }
+
     Load load(String property) {
       if (kind == Kind.VERTEX && property.equals(Entities.ID)) {
         return new Load(Load.Kind.VERTEX_ID, null);

@@ -28,6 +28,9 @@ final class Clearance {
   /** What a probe may visit for each of many rows. */
   static final int PROBED_VISITS = 16;
 
+  /** A hop that visits no more than this for each row is taken to lead to one vertex. */
+  private static final double TO_ONE = 1.5;
+
   private final Permission permission;
   private final Flow flow;
 
@@ -42,15 +45,21 @@ final class Clearance {
   /** Each probe, by the EXISTS that stands for it among the conditions. */
   private final IdentityHashMap<Expr, Lookahead.Probe> probes = new IdentityHashMap<>();
 
+  /**
+   * The probes that are not made, since the plan's next move is their one hop and adds no rows.
+   * What would come after such a probe waits for that move, which saves a view the probe's state.
+   */
+  private final List<Lookahead.Probe> followed = new ArrayList<>();
+
   private Clearance(Permission permission, Set<Variable> pending, Flow flow) {
     this.permission = permission;
     this.pending = pending;
     this.flow = flow;
   }
 
-  static Clearance of(Clause.Match match, Flow flow) {
+  static Clearance of(Clause.Match match, Permission permission, Flow flow) {
     Set<Variable> unbound = MoveOrder.newVariables(match);
-    var clearance = new Clearance(Permission.of(match), new HashSet<>(unbound), flow);
+    var clearance = new Clearance(permission, new HashSet<>(unbound), flow);
     match.hops().forEach(hop -> clearance.pending.add(hop.edge()));
     clearance.permission.untrusted().stream()
         .filter(each -> !unbound.contains(each))
@@ -65,12 +74,22 @@ final class Clearance {
     return clearance;
   }
 
+  boolean isNeeded() {
+    return permission.isNeeded();
+  }
+
   /** The probes that a plan in this order needs and can afford, as further conditions. */
   List<Expr> lookAhead(Clause.Match match, MoveOrder.Chosen order) {
     List<Expr> tests = new ArrayList<>();
     for (var probe :
         new Lookahead(match, permission).probes(order.pending(), true, PROBED_VISITS)) {
-      if (MoveOrder.of(probe.pattern(), flow.draft).visits() <= probe.visits()) {
+      double visits = MoveOrder.of(probe.pattern(), flow.draft).visits();
+      if (visits > probe.visits()) {
+        continue;
+      }
+      if (visits <= TO_ONE && isNextMove(probe, order)) {
+        followed.add(probe);
+      } else {
         List<Clause> clauses = List.of(probe.pattern());
         Set<Variable> own = MoveOrder.newVariables(probe.pattern());
         Set<Variable> imports = new LinkedHashSet<>();
@@ -80,13 +99,28 @@ final class Clearance {
         Expr test = new Expr.Exists(new Block(List.copyOf(imports), clauses, List.of(), List.of()));
         probes.put(test, probe);
         tests.add(test);
-        probe.shields().stream()
-            .filter(each -> !pending.contains(each))
-            .sorted(Comparator.comparingInt(Variable::slot))
-            .forEach(doubtful::add);
       }
+      probe.shields().stream()
+          .filter(each -> !pending.contains(each))
+          .sorted(Comparator.comparingInt(Variable::slot))
+          .forEach(doubtful::add);
     }
     return tests;
+  }
+
+  private static boolean isNextMove(Lookahead.Probe probe, MoveOrder.Chosen order) {
+    int step = 0;
+    while (!Collections.disjoint(probe.after(), order.pending().get(step))) {
+      step++;
+    }
+    return order.moves().get(step) instanceof Move.Follow next
+        && next.hop().length() == null
+        && probe.pattern().hops().equals(List.of(next.hop()))
+        && probe.pattern().conditions().stream().noneMatch(Permission::isCostly);
+  }
+
+  private boolean isAhead(Lookahead.Probe followedProbe) {
+    return pending.contains(followedProbe.pattern().hops().getFirst().edge());
   }
 
   /** The pattern of the probe that a condition stands for, if it does. */
@@ -105,14 +139,24 @@ final class Clearance {
     Lookahead.Probe probe = probes.get(condition);
     Set<Variable> awaited = probe == null ? permission.waitsFor(condition) : probe.after();
     flow.draft.charge(awaited.size());
-    return indexed.contains(condition) || Collections.disjoint(pending, awaited);
+    return indexed.contains(condition)
+        || (Collections.disjoint(pending, awaited)
+            && followed.stream()
+                .noneMatch(each ->
+                    isAhead(each)
+                        && Collections.disjoint(pending, each.after())
+                        && rank(condition) > each.rank()));
   }
 
   int rank(Expr condition) {
     Lookahead.Probe probe = probes.get(condition);
-    return probe != null
-        ? probe.rank()
-        : indexed.contains(condition) ? 0 : permission.rank(condition);
+    if (probe != null) {
+      return probe.rank();
+    }
+    return followed.stream()
+        .filter(each -> each.pattern().conditions().contains(condition))
+        .mapToInt(Lookahead.Probe::rank)
+        .reduce(indexed.contains(condition) ? 0 : permission.rank(condition), Math::min);
   }
 
   /**
@@ -121,7 +165,7 @@ final class Clearance {
    */
   void useRange(Expr.Property property, List<Expr> conditions) {
     conditions.stream()
-        .filter(each -> isBound(each) && flow.draft.within(each).anyMatch(property::equals))
+        .filter(each -> isBound(each, property))
         .filter(each -> !Permission.isCostly(each))
         .forEach(indexed::add);
   }
@@ -134,7 +178,9 @@ final class Clearance {
    */
   void passed(List<Variable> found, List<Expr> untested) {
     if (permission.isNeeded()) {
-      found.stream().filter(each -> isDoubtful(each, untested)).forEach(doubtful::add);
+      found.stream()
+          .filter(each -> isDoubtful(each, untested) || isFoundEarly(each, untested))
+          .forEach(doubtful::add);
       for (Variable variable : doubtful) {
         if (flow.binding(variable) instanceof Binding.Found promise) {
           flow.bind(variable, new Binding.Stored(promise.value(), promise.kind()));
@@ -142,6 +188,15 @@ final class Clearance {
       }
       doubtful.removeIf(each -> !isDoubtful(each, untested));
     }
+  }
+
+  /**
+   * Whether it is bound ahead of some conditions, whose rejected rows should hold no more of it.
+   */
+  private boolean isFoundEarly(Variable variable, List<Expr> untested) {
+    return !untested.isEmpty()
+        && followed.stream()
+            .anyMatch(each -> MoveOrder.newVariables(each.pattern()).contains(variable));
   }
 
   /** Whether a condition reads a variable that the steps so far have not accepted. */
@@ -156,7 +211,11 @@ final class Clearance {
     Set<Variable> leading = permission.leadingTo(variable);
     flow.draft.charge((long) leading.size() + untested.size());
     return !Collections.disjoint(pending, leading)
-        || untested.stream().anyMatch(each -> guards(each, variable));
+        || untested.stream().anyMatch(each -> guards(each, variable))
+        || followed.stream()
+            .filter(each -> each.shields().contains(variable))
+            .anyMatch(each ->
+                isAhead(each) || !Collections.disjoint(untested, each.pattern().conditions()));
   }
 
   private boolean guards(Expr condition, Variable variable) {
@@ -166,12 +225,25 @@ final class Clearance {
         : probe.shields().contains(variable);
   }
 
-  private static boolean isBound(Expr condition) {
-    return switch (condition) {
-      case Expr.Binary(var operator, _, _) ->
-          Syntax.isOrder(operator) || operator == BinaryOperator.STARTS_WITH;
-      case Expr.Call call -> call.function() == ScalarFunction.WITHIN_BOX;
-      default -> false;
-    };
+  /** Whether it compares the property, or a distance from it, with what is not of its vertex. */
+  private boolean isBound(Expr condition, Expr.Property property) {
+    boolean compares =
+        switch (condition) {
+          case Expr.Binary(var operator, _, _) ->
+              Syntax.isOrder(operator) || operator == BinaryOperator.STARTS_WITH;
+          case Expr.Call call -> call.function() == ScalarFunction.WITHIN_BOX;
+          default -> false;
+        };
+    List<Expr> sides =
+        condition.children().stream()
+            .filter(side -> flow.draft.within(side).anyMatch(property.subject()::equals))
+            .toList();
+    return compares
+        && sides.size() == 1
+        && (sides.getFirst().equals(property)
+            || (sides.getFirst() instanceof Expr.Call call
+                && (call.function() == ScalarFunction.DISTANCE
+                    || call.function() == ScalarFunction.POINT)
+                && flow.draft.within(call).anyMatch(property::equals)));
   }
 }

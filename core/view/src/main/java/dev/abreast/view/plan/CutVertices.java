@@ -234,14 +234,13 @@ final class CutVertices {
     if (!mayReuseEdge && !hasAnchor && keepsOrder && !cutsPermission) {
       nodes.tail.add(new PatternVertex(vertex, true, null));
       List<Clause> head = new ArrayList<>(clauses.subList(0, index));
-      head.add(
-          new Clause.Match(match.stage(), nodes.head, hops.head, conditions.head, match.trusted()));
+      head.add(match.with(nodes.head, hops.head, conditions.head, match.trusted()));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
       List<Expr> trusted = new ArrayList<>(match.trusted());
       if (permission.isNeeded()) {
         trusted.add(vertex);
       }
-      tail.set(0, new Clause.Match(match.stage(), nodes.tail, hops.tail, conditions.tail, trusted));
+      tail.set(0, match.with(nodes.tail, hops.tail, conditions.tail, trusted));
       add(head, vertex, tail);
     }
   }

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -87,6 +88,14 @@ final class Expressions {
       case Expr.Reduce reduce -> reduce(reduce);
       case Expr.Subquery subquery -> Subqueries.value(subquery, flow);
     };
+  }
+
+  /** Compiles a condition. A flag may go before a permission, so no value's size may show in it. */
+  Code test(Expr condition) {
+    flow.flagged = flow.isGuarded ? Permission.flagged(condition) : null;
+    Code code = compile(condition).code();
+    flow.flagged = null;
+    return code;
   }
 
   /** The graph's number for the vertex or edge in a variable, or null if it holds no such thing. */
@@ -189,12 +198,13 @@ final class Expressions {
   private Typed property(Expr.Property property) {
     String name = property.name();
     boolean isId = name.equals(Entities.ID);
+    boolean isFlag = property.equals(flow.flagged);
     Binding binding =
         !isId && property.subject() instanceof Variable variable
             ? found(variable)
             : bindingOf(property.subject());
     if (binding instanceof Binding.Found found) {
-      return Typed.inSlot(found.property(name), Kind.PLAIN);
+      return Typed.inSlot(isFlag ? found.outline(name) : found.property(name), Kind.PLAIN);
     }
     Integer slot = binding instanceof Binding.Stored stored ? stored.properties().get(name) : null;
     if (slot != null) {
@@ -203,7 +213,7 @@ final class Expressions {
     Typed subject = compile(property.subject());
     Kind kind = subject.kind();
     Code code =
-        Code.over(Scalars.property(subject.scalar(), name), subject.code())
+        Code.over(Scalars.property(subject.scalar(), name, isFlag), subject.code())
             .failingIf(kind == Kind.PLAIN || kind == Kind.ANY)
             .trackedIf(kind != Kind.PLAIN && !(isId && kind == Kind.VERTEX));
     return new Typed(code, kind == Kind.ANY ? Kind.ANY : Kind.PLAIN);
@@ -289,7 +299,7 @@ final class Expressions {
 
   /** It fails only by an operand, if each is a boolean. */
   private Typed junction(Expr expr, boolean decisive) {
-    Code[] parts = expr.children().stream().map(part -> compile(part).code()).toArray(Code[]::new);
+    Code[] parts = expr.children().stream().map(this::test).toArray(Code[]::new);
     Scalar scalar =
         Scalars.junction(decisive, Arrays.stream(parts).map(Code::scalar).toArray(Scalar[]::new));
     boolean areBooleans = expr.children().stream().allMatch(Syntax::isBoolean);

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -64,11 +65,15 @@ final class Filters {
    * @param order that of its moves, or null if it is a probe, which has no probes of its own
    */
   static Filters of(
-      Clause.Match match, List<Expr> more, MoveOrder.@Nullable Chosen order, Flow flow) {
+      Clause.Match match,
+      Permission permission,
+      List<Expr> more,
+      MoveOrder.@Nullable Chosen order,
+      Flow flow) {
     List<Expr> conditions = new ArrayList<>(match.conditions());
     conditions.addAll(more);
     Set<Variable> unbound = MoveOrder.newVariables(match);
-    Clearance clearance = Clearance.of(match, flow);
+    Clearance clearance = Clearance.of(match, permission, flow);
     if (order != null) {
       conditions.addAll(clearance.lookAhead(match, order));
     }
@@ -249,7 +254,9 @@ final class Filters {
       return Subqueries.probe((Expr.Subquery) condition, probed, flow);
     }
     flow.answered = answered;
-    Code code = new Expressions(flow).compile(condition).code();
+    flow.isGuarded = clearance.isNeeded();
+    Code code = new Expressions(flow).test(condition);
+    flow.isGuarded = false;
     flow.answered = null;
     return code.failingIf(!Syntax.isBoolean(condition));
   }

@@ -46,6 +46,12 @@ final class Flow {
   /** While a condition is being compiled, the subqueries that its clause has run so far. */
   @Nullable Map<Expr, Typed> answered;
 
+  /** Whether a condition of a clause with a permission is being compiled. */
+  boolean isGuarded;
+
+  /** While a flag in such a condition is being compiled, the property that it asks about. */
+  Expr.@Nullable Property flagged;
+
   /** Whether a {@linkplain Derivations derived} value is being compiled. */
   boolean isDeriving;
 

@@ -41,7 +41,7 @@ record Grant(Expr condition, Clause.Match pattern, List<Variable> imports) {
             .map(each -> each.variable().equals(vertex) ? unbound(each, node) : each)
             .toList();
     List<Expr> trusted = inner.trusted().stream().filter(each -> !each.equals(vertex)).toList();
-    var pattern = new Clause.Match(inner.stage(), nodes, inner.hops(), inner.conditions(), trusted);
+    var pattern = inner.with(nodes, inner.hops(), inner.conditions(), trusted);
     MoveOrder.Chosen order = MoveOrder.of(pattern, draft);
     boolean isCheaper =
         order.visits() <= VISITS_PER_EXISTS * draft.statistics.vertices(node.label())

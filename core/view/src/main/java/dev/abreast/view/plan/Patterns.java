@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -44,7 +45,7 @@ final class Patterns {
   /** The handle of an edge that the match has taken, or a list of them. */
   private record Used(List<String> types, Code handles) {}
 
-  private Patterns(Clause.Match match, Flow flow, boolean looksAhead) {
+  private Patterns(Clause.Match match, Permission permission, Flow flow, boolean looksAhead) {
     this.match = match;
     this.flow = flow;
     this.expressions = new Expressions(flow);
@@ -54,18 +55,18 @@ final class Patterns {
         .forEach(node ->
             conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
     this.order = MoveOrder.of(match, flow.draft);
-    this.filters = Filters.of(match, conditions, looksAhead ? order : null, flow);
+    this.filters = Filters.of(match, permission, conditions, looksAhead ? order : null, flow);
   }
 
   static void plan(Clause.Match match, Flow flow) {
-    var patterns = new Patterns(match, flow, true);
+    var patterns = new Patterns(match, Permission.of(match), flow, true);
     patterns.plan();
     patterns.filters.raise();
   }
 
   /** Keeps a row for which a condition fails, and says whether one can. */
-  static boolean planLeniently(Clause.Match match, Flow flow) {
-    var patterns = new Patterns(match, flow, false);
+  static boolean planLeniently(Clause.Match match, Permission permission, Flow flow) {
+    var patterns = new Patterns(match, permission, flow, false);
     patterns.plan();
     return patterns.filters.canFail();
   }

@@ -102,8 +102,10 @@ public final class SearchRules {
         .roles()
         .forEach((variable, role) ->
             declare(variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
+    flow.isGuarded = !trusted.isEmpty();
     List<Condition> tests =
         Permission.of(search.tests(), trusted).ordered().stream().map(this::test).toList();
+    flow.isGuarded = false;
     SearchStep.Cost cost = search.cost() == null ? null : cost(search.cost(), edges);
     if (parts.stream().noneMatch(Expr.Subquery.class::isInstance)) {
       reads.removeIf(read -> compiled.stream().noneMatch(code -> code.reads().get(read.slot())));
@@ -155,7 +157,7 @@ public final class SearchRules {
     declared.forEach((variable, stored) ->
         flow.bind(
             variable, hasSubquery ? new Binding.Local(stored.slot(), stored.kind()) : stored));
-    compiled.add(new Expressions(flow).compile(expr).code());
+    compiled.add(new Expressions(flow).test(expr));
     return compiled.getLast();
   }
 

@@ -1,9 +1,11 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.operator.ForkStep;
@@ -38,7 +40,7 @@ final class Subqueries {
     var body = new Block(imports, distinct, List.of(vertex), List.of());
     Flow inner = flow.subquery(false);
     JoinStep join = open(body, "find what the permission accepts", flow, inner);
-    boolean canFail = Patterns.planLeniently(pattern, inner);
+    boolean canFail = Patterns.planLeniently(pattern, Permission.of(pattern), inner);
     new Clauses(inner).plan(distinct);
     export(new Clause.Apply(pattern.stage(), body, false), join, flow, inner);
     return canFail;
@@ -77,7 +79,7 @@ final class Subqueries {
   static Code probe(Expr.Subquery subquery, Clause.Match pattern, Flow flow) {
     Flow inner = flow.subquery(true);
     JoinStep join = open(subquery.body(), "look ahead to the permission", flow, inner);
-    var _ = Patterns.planLeniently(pattern, inner);
+    var _ = Patterns.planLeniently(pattern, Permission.ofProbe(pattern, Edition.NEWEST), inner);
     return outcome(subquery, join, flow, inner).code();
   }
 

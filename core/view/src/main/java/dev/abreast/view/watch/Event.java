@@ -36,6 +36,7 @@ public final class Event {
       for (int i = Math.min(count, REMEMBERED) - 1; i >= 0; i--) {
         if (known[2 * i] instanceof Load other
             && other.kind() == load.kind()
+            && other.isOutline() == load.isOutline()
             && Objects.equals(other.name(), load.name())) {
           return known[2 * i + 1];
         }

@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  * A value that a lookup reads from the vertex or edge that it finds.
  *
  * @param name the property, or the label or type to test for; else null
+ * @param isOutline whether a property is read as by {@link Snapshot#vertexOutline}
  */
-public record Load(Kind kind, @Nullable Name name) {
+public record Load(Kind kind, @Nullable Name name, boolean isOutline) {
+  public Load(Kind kind, @Nullable Name name) {
+    this(kind, name, false);
+  }
+
   /** What is read. Those of an edge come last. */
   public enum Kind {
     /** True, for a query that only asks whether anything was found. */
@@ -53,6 +58,11 @@ public record Load(Kind kind, @Nullable Name name) {
 
   /** With a cursor that stands on the edge, if there is one, the edge needn't be found again. */
   public @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
+    if (isOutline) {
+      return isOfEdge()
+          ? graph.edgeOutline(edge, requireNonNull(name))
+          : graph.vertexOutline(vertex, requireNonNull(name));
+    }
     return switch (kind) {
       case PRESENCE -> true;
       case VERTEX_HANDLE -> Integer.valueOf(vertex);
