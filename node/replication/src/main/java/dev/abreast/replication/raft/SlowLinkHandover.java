@@ -121,12 +121,18 @@ final class SlowLinkHandover {
       policy.reset();
     }
     List<Address> others = others();
+    // The pings also keep a firewall from forgetting the link on a quiet cluster.
+    long[] delays =
+        others.stream()
+            .filter(_ -> term != 0)
+            .mapToLong(voter -> ping(voter, now))
+            .sorted()
+            .toArray();
     // Of two voters, either would lead over the same link.
-    if (term == 0 || others.size() < 2) {
+    if (delays.length < 2) {
       policy.onFollowing();
       return;
     }
-    long[] delays = others.stream().mapToLong(voter -> ping(voter, now)).sorted().toArray();
     long delayNanos = delays[Peers.majorityOf(consensus.voters()) - 2];
     switch (policy.onSample(delayNanos, lateNanos)) {
       case STAY -> {}

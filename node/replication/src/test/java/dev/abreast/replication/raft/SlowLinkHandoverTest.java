@@ -51,6 +51,14 @@ class SlowLinkHandoverTest extends PlayedVotersTestBase {
     assertThat(leader.requests).noneMatch(asked -> asked.request() instanceof RaftMessages.Padding);
   }
 
+  @Test
+  void theLeaderOfTwoVotersKeepsItsLinkForEntriesInUse() throws Exception {
+    Played follower = play(1);
+    startAsLeader();
+
+    await(() -> follower.requests.stream().filter(asked -> isPing(asked.request())).count() > 3);
+  }
+
   /** Serves what has come: pings late, and probes as a voter on a fast link. */
   private static boolean isToldToStand(Played follower) {
     Asked asked = follower.requests.poll();
