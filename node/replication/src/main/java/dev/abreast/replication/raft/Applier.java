@@ -139,13 +139,12 @@ final class Applier extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    Capture state = machine.capture();
-    schedule.onCut(state.wholeBytes());
-    Thread thread =
-        DaemonThreads.named("checkpoint")
-            .newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
-    checkpointWriter = thread;
-    thread.start();
+    try {
+      startSaving(writer, machine.capture(), done);
+    } catch (RuntimeException | Error e) {
+      // JRaft would swallow it, and wait for this checkpoint for ever.
+      events.onFatal(e);
+    }
   }
 
   @Override
@@ -251,17 +250,37 @@ final class Applier extends StateMachineAdapter {
     }
   }
 
+  private void startSaving(SnapshotWriter writer, Capture state, Closure done) {
+    try {
+      schedule.onCut(state.wholeBytes());
+      Thread thread =
+          DaemonThreads.named("checkpoint")
+              .newThread(() -> done.run(save(writer.getCurrentMeta(), state)));
+      checkpointWriter = thread;
+      thread.start();
+    } catch (OutOfMemoryError e) {
+      // That is how the JVM says that the system allows no more threads just now.
+      state.close();
+      done.run(notWritten(e));
+    }
+  }
+
   private Status save(SnapshotMeta label, Capture state) {
     try (state) {
       snapshots.write(label, state, schedule);
       return Status.OK();
     } catch (IOException | RuntimeException e) {
-      if (!stopping) {
-        LOG.warn(
-            "Could not write a checkpoint, so the log grows until one succeeds: {}", e.toString());
-      }
-      // Any code but EIO, on which JRaft would stop the node.
-      return new Status(RaftError.EAGAIN, "the checkpoint was not written");
+      return notWritten(e);
     }
+  }
+
+  private Status notWritten(Throwable cause) {
+    if (!stopping) {
+      LOG.warn(
+          "Could not write a checkpoint, so the log grows until one succeeds: {}",
+          cause.toString());
+    }
+    // Any code but EIO, on which JRaft would stop the node.
+    return new Status(RaftError.EAGAIN, "the checkpoint was not written");
   }
 }

@@ -19,29 +19,42 @@ final class DaemonThreads {
   }
 
   /**
-   * A pool that starts a thread whenever none is idle, up to a bound, and drops tasks once it is
-   * shut down. Each voter has only a few requests open with another, so a full queue means that
-   * every thread has been stuck for minutes, and it stops the node.
+   * A pool that starts a thread whenever none is idle, up to a bound and if the system allows it,
+   * and drops tasks once it is shut down. Each voter has only a few requests open with another, so
+   * a full queue means that every thread has been stuck for minutes, and it stops the node.
    */
   static ThreadPoolExecutor onDemand(String job) {
     Backlog backlog = new Backlog();
-    return new ThreadPoolExecutor(
-        1,
-        MOST_THREADS,
-        60,
-        SECONDS,
-        backlog,
-        named(job),
-        (task, pool) -> {
-          if (pool.isShutdown()) {
-            return;
+    ThreadPoolExecutor threads =
+        new ThreadPoolExecutor(
+            1,
+            MOST_THREADS,
+            60,
+            SECONDS,
+            backlog,
+            named(job),
+            (task, pool) -> {
+              if (pool.isShutdown()) {
+                return;
+              }
+              backlog.put(task);
+              if (backlog.size() > MOST_WAITING) {
+                Fatal.escalate(
+                    new IllegalStateException("Raft's " + job + " threads are stuck: " + pool));
+              }
+            }) {
+          @Override
+          public void execute(Runnable task) {
+            try {
+              super.execute(task);
+            } catch (OutOfMemoryError noThread) {
+              // JRaft would swallow it, and the task would be lost. One thread is always there.
+              getRejectedExecutionHandler().rejectedExecution(task, this);
+            }
           }
-          backlog.put(task);
-          if (backlog.size() > MOST_WAITING) {
-            Fatal.escalate(
-                new IllegalStateException("Raft's " + job + " threads are stuck: " + pool));
-          }
-        });
+        };
+    threads.prestartCoreThread();
+    return threads;
   }
 
   /** Refuses a task that no thread is waiting for, which makes the pool grow before it queues. */

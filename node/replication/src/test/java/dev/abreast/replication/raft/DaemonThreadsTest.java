@@ -1,7 +1,9 @@
 package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,6 +27,25 @@ class DaemonThreadsTest {
       done.await();
 
       assertThat(threads).isEqualTo(DaemonThreads.MOST_THREADS);
+    }
+  }
+
+  @Test
+  void aTaskForWhichNoThreadCanStartWaitsItsTurn() {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    try (ThreadPoolExecutor pool = DaemonThreads.onDemand("test")) {
+      pool.setThreadFactory(_ -> {
+        throw new OutOfMemoryError("unable to create native thread");
+      });
+      try {
+        assertThatNoException().isThrownBy(() -> pool.execute(released::join));
+        assertThatNoException().isThrownBy(() -> pool.execute(() -> done.complete(null)));
+      } finally {
+        released.complete(null);
+      }
+
+      assertThat(done).succeedsWithin(Duration.ofSeconds(30));
     }
   }
 }

@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -338,6 +339,10 @@ abstract class PlayedVotersTestBase {
     volatile CompletableFuture<Void> mayGoOn = CompletableFuture.completedFuture(null);
     volatile byte[] loaded;
     volatile int level = 1;
+    volatile Supplier<Capture> captures =
+        () -> {
+          throw new AssertionError("no checkpoint is due");
+        };
 
     /** What a leader says when it is asked for its epoch through the feed. 0 is no answer. */
     volatile long leadersEpoch;
@@ -385,7 +390,7 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public Capture capture() {
-      throw new AssertionError("no checkpoint is due");
+      return captures.get();
     }
 
     @Override
