@@ -31,6 +31,26 @@ class FollowLargeTest extends WithDatabase {
     awaitRows(follow(), DOCS, "[[0]]");
   }
 
+  @Test
+  void wideRowsAreCopiedInASmallHeap() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs SELECT generate_series(1, 400), repeat('x', 200000)\
+        """);
+    Program follower =
+        shell.start(
+            "env",
+            "ABREAST_JAVA_OPTS=-Xmx64m",
+            Shell.LAUNCHER,
+            "follow",
+            database.url,
+            url,
+            "--in-steps");
+    awaitRows(follower, DOCS, "[[400]]");
+  }
+
   /** A lock holds the audit back until the node is paused, so that its count is the slow read. */
   @Test
   void theCountOfATableMayOutlastTheTimeout() throws Exception {

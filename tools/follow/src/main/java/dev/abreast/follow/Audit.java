@@ -280,9 +280,7 @@ final class Audit implements RowChanges {
 
   private void compareWithGraph(Table table, Object key, @Nullable Object[] row) {
     page.put(key, row);
-    for (Object value : row) {
-      pageChars += value instanceof String text ? text.length() : 0;
-    }
+    pageChars += Table.chars(row);
     if (page.size() == GraphReader.PAGE_IDS || pageChars > PAGE_CHARS) {
       comparePage(table);
     }

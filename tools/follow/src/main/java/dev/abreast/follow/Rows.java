@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
   private static final int FETCH_ROWS = 1000;
 
+  /** A fetch takes fewer rows if so many of the widest so far would pass this. */
+  private static final int FETCH_CHARS = 8 << 20;
+
   private Rows() {}
 
   static long count(Connection connection, String source) throws SQLException {
@@ -66,16 +69,19 @@ final class Rows {
         "SELECT %s FROM %s".formatted(String.join(", ", names), Slot.only(table.relation))
             + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setFetchSize(FETCH_ROWS);
+      statement.setFetchSize(1);
       for (int i = 0; i < parameters.size(); i++) {
         statement.setObject(i + 1, parameters.get(i), Types.OTHER);
       }
       try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
-        while (result.next()) {
+        long widest = 1;
+        for (long count = 1; result.next(); count++) {
           @Nullable Object[] row = new @Nullable Object[names.size()];
           for (int i = 0; i < row.length; i++) {
             row[i] = result.getString(i + 1);
           }
+          widest = Math.max(widest, Table.chars(row));
+          result.setFetchSize(Math.clamp(Math.min(count, FETCH_CHARS / widest), 1, FETCH_ROWS));
           out.accept(row);
         }
       }

@@ -157,11 +157,15 @@ final class Table {
 
   /** Whether a row may have values that must be shortened. */
   static boolean isLarge(@Nullable Object[] row) {
+    return chars(row) > SMALL_CHARS;
+  }
+
+  static long chars(@Nullable Object[] row) {
     long chars = 0;
     for (Object value : row) {
       chars += value instanceof String text ? text.length() : 0;
     }
-    return chars > SMALL_CHARS;
+    return chars;
   }
 
   /** Shortens the largest values, until all fit one vertex or edge. */
