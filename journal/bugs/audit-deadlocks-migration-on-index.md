@@ -20,7 +20,7 @@ A short wait never makes an automatic vacuum give way, which could hold up the p
 
 ## Test
 
-`FollowLocksTest`. It replaces a test that passed without its fix.
+`FollowLocksTest`. It replaces a test that passed without its fix. `FollowLinkTest.aCancelAndALockAreWaitedOut` looked for one wait of a second, and now looks for two waits a second apart.
 
 ## Cost
 

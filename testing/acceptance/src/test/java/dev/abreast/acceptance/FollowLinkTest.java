@@ -68,9 +68,12 @@ class FollowLinkTest extends WithDatabase {
       statement.execute("ALTER ROLE app SET lock_timeout = '100ms'");
       statement.execute("BEGIN; LOCK rest");
       database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
-      String waiting =
-          "SELECT count(*) > 0 FROM pg_locks WHERE waitstart < now() - interval '1 second'";
-      Shell.await(() -> database.value(waiting).equals("t") || !follower.process().isAlive());
+      // Its waits are short, so this looks for one that begins over a second after another.
+      String waiting = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
+      for (int waits = 0; waits < 2; waits++) {
+        Thread.sleep(1000);
+        Shell.await(() -> database.value(waiting).equals("t") || !follower.process().isAlive());
+      }
     }
     expectFollowing(follower);
   }

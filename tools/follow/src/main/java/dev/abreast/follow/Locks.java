@@ -58,7 +58,7 @@ final class Locks {
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;"
             + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot))
             + forEach(tables, "LOCK %s IN ACCESS SHARE MODE;")
-            + forEach(tables, "SELECT FROM %s LIMIT 0;");
+            + forEach(tables, "TABLE %s LIMIT 0;");
     connection.setAutoCommit(false);
     while (!tryInTransaction(connection, sql)) {
       LockSupport.parkNanos(PAUSE_NANOS);
