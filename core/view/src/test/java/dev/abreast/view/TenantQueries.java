@@ -110,6 +110,18 @@ final class TenantQueries {
           new Form("MATCH " + NEAR + ", (u)-[:WORKS_FOR]->(c:Carrier {name: 'admins'})", CHOSEN),
           new Form("MATCH " + NEAR + "-[:FOR]->(c:Carrier {name: $auth.carrier})", ""),
           new Form("MATCH " + NEAR + "-[:FOR]->(c {region: $auth.sub, active: true})", CHOSEN),
+          new Form("MATCH LOAD-[:AT]->(d) MATCH " + ME + "-[:MAY_SEE]->(d) WITH l", ""),
+          new Form("MATCH LOAD<-[:OWNS]-(c) WITH l, c WHERE c.id = $auth.carrier WITH l", ""),
+          new Form("MATCH LOAD WITH l, " + OWN + " AS ok WHERE ok WITH l", ""),
+          new Form(
+              "MATCH LOAD CALL (l) { MATCH " + ME + "-[:MAY_SEE]->()<-[:AT]-(l) RETURN u } WITH l",
+              ""),
+          new Form(
+              "MATCH LOAD WITH collect(l) AS ls UNWIND [l IN ls TESTS] AS l",
+              "l.carrier = $auth.carrier"),
+          new Form(
+              "MATCH LOAD WITH l AS k WHERE any(l IN [k] TESTS) WITH k AS l",
+              "l.carrier = $auth.carrier"),
           new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND FLAG AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),

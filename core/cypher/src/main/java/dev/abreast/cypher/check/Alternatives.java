@@ -69,7 +69,7 @@ final class Alternatives {
   }
 
   /** An AND under an OR is evaluated in order, so its operands go by their roles. */
-  private static Expr inOrder(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
+  static Expr inOrder(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
     Stream<Expr> operands = test.children().stream().map(each -> inOrder(each, roles, flags));
     return switch (test) {
       case Expr.Or _ -> new Expr.Or(operands.toList());

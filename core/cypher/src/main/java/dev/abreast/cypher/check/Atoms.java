@@ -198,7 +198,8 @@ final class Atoms {
             ? new Literal(true)
             : checker.expressions.condition(syntax.where().expression(), loop.inside());
     Expr result = syntax.value == null ? loop.element() : value(syntax.value, loop.inside());
-    return new Expr.Comprehension(loop.element(), loop.list(), filter, result);
+    return new Expr.Comprehension(
+        loop.element(), loop.list(), checker.trust.inComprehension(filter, loop.element()), result);
   }
 
   private Expr quantified(QuantifierAtomContext syntax, Scope scope) {
@@ -207,7 +208,9 @@ final class Atoms {
         Quantifier.valueOf(syntax.getStart().getText().toUpperCase(Locale.ROOT)),
         loop.element(),
         loop.list(),
-        checker.expressions.condition(syntax.where().expression(), loop.inside()));
+        checker.trust.inLoop(
+            checker.expressions.condition(syntax.where().expression(), loop.inside()),
+            loop.element()));
   }
 
   private Expr reduce(ReduceAtomContext syntax, Scope scope) {

@@ -105,10 +105,42 @@ final class Trust {
     return alternatives.withPermissions(
         conditions,
         test -> role(test, sources),
-        test ->
-            Permission.isFlag(test)
-                && role(test, sources) == Alternatives.Role.FIXED
-                && Collections.disjoint(Parts.freeVariables(test), named));
+        test -> isFlag(test, sources) && Collections.disjoint(Parts.freeVariables(test), named));
+  }
+
+  /** The WHERE of a loop over a list, which is evaluated in order, with its permission first. */
+  Expr inLoop(Expr test, Variable element) {
+    Set<Expr> sources = sourcesInLoop(test, element);
+    return sources.isEmpty()
+        ? test
+        : Alternatives.inOrder(
+            claimsFirst(test), each -> role(each, sources), each -> isFlag(each, sources));
+  }
+
+  /** The same where null counts as false, so that a permission which gives null ends the test. */
+  Expr inComprehension(Expr filter, Variable element) {
+    Set<Expr> sources = sourcesInLoop(filter, element);
+    Expr ordered = inLoop(filter, element);
+    if (sources.isEmpty() || !(ordered instanceof Expr.And(var operands))) {
+      return ordered;
+    }
+    return new Expr.And(
+        operands.stream()
+            .map(each ->
+                Parts.inputs(each).stream().anyMatch(sources::contains)
+                    ? new Expr.Coalesce(List.of(each, new Expr.Literal(false)))
+                    : each)
+            .toList());
+  }
+
+  private Set<Expr> sourcesInLoop(Expr test, Variable element) {
+    return checker.edition.atLeast(Edition.FOURTH)
+        ? Set.copyOf(among(Parts.of(test), element.slot()))
+        : Set.of();
+  }
+
+  private boolean isFlag(Expr test, Set<Expr> sources) {
+    return Permission.isFlag(test) && role(test, sources) == Alternatives.Role.FIXED;
   }
 
   private Alternatives.Role role(Expr test, Set<Expr> sources) {

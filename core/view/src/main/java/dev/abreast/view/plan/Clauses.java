@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.view.eval.Assignments.Assignment;
@@ -20,6 +21,7 @@ import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.UnwindStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,9 @@ final class Clauses {
 
   void plan(List<Clause> clauses) {
     for (Clause clause : clauses) {
+      if (checksPermission(clause)) {
+        flow.forgetLookups(variable -> !flow.accepted.contains(variable));
+      }
       switch (clause) {
         case Clause.Match match -> Patterns.plan(match, flow);
         case Clause.Filter filter -> filter(filter);
@@ -47,6 +52,35 @@ final class Clauses {
         case Clause.Apply apply -> Subqueries.apply(apply, flow);
         case Clause.Union union -> union(union);
       }
+      noteAccepted(clause);
+    }
+  }
+
+  /**
+   * Whether it may reject rows as another tenant's. What later clauses want of those, named here or
+   * not, must then not be read or computed by an earlier lookup.
+   */
+  private static boolean checksPermission(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match -> !match.trusted().isEmpty();
+      case Clause.Filter filter -> !filter.trusted().isEmpty();
+      case Clause.Apply apply ->
+          !apply.optional() && apply.body().clauses().stream().anyMatch(Clauses::checksPermission);
+      case Clause.Union union ->
+          union.branches().stream()
+              .anyMatch(branch -> branch.clauses().stream().anyMatch(Clauses::checksPermission));
+      default -> false;
+    };
+  }
+
+  private void noteAccepted(Clause clause) {
+    Set<Expr> accepted = flow.accepted;
+    if (clause instanceof Clause.Match match && checksPermission(match)) {
+      accepted.addAll(Reach.from(match.trusted()::contains, match.hops(), match.conditions()));
+    } else if (clause instanceof Clause.Let let) {
+      let.bindings().stream()
+          .filter(each -> each.value() instanceof Variable && accepted.contains(each.value()))
+          .forEach(each -> accepted.add(each.variable()));
     }
   }
 

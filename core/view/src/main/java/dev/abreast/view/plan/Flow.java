@@ -14,9 +14,12 @@ import dev.abreast.view.operator.Step;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How far the planning of one block has come: the steps to go on from, and the variables. */
@@ -55,6 +58,9 @@ final class Flow {
   /** Whether a {@linkplain Derivations derived} value is being compiled. */
   boolean isDeriving;
 
+  /** The variables that a pattern of this block, or of one around it, has tied to the claims. */
+  final Set<Expr> accepted = new HashSet<>();
+
   /** The lookups that run in this block's scope. */
   final List<LookupStep> lookups;
 
@@ -82,6 +88,7 @@ final class Flow {
   private Flow(Flow outer, int scope, int errorScope) {
     this.draft = outer.draft;
     this.outer = outer;
+    accepted.addAll(outer.accepted);
     this.depth = outer.depth + 1;
     this.scope = scope;
     this.errorScope = errorScope;
@@ -170,6 +177,15 @@ final class Flow {
 
   void bind(Variable variable, Binding binding) {
     bindings.put(variable, binding);
+  }
+
+  /** Makes some variables plain values, so that what is wanted of them later takes a new visit. */
+  void forgetLookups(Predicate<Variable> which) {
+    draft.charge(bindings.size());
+    bindings.replaceAll((variable, binding) ->
+        binding instanceof Binding.Found found && which.test(variable)
+            ? new Binding.Stored(found.value(), found.kind())
+            : binding);
   }
 
   /**

@@ -49,6 +49,9 @@ final class Subqueries {
   private static void export(Clause.Apply apply, JoinStep join, Flow flow, Flow inner) {
     for (Variable column : apply.body().columns()) {
       flow.bind(column, exported(column, apply, inner));
+      if (inner.accepted.contains(column)) {
+        flow.accepted.add(column);
+      }
     }
     join.setYields(new Yields.Rows(apply.optional()));
     close(join, flow, inner);
