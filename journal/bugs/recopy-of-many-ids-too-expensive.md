@@ -10,7 +10,7 @@ With a million keys that share 200 characters, `--recopy --in-steps` exits with 
 
 ## Cause
 
-The query that lists the old vertices in pages, in the order of their ids, passes its steps. Why is not known.
+The query that lists the old vertices in pages, in the order of their ids, passes its limits. By reading: an index tells strings apart by their first 128 characters, so to the index all these ids tie, and each page must look at every one. That fits a run in which 30 shared characters passed.
 
 ## Fix
 
