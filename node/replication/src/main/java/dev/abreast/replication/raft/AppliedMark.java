@@ -53,7 +53,9 @@ final class AppliedMark implements Closeable {
       ByteBuffer fields = FORMAT.readHeader(file, saved, 0);
       index = fields.getLong();
       if (UTF_8.decode(fields).toString().equals(boot) && index == UNKNOWN) {
-        index = Disk.read(file, saved, ByteBuffer.allocate(Long.BYTES), INDEX_AT).getLong();
+        long raised = Disk.read(file, saved, ByteBuffer.allocate(Long.BYTES), INDEX_AT).getLong();
+        // Only an entry unseals the header, and the first has index 1.
+        index = raised > 0 ? raised : UNKNOWN;
       }
     } catch (NoSuchFileException | DamagedFileException e) {
       index = UNKNOWN;
@@ -64,7 +66,7 @@ final class AppliedMark implements Closeable {
     return index;
   }
 
-  /** The file is out of date, so nothing is known. */
+  /** The file is out of date or damaged, so nothing is known. */
   synchronized void distrust() {
     index = UNKNOWN;
   }

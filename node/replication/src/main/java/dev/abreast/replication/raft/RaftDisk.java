@@ -51,10 +51,11 @@ final class RaftDisk implements Closeable {
     log = new SegmentLog(files, scan, onFatal);
     vote = openVote(folder);
     appliedMark = new AppliedMark(files);
-    if (scan.isPastEnd()) {
+    witness = new Witness(files);
+    // The mark is raised first, but only the witness has a checksum.
+    if (scan.isPastEnd() || appliedMark.index() < witness.entry().index()) {
       appliedMark.distrust();
     }
-    witness = new Witness(files);
     if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {
       LOG.warn("{}. The files before it and the log hold all that it did.", checkpointDamage);
       checkpointDamage = null;

@@ -1,8 +1,11 @@
 package dev.abreast.replication.raft;
 
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +31,19 @@ class AppliedMarkTest {
       assertThat(seenIn("second")).isEqualTo(AppliedMark.UNKNOWN);
     }
     assertThat(seenIn("second")).isEqualTo(7);
+  }
+
+  @Test
+  void aRaisedMarkThatReadsAsZeroIsUnknown() throws IOException {
+    try (AppliedMark mark = new AppliedMark(folder, "first")) {
+      mark.start(3);
+      mark.raise(7);
+      try (FileChannel file = FileChannel.open(folder.resolve("applied"), WRITE)) {
+        file.write(ByteBuffer.allocate(Long.BYTES), 512);
+      }
+
+      assertThat(seenIn("first")).isEqualTo(AppliedMark.UNKNOWN);
+    }
   }
 
   @Test

@@ -68,6 +68,16 @@ class UnfoundedSetAsideTest extends VotersTestBase {
   }
 
   @Test
+  void aMarkBelowWhatTheWitnessSawIsNoProof() throws IOException {
+    node.start();
+    voters.commit(1, 10);
+    node.stop();
+    putBack("raft/applied");
+
+    assertThatIOException().isThrownBy(this::setAside).withMessageContaining("can't prove");
+  }
+
+  @Test
   void anOperatorMayStillAcceptTheLoss() throws IOException {
     long entry;
     try (DataFolder folder = DataFolder.open(node.path);
