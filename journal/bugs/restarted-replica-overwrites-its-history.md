@@ -23,3 +23,9 @@ It does so whenever a node says that its history differs, unless its graph is em
 ## Cost
 
 Such a replica keeps a second set of files until they are deleted.
+
+## What is left
+
+A parent can check a replica's digest only at a revision that its ring of recent blocks still reaches. No node keeps older digests, and a
+digest says nothing of the ones before it. Setting the files aside at every copy would double the disk of each replica that was merely down.
+So `docs/failures.md` states the limit.
