@@ -27,6 +27,11 @@ record Membership(List<Address> voters, List<Address> outgoing) {
     return outgoing.isEmpty() ? voters : voters.stream().filter(outgoing::contains).toList();
   }
 
+  /** Those who no longer vote once the change that is under way has ended. */
+  List<Address> leaving() {
+    return outgoing.stream().filter(voter -> !voters.contains(voter)).toList();
+  }
+
   List<Address> everyone() {
     return Stream.concat(voters.stream(), outgoing.stream()).distinct().toList();
   }

@@ -41,7 +41,7 @@ final class Peers {
 
   /** Reads what {@link #list} wrote. */
   static List<Address> parseList(String text) {
-    return parse(List.of(text.split(",", -1)));
+    return text.isEmpty() ? List.of() : parse(List.of(text.split(",", -1)));
   }
 
   static int majorityOf(Collection<Address> voters) {

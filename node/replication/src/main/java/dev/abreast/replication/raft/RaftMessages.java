@@ -279,6 +279,7 @@ final class RaftMessages {
     out.writeInt(status.quorum());
     out.writeLong(status.epoch());
     out.writeLong(status.agreedMillis());
+    out.writeUTF(Peers.list(status.leaving()));
   }
 
   private static VoterStatus readStatus(DataInputStream in) throws IOException {
@@ -300,6 +301,7 @@ final class RaftMessages {
             : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
         in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
         in.available() > 0 ? in.readLong() : 0,
-        in.available() > 0 ? in.readLong() : 0);
+        in.available() > 0 ? in.readLong() : 0,
+        in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of());
   }
 }

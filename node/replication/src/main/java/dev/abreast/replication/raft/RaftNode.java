@@ -348,7 +348,8 @@ public final class RaftNode implements AutoCloseable {
         machine.capabilities(),
         Peers.majorityOf(members.staying()),
         config.folder().epoch(),
-        clock.agreedMillis());
+        clock.agreedMillis(),
+        members.leaving());
   }
 
   /** Tells the operator and the machine what has changed. */

@@ -96,7 +96,7 @@ final class RestartRules {
     }
     Stuck stuck =
         second.values().stream().anyMatch(VoterStatus::showsHistory)
-            ? lostMajority(voters, second)
+            ? lostMajority(highest, second)
             : disagreement(voters, second);
     if (stuck == null && !clusters.isEmpty() && highest.position().equals(LogPosition.NONE)) {
       // Voters count as whole from the founding, before they have copied the first checkpoint.
@@ -139,6 +139,15 @@ final class RestartRules {
             .filter(status -> status != null && !status.whole())
             .count();
     return highest.quorum() - emptied <= Math.max(1, (configured.size() - 1) / 2);
+  }
+
+  /** A removal that the longest log has begun may have ended, and left the rest to decide alone. */
+  private static @Nullable Stuck lostMajority(
+      VoterStatus highest, Map<Address, VoterStatus> heard) {
+    Stuck stuck = lostMajority(highest.voters(), heard);
+    List<Address> remaining =
+        highest.voters().stream().filter(voter -> !highest.leaving().contains(voter)).toList();
+    return stuck != null ? stuck : lostMajority(remaining, heard);
   }
 
   private static @Nullable Stuck lostMajority(

@@ -204,11 +204,12 @@ final class RunningRaft {
       // JRaft sees that a newcomer has caught up only in its answer to an append.
       var _ = barrier();
     }
-    if (leadingTerm != 0
+    long term = leadingTerm;
+    if (term != 0
         && disk.log().flushingNanos() > STALLED_DISK_NANOS
         && applier.applied().index() > disk.position().index()) {
       LOG.warn("This disk has stalled while the other voters' go on, so one of them will lead.");
-      var _ = handOver();
+      resign(term);
     }
     // A checkpoint of a replay that has gone wrong would take the place of the log.
     if (!applier.applied().isBelow(disk.witness().entry())) {

@@ -32,8 +32,7 @@ record SetAsideMark(long index, long applied, List<Address> voters) {
       ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
       long index = fields.getLong();
       long appliedThen = fields.getLong();
-      List<Address> voters =
-          fields.hasRemaining() ? Peers.parseList(UTF_8.decode(fields).toString()) : List.of();
+      List<Address> voters = Peers.parseList(UTF_8.decode(fields).toString());
       // A release that knows no marks may have applied more since.
       long applied = new AppliedMark(RaftDisk.filesOf(folder)).index();
       return applied == appliedThen || applied == AppliedMark.UNKNOWN

@@ -17,6 +17,7 @@ import java.util.List;
  *     the cluster has one voter, and even while it has several
  * @param agreedMillis the present time by the last {@linkplain ClusterClock agreement} that it
  *     knows of, or 0 if it knows of none or doesn't say
+ * @param leaving those of its voters whose removal its log has begun and not ended, if it says
  */
 record VoterStatus(
     long nonce,
@@ -29,7 +30,8 @@ record VoterStatus(
     Capabilities capabilities,
     int quorum,
     long epoch,
-    long agreedMillis) {
+    long agreedMillis,
+    List<Address> leaving) {
 
   /**
    * Whether its log names a single voter, though the other has known several since. That voter
@@ -55,7 +57,8 @@ record VoterStatus(
         capabilities,
         quorum,
         found,
-        agreedMillis);
+        agreedMillis,
+        leaving);
   }
 
   /** Whether it holds commits, or held some and has lost them. */

@@ -154,7 +154,8 @@ abstract class PlayedVotersTestBase {
           Capabilities.UNREPORTED,
           Peers.majorityOf(voters),
           epoch,
-          0);
+          0,
+          List.of());
     }
 
     void awaitRounds(int count) throws InterruptedException {

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Whom voter {@code a} must hear when its list differs from the log's. Each letter is a voter. */
+/** What voter {@code a} makes of the others' answers. Each letter is a voter. */
 class RestartRulesTest {
   @ParameterizedTest
   @CsvSource({
@@ -37,6 +37,42 @@ class RestartRulesTest {
   void configuredVotersAreAskedIfAMinorityCouldHideAChange(
       String configured, String logged, String outgoing, String emptied, String unheard) {
     Membership members = new Membership(voters(logged), voters(outgoing));
+    Map<Address, VoterStatus> answers = answers(members, emptied);
+
+    var lists = Stream.of(configured.split("/", -1)).map(RestartRulesTest::voters).toList();
+    var verdict = RestartRules.judge(voters("a").getFirst(), lists, answers, answers);
+
+    if (unheard.isEmpty()) {
+      assertThat(verdict).isInstanceOf(RestartRules.Admit.class);
+    } else {
+      assertThat(verdict).isEqualTo(new RestartRules.Unheard(voters(unheard), members.everyone()));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The removal may have ended, and then those that stay decided alone.
+    "abc, abcd, bc, true",
+    "abcde, abcdef, bcd, true",
+    "b, ab, b, true",
+    // Each of these leaves a voter in every quorum.
+    "abc, abcd, bd, false",
+    "ab, abc, b, false",
+    "abcd, abc, bd, false",
+    "ab, a, b, false",
+  })
+  void aVoterThatIsLeavingDoesNotMakeUpForALostMajority(
+      String logged, String outgoing, String emptied, boolean isLost) {
+    Membership members = new Membership(voters(logged), voters(outgoing));
+    Map<Address, VoterStatus> answers = answers(members, emptied);
+
+    var verdict =
+        RestartRules.judge(voters("a").getFirst(), List.of(members.everyone()), answers, answers);
+
+    assertThat(verdict).isInstanceOf(isLost ? RestartRules.Stuck.class : RestartRules.Admit.class);
+  }
+
+  private static Map<Address, VoterStatus> answers(Membership members, String emptied) {
     Map<Address, VoterStatus> answers = new HashMap<>();
     for (Address voter : members.everyone()) {
       answers.put(
@@ -52,17 +88,10 @@ class RestartRulesTest {
               Capabilities.UNREPORTED,
               Peers.majorityOf(members.staying()),
               2,
-              0));
+              0,
+              members.leaving()));
     }
-
-    var lists = Stream.of(configured.split("/", -1)).map(RestartRulesTest::voters).toList();
-    var verdict = RestartRules.judge(voters("a").getFirst(), lists, answers, answers);
-
-    if (unheard.isEmpty()) {
-      assertThat(verdict).isInstanceOf(RestartRules.Admit.class);
-    } else {
-      assertThat(verdict).isEqualTo(new RestartRules.Unheard(voters(unheard), members.everyone()));
-    }
+    return answers;
   }
 
   private static List<Address> voters(String letters) {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -196,6 +197,56 @@ class VoterChangeTest extends PlayedVotersTestBase {
         first.send(first.transport, new JraftOverrides(self, null).orderToStand(1)).join();
 
     assertThat(answer).isInstanceOf(ErrorResponse.class);
+  }
+
+  @Test
+  void aVoterSaysWhoIsLeaving() throws Exception {
+    startInANewCluster();
+    Entry leaving = Entry.voters(1, List.of(self, first.address), everyone());
+    assertThat(first.appends(1, LogPosition.NONE, 0, List.of(leaving))).isTrue();
+
+    var status = (VoterStatus) first.send(first.transport, RaftMessages.Ask.STATUS).join();
+
+    assertThat(status.leaving()).containsExactly(second.address);
+  }
+
+  @Test
+  void aLeaderWhoseDiskStallsWhileItAddsAVoterGivesUpTheLead() throws Exception {
+    startAsLeader();
+    Played newcomer = newcomer();
+    // It stays alive, and never says where its log ends.
+    newcomer.obeys =
+        request ->
+            request instanceof RaftMessages.Welcome
+                || (isHeartbeat(request) && !((AppendEntriesRequest) request).hasData());
+    CompletableFuture<Void> added = add(newcomer);
+    newcomer.await(AppendEntriesRequest.class::isInstance);
+    first.requests.clear();
+
+    CompletableFuture<Segment> stall = stallTheLog();
+    try {
+      await(added::isDone);
+    } finally {
+      stall.completeExceptionally(new IOException("no spare"));
+    }
+
+    assertThat(added).isCompletedExceptionally();
+    first.await(request -> isVote(request, true));
+  }
+
+  /** Has the next append wait for a new segment, until the future fails. */
+  private CompletableFuture<Segment> stallTheLog() throws ReflectiveOperationException {
+    SegmentLog log = ((RaftDisk) field(RaftNode.class, "disk").get(node)).log();
+    CompletableFuture<Segment> spare = new CompletableFuture<>();
+    field(SegmentLog.class, "spare").set(log, spare);
+    field(SegmentLog.class, "open").set(log, null);
+    return spare;
+  }
+
+  private static Field field(Class<?> owner, String name) throws NoSuchFieldException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   /** A new leader changes no voter until its first entry has committed, so it is asked again. */
