@@ -15,10 +15,11 @@ Only the conditions of a clause were put in order. Those of a loop were tested a
 ## Fix
 
 The checker orders the `AND`s in the `WHERE` of a comprehension or a quantifier as it does those under an `OR`. In a comprehension, a permission that gives null ends the test too. A quantifier has to go on, since null and false differ there.
+A clause's `NOT (filter OR notMine)` had the same fault, and is now split into two conditions.
 
 ## Test
 
-Two more forms in the view module's `TenantsTest`.
+Three more forms in the view module's `TenantsTest`.
 
 ## Cost
 

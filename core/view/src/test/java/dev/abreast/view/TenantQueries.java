@@ -122,6 +122,7 @@ final class TenantQueries {
           new Form(
               "MATCH LOAD WITH l AS k WHERE any(l IN [k] TESTS) WITH k AS l",
               "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD", "NOT (NOT (FILTER) OR l.carrier <> $auth.carrier)"),
           new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND FLAG AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root')"),

@@ -9,6 +9,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.UnaryOperator;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -88,7 +89,8 @@ final class Trust {
 
   /** The conditions of a clause, written so that a permission under an OR can go first. */
   private List<Expr> prepared(List<Expr> written, List<Expr> trusted) {
-    List<Expr> conditions = written.stream().map(this::claimsFirst).toList();
+    List<Expr> conditions =
+        written.stream().flatMap(each -> split(each, trusted)).map(this::claimsFirst).toList();
     if (!checker.edition.atLeast(Edition.THIRD)) {
       return conditions;
     }
@@ -106,6 +108,16 @@ final class Trust {
         conditions,
         test -> role(test, sources),
         test -> isFlag(test, sources) && Collections.disjoint(Parts.freeVariables(test), named));
+  }
+
+  /** {@code NOT (a OR b)} is two conditions, of which one may be the permission. */
+  private Stream<Expr> split(Expr condition, List<Expr> trusted) {
+    return checker.edition.atLeast(Edition.FOURTH)
+            && condition instanceof Expr.Unary(var operator, Expr.Or(var operands))
+            && operator == UnaryOperator.NOT
+            && Parts.of(condition).anyMatch(trusted::contains)
+        ? operands.stream().flatMap(each -> split(new Expr.Unary(operator, each), trusted))
+        : Stream.of(condition);
   }
 
   /** The WHERE of a loop over a list, which is evaluated in order, with its permission first. */
