@@ -100,7 +100,15 @@ final class CheckpointDownload extends SnapshotCopier {
 
   @Override
   public void start() {
-    DaemonThreads.named("download").newThread(this::run).start();
+    setError(RaftError.EAGAIN, "the checkpoint did not arrive");
+    try {
+      DaemonThreads.named("download").newThread(this::run).start();
+    } catch (OutOfMemoryError noThread) {
+      // JRaft would swallow it, and take this download to be under way for ever.
+      LOG.warn("Could not fetch the checkpoint of {}: {}", offer.leader(), noThread.toString());
+      var _ = cancelled.thenRun(ended::countDown);
+      transport.after(PAUSE_AFTER_FAILURE_MILLIS, ended::countDown);
+    }
   }
 
   @Override
@@ -127,7 +135,6 @@ final class CheckpointDownload extends SnapshotCopier {
   public void close() {}
 
   private void run() {
-    setError(RaftError.EAGAIN, "the checkpoint did not arrive");
     try {
       String refusal = fetch();
       if (refusal == null) {

@@ -380,7 +380,11 @@ public final class RaftNode implements AutoCloseable {
     if (end()) {
       token.complete(null);
       // This may be a thread of JRaft's, which holds locks and swallows whatever is thrown on it.
-      DaemonThreads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
+      try {
+        DaemonThreads.named("fatal").newThread(() -> machine.onFatal(cause)).start();
+      } catch (OutOfMemoryError noThread) {
+        machine.onFatal(cause);
+      }
     }
   }
 
