@@ -36,6 +36,12 @@ final class PropertyEditor {
   /** They stay there while they are longer than this. The digest depends on it. */
   private static final int MAX_SHORT_BYTES = MAX_BYTES_TOGETHER / 2;
 
+  /** From feature level 5, a replace is charged for each label that it keeps past these. */
+  private static final int FREE_LABELS = 256;
+
+  /** A label is short, but going through it takes as long as copying many bytes does. */
+  private static final int BYTES_A_LABEL = 64;
+
   private final Store store;
   private final PropertyStorage storage;
   private final RewriteMeter rewrites;
@@ -69,6 +75,9 @@ final class PropertyEditor {
   /** Whether a replace leaves the properties that stand for labels. */
   private boolean keepsLabels;
 
+  /** How many labels the last replace went through. */
+  private int keptLabels;
+
   private int editCount;
   private int nextEdit;
   private Bytes source = new Bytes(0);
@@ -98,6 +107,10 @@ final class PropertyEditor {
     int resumeAt = source.at;
     long mask = merge(replace, old);
     source.seek(resumeAt);
+    // A replace goes through all labels, even if it changes nothing, and no request pays for them.
+    if (keptLabels > FREE_LABELS && store.level.atLeast(FeatureLevel.FIVE)) {
+      rewrites.charge((keptLabels - FREE_LABELS) * BYTES_A_LABEL);
+    }
     if (length > MAX_BYTES) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
@@ -223,6 +236,7 @@ final class PropertyEditor {
     changed.clear();
     nextEdit = 0;
     numberBits = 0;
+    keptLabels = 0;
     long mask = 0;
     Bytes in = before.first();
     while (in.at < before.end() || nextEdit < editCount) {
@@ -245,6 +259,7 @@ final class PropertyEditor {
           replace && !(keepsLabels && store.propertyNames.get(number).otherLabel != null);
       if (!edited) {
         result.write(in.data, oldFrom, in.at);
+        keptLabels += replace && oldFrom < in.at ? 1 : 0;
       }
       for (; nextEditNumber() == number; nextEdit++) {
         edit(number, from);

@@ -79,25 +79,26 @@ final class QueryData implements Data {
 
   @Override
   public @Nullable List<Vertex> vertices(@Nullable String label, long most) {
-    List<Name> labels = new ArrayList<>();
+    List<Names.Entry> labels = label == null ? store.labels.inUse() : ifInUse(label);
     long count = 0;
-    for (int i = 0; i < (label == null ? store.labels.size() : 1); i++) {
-      Names.Entry known = label == null ? store.labels.get(i) : store.labels.find(name(label));
-      if (known != null && known.countWithStep() > 0) {
-        labels.add(known.name);
-        count += known.countWithStep();
-      }
+    for (Names.Entry each : labels) {
+      count += each.countWithStep();
     }
     if (count > most) {
       return null;
     }
     IntList handles = new IntArrayList();
-    for (Name each : labels) {
-      for (data.vertices(each, cursor).prefetchVertices(); cursor.next(); ) {
+    for (Names.Entry each : labels) {
+      for (data.vertices(each.name, cursor).prefetchVertices(); cursor.next(); ) {
         handles.add(cursor.vertex());
       }
     }
     return listVertices(handles);
+  }
+
+  private List<Names.Entry> ifInUse(String label) {
+    Names.Entry known = store.labels.find(name(label));
+    return known != null && known.countWithStep() > 0 ? List.of(known) : List.of();
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -129,6 +130,8 @@ public final class Names {
   /** From this revision on, nothing has a name whose {@link Entry#unusedSince} is 0. */
   private long levelOneUnusedSince;
 
+  private final BitSet numbersInUse = new BitSet();
+
   private final List<Entry> inStep = new ArrayList<>();
   private final List<Entry> freedInStep = new ArrayList<>();
 
@@ -149,6 +152,11 @@ public final class Names {
   /** For the writer: the same, with those of the step in progress. */
   public int size() {
     return size;
+  }
+
+  /** For the writer: the names whose {@link Entry#countWithStep} is above 0, by number. */
+  public List<Entry> inUse() {
+    return numbersInUse.stream().mapToObj(this::get).toList();
   }
 
   public long totalCount() {
@@ -317,9 +325,17 @@ public final class Names {
     }
     long before = entry.count + entry.countInStep;
     entry.countInStep += change;
+    noteUse(entry, before);
     if (entry.canBeFreed()) {
       int cameIntoUse = Long.signum(before + change) - Long.signum(before);
       store.size.add((long) cameIntoUse * LogicalSize.ofName(entry.utf8.length));
+    }
+  }
+
+  /** Only a change is noted, since an unused entry may have given its number to another. */
+  private void noteUse(Entry entry, long countBefore) {
+    if ((countBefore > 0) != (entry.countWithStep() > 0)) {
+      numbersInUse.set(entry.number, countBefore <= 0);
     }
   }
 
@@ -357,6 +373,7 @@ public final class Names {
   }
 
   private void settle(Entry entry, boolean kept) {
+    long before = entry.countWithStep();
     if (kept) {
       int cameIntoUse = Long.signum(entry.countWithStep()) - Long.signum(entry.count);
       store.nameRoom.addUsed((long) cameIntoUse * entry.bytes());
@@ -365,6 +382,7 @@ public final class Names {
     }
     entry.countInStep = 0;
     entry.isInStep = false;
+    noteUse(entry, before);
     if (entry.count == 0 && entry.canBeFreed() && entry.isCurrent) {
       unused.add(entry);
     }
