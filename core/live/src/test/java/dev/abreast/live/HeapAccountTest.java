@@ -25,7 +25,7 @@ final class HeapAccountTest {
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx" + HeapGauge.JVM_HEAP_BYTES,
-            "-XX:+UseSerialGC",
+            "-XX:+Use" + scene.collector,
             "-XX:MarkSweepDeadRatio=0",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",

@@ -12,8 +12,11 @@ final class HeapGauge {
   /** A scene that builds much more than the node's budget, even briefly, runs out of heap. */
   static final long JVM_HEAP_BYTES = 160 << 20;
 
-  /** Estimates leave out spare room in tables, and take a character for one byte. */
+  /** Estimates leave out spare room in tables. */
   private static final int FACTOR = 2;
+
+  /** They leave out little of long values. */
+  private static final double FACTOR_FOR_VALUES = 1.2;
 
   /** Classes that load, the parser's cache and the consoles themselves. */
   private static final long SLACK_BYTES = 6 << 20;
@@ -28,13 +31,22 @@ final class HeapGauge {
 
   /** Stalled consoles may keep half of what views leave, which no total shows. */
   void check(boolean anyStalled) {
+    check(anyStalled, FACTOR);
+  }
+
+  /** For views that hold little else than long values. */
+  void checkClosely() {
+    check(false, FACTOR_FOR_VALUES);
+  }
+
+  private void check(boolean anyStalled, double factor) {
     long viewBytes = engine.stats().memoryBytes();
     long limitBytes = OPTIONS.memoryBytes();
     long arrears = anyStalled ? Math.max(limitBytes / 8, (limitBytes - viewBytes) / 2) : 0;
     long encoded = engine.context.encoded.bytes();
     assertThat(liveBytes() - baseBytes)
         .as("the heap, with %d bytes in views and %d encoded", viewBytes, encoded)
-        .isLessThan(FACTOR * (viewBytes + arrears) + encoded + SLACK_BYTES);
+        .isLessThan((long) (factor * (viewBytes + arrears)) + encoded + SLACK_BYTES);
   }
 
   private long liveBytes() {

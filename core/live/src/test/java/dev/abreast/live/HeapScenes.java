@@ -40,17 +40,33 @@ final class HeapScenes {
     FAILED_ROWS(HeapScenes::failedRows),
     SAMPLED_VALUES(HeapScenes::sampledValues),
     WIDE_EXPLAIN(HeapScenes::wideExplain),
+    WIDE_TEXT(HeapScenes::wideText),
+    LARGE_VALUES_UNDER_G1(HeapScenes::largeValuesUnderG1, "G1GC"),
+    LARGE_VALUES_UNDER_ZGC(HeapScenes::largeValuesUnderZgc, "ZGC"),
+    LARGE_TABLES(HeapScenes::largeTables, "ZGC"),
     GENERATED(HeapScenes::generated);
 
+    final String collector;
     private final Consumer<HeapScenes> play;
 
     Scene(Consumer<HeapScenes> play) {
+      this(play, "SerialGC");
+    }
+
+    Scene(Consumer<HeapScenes> play, String collector) {
       this.play = play;
+      this.collector = collector;
     }
   }
 
   private static final String PRICES =
       "MATCH (r:Rate {id: 1}), (i:Item) RETURN i.id, i.text + toString(r.rate)";
+
+  /** Its apostrophe is outside Latin-1. */
+  private static final String WIDE = "the driver’s " + "x".repeat(900);
+
+  /** Just too long to share a page with others, in a heap of this size. */
+  private static final String LARGE = "x".repeat(530_000);
 
   private final TestNode node = new TestNode(HeapGauge.OPTIONS);
   private final Lane lane = node.engine.lane(node.laneThreads.getFirst());
@@ -191,6 +207,42 @@ final class HeapScenes {
     client.send("explain", members(1000, "{'name':'q'}"));
     node.settle();
     assertThat(client.refusals).containsExactly("too_large");
+  }
+
+  private void wideText() {
+    load(500, i -> put("Note", i, "text", WIDE + i));
+    fillWith("MATCH (n:Note) RETURN n.text");
+    gauge.checkClosely();
+  }
+
+  private void largeValuesUnderG1() {
+    load(1, i -> put("Plan", i, "text", LARGE));
+    fillWith("MATCH (p:Plan) RETURN p.text");
+    gauge.checkClosely();
+  }
+
+  private void largeValuesUnderZgc() {
+    load(1, i -> put("Plan", i, "text", LARGE));
+    fillWith("MATCH (p:Plan) RETURN p.text");
+    gauge.check(false);
+  }
+
+  private void largeTables() {
+    load(25_000, i -> put("Item", i, "price", (long) i));
+    fillWith("MATCH (i:Item) RETURN count(DISTINCT i.price)");
+    gauge.check(false);
+  }
+
+  /** Opens views that differ in a last column, until one is refused. */
+  private void fillWith(String query) {
+    Client client;
+    do {
+      client = new Client();
+      client.watch(query + ", " + clients.size());
+      node.settle();
+    } while (client.refusals.isEmpty());
+    assertThat(client.refusals).containsExactly("overloaded");
+    assertThat(clients).hasSizeGreaterThan(2);
   }
 
   /** Random queries, reads, stalls, departures and rewrites, each of which may meet the others. */

@@ -1,6 +1,7 @@
 package dev.abreast.live.budget;
 
 import dev.abreast.model.Member;
+import dev.abreast.view.eval.Sizes;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -42,7 +43,7 @@ public final class RequestMemory {
   public static long weighValue(@Nullable Object value) {
     long inside = 0;
     if (value instanceof String text) {
-      inside = 2L * text.length();
+      inside = Math.max(2L * text.length(), Sizes.ofChars(text));
     } else if (value instanceof Map<?, ?> map) {
       inside = ENTRY_BYTES * map.size() + weighValue(map.keySet()) + weighValue(map.values());
     } else if (value instanceof Collection<?> elements) {

@@ -2,6 +2,7 @@ package dev.abreast.live.push;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.view.eval.Sizes;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public final class EncodedCache {
   private synchronized Entry keepCounted(byte[] json) {
     var entry = new Entry(json, nowMillis);
     entries.add(entry);
-    bytes += ENTRY_BYTES + json.length;
+    bytes += ENTRY_BYTES + Sizes.ofBytes(json.length);
     while (bytes > limitBytes && entries.size() > 1) {
       dropOldest();
     }
@@ -74,7 +75,7 @@ public final class EncodedCache {
 
   private void dropOldest() {
     Entry oldest = entries.removeFirst();
-    bytes -= ENTRY_BYTES + requireNonNull(oldest.json).length;
+    bytes -= ENTRY_BYTES + Sizes.ofBytes(requireNonNull(oldest.json).length);
     oldest.json = null;
   }
 }

@@ -23,6 +23,7 @@ import dev.abreast.model.MemberResult;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.Result;
+import dev.abreast.view.eval.Sizes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -141,13 +142,13 @@ public final class Reads {
     Predicate<Panel> describeOne =
         panel -> {
           String plan = context.planner.explain(panel.key(), context.readableGraph().pinNewest());
-          if (charge.bytes() + plan.length() > Limits.PUSH_BYTES) {
+          if (charge.bytes() + Sizes.ofChars(plan) > Limits.PUSH_BYTES) {
             throw new AbreastException(
                 ErrorCode.TOO_LARGE,
                 "the plans are past %d MiB; explain fewer members at once"
                     .formatted(Limits.PUSH_BYTES >> 20));
           }
-          charge.add(plan.length());
+          charge.add(Sizes.ofChars(plan));
           plans.put(panel.name(), plan);
           return true;
         };

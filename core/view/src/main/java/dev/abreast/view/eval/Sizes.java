@@ -22,6 +22,7 @@ public final class Sizes {
   /** An id or key of up to this length, such as a UUID, is within that. */
   private static final int SHORT_ID_CHARS = 40;
 
+  private static final char LAST_OF_LATIN_1 = 0xFF;
   private static final int MAP_ENTRY = 48;
   private static final int COMPOUND = 72;
 
@@ -51,7 +52,7 @@ public final class Sizes {
     return switch (value) {
       case null -> 0;
       case Number _ -> HEADER;
-      case String text -> 3 * HEADER + text.length();
+      case String text -> 3 * HEADER + ofChars(text);
       case VertexRef vertex -> ofId(vertex.id());
       case EdgeRef edge -> ofId(edge.id());
       case QueryError error -> COMPOUND + of(error.getMessage());
@@ -69,6 +70,21 @@ public final class Sizes {
     };
   }
 
+  /** The contents of a byte array of this length. */
+  public static long ofBytes(long length) {
+    return LargeArrays.rounded(length);
+  }
+
+  /** A string's characters. One that is outside Latin-1 makes each of them take two bytes. */
+  public static long ofChars(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) > LAST_OF_LATIN_1) {
+        return ofBytes(2L * text.length());
+      }
+    }
+    return ofBytes(text.length());
+  }
+
   /** The size by which going through a value is work. An element is known by its handle. */
   static long toHandle(Object value) {
     return value instanceof VertexRef ? ID : value instanceof EdgeRef ? 3 * ID : of(value);
@@ -83,13 +99,13 @@ public final class Sizes {
   }
 
   private static long ofIdPart(Object part) {
-    return ID + (part instanceof String text ? Math.max(0L, text.length() - SHORT_ID_CHARS) : 0);
+    return ID + (part instanceof String text ? Math.max(0L, ofChars(text) - SHORT_ID_CHARS) : 0);
   }
 
   private static long ofMap(Map<?, ?> map) {
     long bytes = ofAll(map.values(), MAP_ENTRY);
     for (Object key : map.keySet()) {
-      bytes += ((String) key).length();
+      bytes += ofChars((String) key);
     }
     return bytes;
   }

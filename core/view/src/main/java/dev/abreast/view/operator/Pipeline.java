@@ -66,6 +66,10 @@ public final class Pipeline {
   private long lastClockMillis;
   private long memoryBytes;
   private long mostMemoryBytes;
+
+  /** What the collector adds to large tables. It takes the node's room, but not the view's. */
+  private long roundingBytes;
+
   private boolean mayHaveChanged;
 
   /** Within {@link #proceed}: the size up to which its growth is known to the node. */
@@ -294,7 +298,7 @@ public final class Pipeline {
   }
 
   public long memoryBytes() {
-    return memoryBytes + rowBytes;
+    return memoryBytes + roundingBytes + rowBytes;
   }
 
   /** Drops the state, and ends its watches. */
@@ -307,6 +311,7 @@ public final class Pipeline {
     operators = NO_OPERATORS;
     errors = null;
     memoryBytes = 0;
+    roundingBytes = 0;
     mostMemoryBytes = 0;
   }
 
@@ -324,6 +329,10 @@ public final class Pipeline {
   /** How much more it may hold. */
   long bytesLeft() {
     return setting.limits().memoryBytes() - memoryBytes;
+  }
+
+  void holdRounding(long bytes) {
+    roundingBytes += bytes;
   }
 
   void hold(long bytes) {

@@ -130,6 +130,7 @@ final class Run extends Frame {
   }
 
   void holdGrowth(RowColumn rows) {
+    pipeline.holdRounding(rows.takeRoundingGrowth());
     hold(rows.takeGrowth());
   }
 

@@ -15,6 +15,8 @@ public final class RowBags extends RowColumn {
   /** The bags that hold several rows. */
   private @Nullable RowBag[] large = NO_BAGS;
 
+  private long roundingOfBags;
+
   /** The bag may keep the array, which must not change. */
   public void add(int number, @Nullable Object[] values, long weight) {
     RowBag bag = large(number);
@@ -49,6 +51,11 @@ public final class RowBags extends RowColumn {
       rows.forEach(row -> add(number, row.values(), -row.weight()));
     }
     return rows;
+  }
+
+  @Override
+  long roundingBytes() {
+    return super.roundingBytes() + roundingOfBags;
   }
 
   private @Nullable RowBag large(int number) {
@@ -87,5 +94,6 @@ public final class RowBags extends RowColumn {
       putLone(number, last.values(), last.weight());
     }
     grow(bag.takeGrowth());
+    roundingOfBags += bag.takeRoundingGrowth();
   }
 }

@@ -20,7 +20,9 @@ public abstract class RowColumn {
   private @Nullable Object @Nullable [] @Nullable [] boxes;
   private int width = 1;
   private int capacity;
+  private int rows;
   private long growth;
+  private long reportedRounding;
 
   RowColumn() {}
 
@@ -32,6 +34,24 @@ public abstract class RowColumn {
     long bytes = growth;
     growth = 0;
     return bytes;
+  }
+
+  /**
+   * By how much the collector's rounding of its large arrays has changed since the last call. With
+   * no rows there is none, so that it can then be dropped.
+   */
+  public final long takeRoundingGrowth() {
+    long before = reportedRounding;
+    reportedRounding = roundingBytes();
+    return reportedRounding - before;
+  }
+
+  long roundingBytes() {
+    return rows == 0 ? 0 : roundingOf(data.length);
+  }
+
+  static long roundingOf(long arrayBytes) {
+    return Sizes.ofBytes(arrayBytes) - arrayBytes;
   }
 
   final void grow(long bytes) {
@@ -81,11 +101,13 @@ public abstract class RowColumn {
       boxes[number] = values;
     }
     growth += bytesAt(number);
+    rows++;
   }
 
   /** Removes a row that is there. */
   final void erase(int number) {
     growth -= bytesAt(number);
+    rows--;
     Arrays.fill(data, number * width, (number + 1) * width, (byte) Packer.NO_ROW);
     if (boxes != null) {
       boxes[number] = null;

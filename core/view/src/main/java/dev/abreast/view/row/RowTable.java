@@ -95,6 +95,16 @@ public class RowTable extends RowColumn {
     }
   }
 
+  @Override
+  final long roundingBytes() {
+    if (size == 0 || index == null) {
+      return 0;
+    }
+    return super.roundingBytes()
+        + roundingOf((long) Long.BYTES * words.length)
+        + roundingOf((long) Long.BYTES * index.length);
+  }
+
   private int find(Packer packed, @Nullable Object[] key) {
     long[] entries = index;
     if (entries == null) {
