@@ -14,7 +14,7 @@ Only wrong bytes counted as damage, and a real disk reports damage by a failed r
 
 ## Fix
 
-A failed read is damage. The log is read a page at a time, with zeros for a page that fails, and a replica's blocks end there. An error that passes is safe to mistake for damage on a voter, which drops nothing until the other voters have admitted it.
+A failed read of a checkpoint, the log or a replica's blocks is damage. The log is read a page at a time, with zeros for a page that fails. Our first fix did so for every file, [which lost data](passing-read-error-empties-only-voter.md). A bad sector in one of the small files, such as `identity` or `raft/vote`, still stops each start, but the message names the file.
 
 ## Test
 
@@ -22,4 +22,4 @@ A failed read is damage. The log is read a page at a time, with zeros for a page
 
 ## Cost
 
-A start reads the log in pieces of 4 KiB; not measured. After an error that passes, a replica may fetch files again that were intact.
+A start reads the log in pieces of 4 KiB; not measured.

@@ -14,7 +14,7 @@ A quoted header was taken for a file that quotes every field.
 
 ## Fix
 
-Every file is read to see whether it does, up to its first bare field.
+Every file is read to see whether it does, up to its first bare field. A tester of the fix, a model, found that a comment with commas counted as such a field, so only rows count now.
 
 ## Test
 

@@ -14,12 +14,14 @@ A run knew of another only by its bookmark, and a run that had begun and ended i
 
 ## Fix
 
-An import that isn't safe to repeat has a writer name of its own. A run's claim has a seq from the revision at which its command began, and its last commit one from the revision of its claim, so the claim of a run that began earlier expires. A vertex that marks a run while it checks was rejected: a file with a fault, or Ctrl-C, would leave it in the graph.
+An import that isn't safe to repeat has a writer name of its own. A run's claim has a seq from the revision at which its command began, and its last commit one from a revision after its last batch, so the claim of a run that began earlier expires. A vertex that marks a run while it checks was rejected: a file with a fault, or Ctrl-C, would leave it in the graph.
+
+A tester of the fix, a model, found two faults in its first form. The last seq came from the claim's revision, which missed a run that began while the bookmark was taken out. And a claim that was refused, as by a full graph, used up its seq without a revision, so each rerun was told that another run had ended.
 
 ## Test
 
-`ImportRerunTest.aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim`, with `hadBegun` false.
+`ImportRerunTest.aRerunLoadsNothingIfTheEarlierRunEndsBeforeItsClaim` with `hadBegun` false, the test after it, and `FullGraphTest.anImportThatAFullGraphRefusedIsNotTakenForOneThatEnded`.
 
 ## Cost
 
-One more read, and a writer name for a day. A run that is paused for longer than that is not stopped.
+Two more reads, and a writer name for a day. A run that is paused for longer than that is not stopped.

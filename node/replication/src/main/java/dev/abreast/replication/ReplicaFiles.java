@@ -9,7 +9,6 @@ import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
-import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.StoredGraph;
@@ -83,8 +82,8 @@ final class ReplicaFiles implements AutoCloseable {
     DamagedFileException damage =
         folder.checkpoints().readNewestIntact(checkpoint -> load(checkpoint, watch));
     if (damage != null) {
+      // It may be readable later, and the last copy. The next checkpoint replaces it.
       LOG.warn("{}. What it held will come from the feed.", damage.getMessage());
-      folder.checkpoints().deleteFrom(Checkpoints.numberOf(damage.file()));
     }
     stored = Objects.requireNonNullElseGet(stored, () -> new StoredGraph(new Graph(options)));
     long startNanos = System.nanoTime();

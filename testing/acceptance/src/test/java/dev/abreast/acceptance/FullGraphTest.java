@@ -5,6 +5,7 @@ import static dev.abreast.acceptance.Wire.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 
 /** A graph at its limit, as clients and operators see it. */
@@ -23,6 +24,22 @@ class FullGraphTest extends InShell {
     assertThat(json(refused.body()).path("code").asString()).isEqualTo("graph_full");
     shell.abreast("commit", url, "{\"do\":[{\"delete\":[\"Doc\",1]}]}").result();
     assertThat(put(2, 200_000).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void anImportThatAFullGraphRefusedIsNotTakenForOneThatEnded() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
+    for (int id = 0, length = 1 << 19; length > 0; id++) {
+      if (put(id, length).statusCode() != 200) {
+        length /= 2;
+      }
+    }
+    Files.writeString(
+        shell.folder.resolve("fee.jsonl"), "{\"do\":[{\"put\":[\"Fee\",1],\"add\":{\"n\":1}}]}");
+    for (int run = 0; run < 2; run++) {
+      assertThat(shell.abreast("import", url, "fee.jsonl").exitCode()).isEqualTo(3);
+    }
   }
 
   private HttpResponse<String> put(int id, int length) throws Exception {

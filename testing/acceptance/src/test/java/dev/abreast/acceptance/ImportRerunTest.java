@@ -80,6 +80,35 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
+  void norIfItBeganWhileTheEarlierRunHadTakenItsBookmarkOut() throws Exception {
+    String first =
+        "{'if':[{'none':'MATCH (n {note: $note}) RETURN n','params':{'note':'%s'}}],'do':[]}"
+            .formatted("x".repeat(50_000));
+    write("guarded.jsonl", 2, i -> i == 0 ? first : PAY.formatted(1));
+    var earlier = new CompletableFuture<Shell.Program>();
+    var rerun = new CompletableFuture<Shell.Program>();
+    var isOut = new CompletableFuture<Boolean>();
+    var hasChecked = new CompletableFuture<Boolean>();
+    HoldingLink.Moment stall =
+        bytes -> bytes > 20_000 && isOut.complete(true) && !hasChecked.join();
+    HoldingLink.Moment outwait =
+        _ -> {
+          if (rerun.join().out().contains("commits with") && hasChecked.complete(true)) {
+            earlier.join().result();
+          }
+          return false;
+        };
+    try (var slow = new HoldingLink(port, stall);
+        var link = new HoldingLink(port, outwait)) {
+      earlier.complete(loadThrough(slow.url(), "guarded.jsonl", "--timeout=300"));
+      Shell.await(isOut::isDone);
+      rerun.complete(loadThrough(link.url(), "guarded.jsonl", "--timeout=300"));
+      assertThat(rerun.join().exitCode()).isEqualTo(2);
+    }
+    assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
+  }
+
+  @Test
   void anEditedCopyIsRefusedUnderAnyName() throws Exception {
     interrupt("pay.jsonl");
     write("fixed.jsonl", LINES, i -> PAY.formatted(i + 1));

@@ -40,18 +40,14 @@ final class Claim {
   private final Bookmark bookmark;
   private final String run;
   private final List<Bookmark> refusal;
-  private final @Nullable RetryKey lastKey;
+  private final @Nullable Fence fence;
 
   /** The seq of the next commit that no token guards, or 0 unless it has stepped aside. */
   private long unguardedSeq;
 
   private Claim(
-      Client client,
-      Bookmark bookmark,
-      String run,
-      List<Bookmark> refusal,
-      @Nullable RetryKey lastKey) {
-    this.lastKey = lastKey;
+      Client client, Bookmark bookmark, String run, List<Bookmark> refusal, @Nullable Fence fence) {
+    this.fence = fence;
     this.refusal = refusal;
     this.client = client;
     this.bookmark = bookmark;
@@ -100,13 +96,10 @@ final class Claim {
         changes.add(other.set(Map.of("overtaken", true)));
       }
     }
-    RetryKey firstKey = fence != null && !goesOn ? fence.firstKey() : null;
-    long revision;
-    try {
-      revision =
-          commit(client, new Commit(guards, changes, firstKey, Commit.NO_DEADLINE)).revision();
-    } catch (AbreastException e) {
-      throw firstKey != null && Fence.REFUSALS.contains(e.code()) ? Fence.overtaken() : e;
+    if (fence == null || goesOn) {
+      commit(client, new Commit(guards, changes));
+    } else {
+      fence.pass(key -> commit(client, new Commit(guards, changes, key, Commit.NO_DEADLINE)));
     }
     // An earlier run's batches may have applied up to the claim.
     Bookmark held =
@@ -114,7 +107,7 @@ final class Claim {
             .findIn(Bookmark.readAll(client))
             .filter(found -> run.equals(found.run()))
             .orElseThrow(Claim::lost);
-    return new Claim(client, held, run, refusal, fence != null ? fence.lastKey(revision) : null);
+    return new Claim(client, held, run, refusal, fence);
   }
 
   static AbreastException lost() {
@@ -177,6 +170,7 @@ final class Claim {
   /** Returns a revision that holds every batch. */
   long finish(long batches) {
     Change mark = bookmark.set(Map.of("finished", true));
+    RetryKey lastKey = fence == null ? null : fence.lastKey();
     return commit(
             client, new Commit(List.of(isAt(batches)), List.of(mark), lastKey, Commit.NO_DEADLINE))
         .revision();

@@ -164,10 +164,9 @@ final class CsvTable {
             return true;
           });
       quotesUnlikeHeader |= isFileQuoted && !isHeaderQuoted;
-      quotesLessThanHeader |= !isFileQuoted && isHeaderQuoted;
     }
 
-    /** Shorter lines, such as comments, don't count, and nor do fields past the last column. */
+    /** Only what may be a row counts, up to the last column. */
     private boolean quotesEveryField(TextFile file, Preamble preamble) throws IOException {
       AtomicBoolean all = new AtomicBoolean(!syntax.hasEscapes());
       AtomicInteger columns = new AtomicInteger(header.size());
@@ -176,7 +175,11 @@ final class CsvTable {
           preamble.lines(),
           (_, fields, literal) -> {
             columns.compareAndSet(0, used(fields));
-            boolean counts = used(fields) > 0 && fields.size() >= columns.get();
+            boolean fits = used(fields) <= columns.get() && fields.size() >= columns.get();
+            boolean counts =
+                used(fields) > 0
+                    && fits
+                    && !(beganWithComments && isComment(fields, literal, true));
             all.compareAndSet(true, !counts || literal.nextClearBit(0) >= columns.get());
             return all.get();
           });
@@ -206,7 +209,7 @@ final class CsvTable {
       boolean fits = used <= header.size() && fields.size() >= header.size();
       if (header.isEmpty()) {
         takeHeader(fields.subList(0, used));
-      } else if ((!fits || beganWithComments) && isComment(fields, fits)) {
+      } else if ((!fits || beganWithComments) && isComment(fields, quoted, fits)) {
         if (fields.stream().anyMatch(field -> field.lines().count() > 1)) {
           throw new IllegalArgumentException(
               "this looks like a comment, but a quote in it takes in the lines below; name its first character with --comment");
@@ -250,9 +253,9 @@ final class CsvTable {
       onHeader.accept(header);
     }
 
-    private boolean isComment(List<String> fields, boolean fits) {
+    private boolean isComment(List<String> fields, BitSet inQuotes, boolean fits) {
       return dialect.comment() == null
-          && !quoted.get(0)
+          && !inQuotes.get(0)
           && !fields.getFirst().isEmpty()
           && "#/".indexOf(fields.getFirst().charAt(0)) >= 0
           && Preamble.isComment(String.join(String.valueOf(syntax.delimiter()), fields), fits);
@@ -271,9 +274,11 @@ final class CsvTable {
           inQuotes.set(i);
         }
         boolean isLiteral = isQuoted && !isAllQuoted;
-        boolean isNull =
-            !isLiteral
-                && (text.isEmpty() || text.equals(Escapes.NULL) || dialect.nulls().contains(text));
+        boolean spellsNull =
+            text.isEmpty() || text.equals(Escapes.NULL) || dialect.nulls().contains(text);
+        boolean isNull = !isLiteral && spellsNull;
+        quotesLessThanHeader |=
+            isLiteral && spellsNull && isHeaderQuoted && quoted.nextClearBit(0) >= header.size();
         values.add(isNull ? null : text);
         if (!isNull && dialect.quote() == null && !syntax.hasEscapes()) {
           singleQuotes.observe(row, i, !isQuoted && SingleQuotes.surround(text));

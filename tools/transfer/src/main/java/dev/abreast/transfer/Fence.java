@@ -1,20 +1,24 @@
 package dev.abreast.transfer;
 
+import dev.abreast.client.Client;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.RetryKey;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a run if another has begun and ended on the same input while this one checked its files.
- * Such a run leaves no bookmark, so the order of one writer's commits shows it: a run starts with a
- * seq from the revision at which its command began, and ends with one from that of its claim.
+ * Stops a run if another has ended on the same input while this one checked its files. Such a run
+ * leaves no bookmark, so the order of one writer's commits shows it: a run starts with a seq from
+ * the revision at which its command began, and ends with one from a revision after its last batch.
  *
  * @param input stands for the whole input
  * @param firstRevision that of the {@link FirstLook}
  */
-record Fence(String input, long firstRevision) {
+record Fence(Client client, String input, long firstRevision) {
   /** What a first commit gets if the writer has had its seq, or a higher one. */
-  static final Set<ErrorCode> REFUSALS =
+  private static final Set<ErrorCode> REFUSALS =
       Set.of(ErrorCode.EXPIRED, ErrorCode.SEQ_REUSED, ErrorCode.OUTCOME_FORGOTTEN);
 
   static IllegalArgumentException overtaken() {
@@ -22,12 +26,24 @@ record Fence(String input, long firstRevision) {
         "another run of this import has ended since this one began, or is ahead of it, so this one has loaded nothing. Look at what that run printed: if it has loaded all, running the command again would load it a second time");
   }
 
-  RetryKey firstKey() {
-    return key(2 * firstRevision + 1);
+  /** Has a run's first commit made with this key, or with none. Throws if it is overtaken. */
+  void pass(Consumer<@Nullable RetryKey> first) {
+    try {
+      first.accept(key(2 * firstRevision + 1));
+    } catch (AbreastException e) {
+      if (!REFUSALS.contains(e.code())) {
+        throw e;
+      }
+      if (FirstLook.revisionOf(client) > firstRevision) {
+        throw overtaken();
+      }
+      // Nothing has been committed, so the seq went to a run whose first commit was refused.
+      first.accept(null);
+    }
   }
 
-  RetryKey lastKey(long revisionOfClaim) {
-    return key(2 * revisionOfClaim);
+  RetryKey lastKey() {
+    return key(2 * FirstLook.revisionOf(client));
   }
 
   private RetryKey key(long seq) {

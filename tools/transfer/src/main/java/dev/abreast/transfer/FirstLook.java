@@ -16,7 +16,11 @@ public final class FirstLook {
   final List<Bookmark> bookmarks;
 
   public FirstLook(Client client) {
-    revision = client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
+    revision = revisionOf(client);
     bookmarks = Bookmark.readAll(client);
+  }
+
+  static long revisionOf(Client client) {
+    return client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
   }
 }

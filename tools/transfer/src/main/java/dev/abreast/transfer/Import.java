@@ -241,7 +241,8 @@ public final class Import {
       reruns.refuseAfter(Receipt.findOrphans(client, unused));
     }
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
-    Fence fence = bookmark.isRepeatable() ? null : new Fence(bookmark(null).id(), look.revision);
+    Fence fence =
+        bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look.revision);
     Claim claim =
         Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal, fence);
     Progress progress = new Progress(changes, report);

@@ -162,8 +162,10 @@ final class Reruns {
                 related.stream().map(Reruns::describe).collect(joining("; ")),
                 isOld
                     ? "an earlier release began it, whose count of batches doesn't fit this input"
-                    : "this input differs from what that loaded",
-                isOld ? " to its end with that release's abreast command," : "",
+                    : "this input differs from what that loaded, or another release began it and read it otherwise",
+                isOld
+                    ? " to its end with that release's abreast command,"
+                    : " with the release that began it, and",
                 Bookmark.commandToDelete(related.stream().map(Bookmark::id))));
   }
 

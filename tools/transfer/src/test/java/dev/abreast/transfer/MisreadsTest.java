@@ -134,7 +134,7 @@ class MisreadsTest extends WithFiles {
     addVertices("A", "'id','note','depot'\n'a','','north'\n'b','x',\n".replace('\'', '"'));
     assertThat(loaded()).contains("'note':''");
     vertices.clear();
-    addVertices("A", "'id','note',\n'a','',\n# end\n'b','x',\n".replace('\'', '"'));
+    addVertices("A", "'id','note',\n'a','',\n# north, east, west\n'b','x',\n".replace('\'', '"'));
     assertThat(loaded()).doesNotContain("'note':''");
   }
 

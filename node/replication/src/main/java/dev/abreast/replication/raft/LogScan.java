@@ -39,6 +39,13 @@ record LogScan(
             ? null
             : "the log in %s is damaged: entry %d is missing or unreadable, and %d had been written"
                 .formatted(folder, next, flushedBelow - 1);
+    // After a power cut the recorded end may be old, so it doesn't prove that nothing is there.
+    int last = kept.isEmpty() ? 0 : all.indexOf(kept.getLast());
+    if (damage == null && all.stream().skip(last).anyMatch(Segment::mayHideEntries)) {
+      damage =
+          "the log in %s is damaged: what follows entry %d can't be read"
+              .formatted(folder, next - 1);
+    }
     if (contradicts(kept, checkpoint)) {
       // The leader's checkpoint arrived, and the process ended before it dropped the log replaced.
       kept.clear();

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.FileFormat;
+import dev.abreast.replication.storage.UnreadableFileException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.Closeable;
 import java.io.IOException;
@@ -46,6 +47,7 @@ final class Segment implements Closeable {
   private final List<LogEntry> configurationsFound = new ArrayList<>();
   private long firstIndex;
   private long flushedBelow;
+  private int unreadableUpTo;
   private boolean taken;
 
   private Segment(Path file, FileChannel channel) {
@@ -69,10 +71,11 @@ final class Segment implements Closeable {
     Segment segment = new Segment(file, FileChannel.open(file, READ, WRITE));
     try {
       FORMAT.readHeader(file, segment.channel, 0);
-    } catch (DamagedFileException e) {
+    } catch (DamagedFileException | UnreadableFileException e) {
       LOG.warn("{}. Its records have checksums of their own.", e.getMessage());
     }
-    segment.scan(Disk.salvage(file, segment.channel), coveredIndex);
+    segment.scan(
+        Disk.salvage(file, segment.channel, end -> segment.unreadableUpTo = end), coveredIndex);
     // What a killed process left in the page cache is about to be reported as durable.
     segment.channel.force(false);
     return segment;
@@ -101,6 +104,11 @@ final class Segment implements Closeable {
   /** The index below which the file, when opened, proved that the log had been flushed. */
   long flushedBelow() {
     return flushedBelow;
+  }
+
+  /** Whether, when it was opened, a page that could not be read may have held later entries. */
+  boolean mayHideEntries() {
+    return unreadableUpTo > bytes();
   }
 
   /** The configuration entries that it had when opened. */

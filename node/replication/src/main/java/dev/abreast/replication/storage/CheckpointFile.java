@@ -51,7 +51,7 @@ final class CheckpointFile implements Closeable {
       return new CheckpointFile(file, channel);
     } catch (IOException e) {
       channel.close();
-      throw e;
+      throw e instanceof UnreadableFileException unreadable ? unreadable.asDamage() : e;
     }
   }
 
@@ -74,13 +74,18 @@ final class CheckpointFile implements Closeable {
   /** Reads and checks a chunk, and returns {@code into} flipped. */
   ByteBuffer readChunk(long number, ByteBuffer into) throws IOException {
     long position = bodyStart + number * (CHUNK_HEADER_BYTES + CHUNK_BYTES);
-    ByteBuffer header = Disk.read(file, channel, ByteBuffer.allocate(CHUNK_HEADER_BYTES), position);
-    int length = header.getInt();
-    if (length >= 0 && length <= CHUNK_BYTES) {
-      Disk.read(file, channel, into.limit(length), position + CHUNK_HEADER_BYTES);
-      if (header.getInt() == checksum(number, into)) {
-        return into;
+    try {
+      ByteBuffer header =
+          Disk.read(file, channel, ByteBuffer.allocate(CHUNK_HEADER_BYTES), position);
+      int length = header.getInt();
+      if (length >= 0 && length <= CHUNK_BYTES) {
+        Disk.read(file, channel, into.limit(length), position + CHUNK_HEADER_BYTES);
+        if (header.getInt() == checksum(number, into)) {
+          return into;
+        }
       }
+    } catch (UnreadableFileException e) {
+      throw e.asDamage();
     }
     throw new DamagedFileException(file, "the chunk at byte " + position + " fails its checksum");
   }

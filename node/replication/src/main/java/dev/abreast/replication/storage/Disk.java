@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -40,7 +41,8 @@ public final class Disk {
   /**
    * Fills {@code into} from {@code position}, and returns it flipped.
    *
-   * @throws DamagedFileException if the file is too short, or the disk can't read that part
+   * @throws DamagedFileException if the file is too short
+   * @throws UnreadableFileException if the disk can't read that part
    */
   public static ByteBuffer read(Path file, FileChannel channel, ByteBuffer into, long position)
       throws IOException {
@@ -51,7 +53,7 @@ public final class Disk {
       } catch (ClosedChannelException e) {
         throw e;
       } catch (IOException e) {
-        throw new DamagedFileException(file, "it can't be read (" + e.getMessage() + ")");
+        throw new UnreadableFileException(file, e);
       }
       if (count < 0) {
         throw new DamagedFileException(file, "it ends early, at byte " + at);
@@ -61,14 +63,19 @@ public final class Disk {
     return into.flip();
   }
 
-  /** All of a file whose records have checksums, with zeros for each page that can't be read. */
-  public static ByteBuffer salvage(Path file, FileChannel channel) throws IOException {
+  /**
+   * All of a file whose records have checksums, with zeros for each page that can't be read.
+   *
+   * @param onUnreadable hears where each such page ends, in order
+   */
+  public static ByteBuffer salvage(Path file, FileChannel channel, IntConsumer onUnreadable)
+      throws IOException {
     ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(channel.size()));
     for (int at = 0; at < all.limit(); at += PAGE_BYTES) {
       try {
         read(file, channel, all.slice(at, Math.min(PAGE_BYTES, all.limit() - at)), at);
-      } catch (DamagedFileException _) {
-        // The checksums show whether anything was there.
+      } catch (UnreadableFileException _) {
+        onUnreadable.accept(at + PAGE_BYTES);
       }
     }
     return all;

@@ -15,7 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A read that fails is damage. A folder stands for such a file: it opens, and can't be read. */
+/**
+ * A read that fails is damage where others can make up for it. A folder stands for such a file: it
+ * opens, and can't be read.
+ */
 class BadSectorTest {
   @TempDir Path path;
 
@@ -47,8 +50,19 @@ class BadSectorTest {
   void unreadablePagesAreSalvagedAsZeros() throws IOException {
     Files.createFile(path.resolve("gives-the-folder-a-size"));
     try (FileChannel channel = FileChannel.open(path)) {
-      assertThat(Disk.salvage(path, channel).array()).isEqualTo(new byte[(int) channel.size()]);
+      List<Integer> ends = new ArrayList<>();
+      assertThat(Disk.salvage(path, channel, ends::add).array())
+          .isEqualTo(new byte[(int) channel.size()]);
+      assertThat(ends.getLast()).isGreaterThanOrEqualTo((int) channel.size());
     }
+  }
+
+  @Test
+  void aFolderWhoseIdentityCannotBeReadIsNotTakenForAnEmptyOne() throws IOException {
+    Path identity = Files.createDirectory(path.resolve("identity"));
+
+    assertThatThrownBy(() -> DataFolder.open(path).close())
+        .hasMessageContaining(identity + " can't be read");
   }
 
   @Test
