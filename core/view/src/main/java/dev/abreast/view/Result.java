@@ -40,7 +40,7 @@ public interface Result {
   long bytes();
 
   /**
-   * The part of that which it shares with no result that was given the same set before.
+   * About the part of that which it shares with no result that was given the same set before.
    *
    * @param counted a set by identity, which only this method fills
    */

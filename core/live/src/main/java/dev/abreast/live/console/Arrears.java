@@ -2,8 +2,7 @@ package dev.abreast.live.console;
 
 import dev.abreast.live.Context;
 import dev.abreast.live.cut.Version;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -111,7 +110,8 @@ public final class Arrears {
 
   /** Has those give up for which the room has run out. */
   private static void fit(List<Kept> all, long roomBytes) {
-    Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+    // Nodes and arrays are equal only to themselves. There may be one for each row.
+    Set<Object> counted = new ObjectOpenHashSet<>();
     all.forEach(kept -> kept.newest.forEach(version -> version.result.bytesBesides(counted)));
     long leftBytes = roomBytes;
     for (Kept kept : all) {

@@ -3,6 +3,7 @@ package dev.abreast.view.row;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,16 @@ final class Leaf extends RowTree {
   @Override
   public long bytes() {
     return data.length + boxedBytes;
+  }
+
+  /** A changed leaf shares the boxes of its other rows with the one that it replaced. */
+  long rowBytesBesides(Set<Object> counted) {
+    long bytes = data.length;
+    for (int item = 0; boxes != null && item < boxes.length; item++) {
+      boolean isNew = boxes[item] != null && counted.add(boxes[item]);
+      bytes += Long.BYTES + (isNew ? Records.boxBytes(data, start(item)) : 0);
+    }
+    return bytes;
   }
 
   @Override

@@ -47,17 +47,17 @@ public abstract sealed class RowTree permits Leaf, Branch {
   /** An estimate of the heap that the rows take, which doesn't depend on the tree's shape. */
   public abstract long bytes();
 
-  /** The part of {@link #bytes} that is in none of these nodes, to which it adds its own. */
-  public final long bytesBesides(Set<Object> nodes) {
-    if (!nodes.add(this)) {
+  /** The heap that it takes besides these nodes and boxed rows, to which it adds its own. */
+  public final long bytesBesides(Set<Object> counted) {
+    if (!counted.add(this)) {
       return 0;
     }
     if (!(this instanceof Branch branch)) {
-      return bytes();
+      return ((Leaf) this).rowBytesBesides(counted);
     }
     long bytes = 0;
     for (int item = 0; item < items(); item++) {
-      bytes += branch.child(item).bytesBesides(nodes);
+      bytes += branch.child(item).bytesBesides(counted);
     }
     return bytes;
   }
