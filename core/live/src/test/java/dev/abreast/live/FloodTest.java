@@ -242,6 +242,28 @@ final class FloodTest {
     }
   }
 
+  @Test
+  void aJoinThatIsLeftToTestChangesLivesThroughManyThatMatchNoRow() {
+    try (var roomy = new TestNode()) {
+      Screen search = roomy.connect();
+      roomy.commit(each(WRITES, "{'put':['Town',%1$d],'set':{'name':'town %1$d.'}}"::formatted));
+      String parcel = "{'put':['Parcel',%d],'set':{'to':'town 7.','note':'%s'}}";
+      roomy.commit(parcel.formatted(-1, "late"));
+      String query =
+          "MATCH (t:Town) OPTIONAL MATCH (p:Parcel)"
+              + " WHERE p.to CONTAINS t.name AND p.note =~ '(?i).*(urgent|late).*'"
+              + " WITH t, count(p) AS n WHERE n > 0 RETURN t.id, n";
+      search.subscribe(1, Map.of("m", new Member(query)));
+      roomy.settle();
+
+      roomy.commit(each(20 * WRITES, id -> parcel.formatted(id, "soon ".repeat(30))));
+
+      assertThat(search.isWatching(1)).isTrue();
+      roomy.commit(parcel.formatted(-2, "urgent"));
+      assertThat(search.rows(1, "m")).containsExactly(List.of(7L, 2L));
+    }
+  }
+
   /** With few notes it starts over for the matches, and with many it could not afford to. */
   @ParameterizedTest
   @ValueSource(ints = {12, 24})

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class LookupTask extends Task {
   private static final int EDGES_PER_UNIT = 8;
   private static final int WAITING_BYTES = 96;
+  private static final int REVISIT_WORK = 2;
 
   private final Lookup lookup;
   private final LookupStep step;
@@ -160,16 +161,18 @@ final class LookupTask extends Task {
     long bound = lookup.bound();
     for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
       Row row = work.rows.get(work.nextRow++);
-      run.charge(2);
+      run.charge(REVISIT_WORK);
       run.restore(step.input, row.values());
       boolean matched = existed && step.bind(run, candidate.at(run.before), bound);
       @Nullable Object[] old = matched ? run.capture(step.output) : null;
       if (exists && step.bind(run, candidate.at(run.graph()), bound)) {
         if (old != null && run.holds(step.output, old)) {
+          SparedTests.excusePairing(run, REVISIT_WORK);
           continue;
         }
         emit(run, row.weight());
       } else if (old == null) {
+        SparedTests.excusePairing(run, REVISIT_WORK);
         needlessTouches++;
       }
       if (old != null) {
@@ -224,6 +227,8 @@ final class LookupTask extends Task {
           long copies = counts ? 1 + walk.cursor.skipSome() : 1;
           run.charge(copies / EDGES_PER_UNIT);
           emit(run, Math.multiplyExact(input.weight, copies));
+        } else {
+          SparedTests.excusePairing(run, 1);
         }
       }
     }
@@ -243,6 +248,8 @@ final class LookupTask extends Task {
       if ((admitsAll || lookup.admits(input.source, walk, graph))
           && step.bindForRank(run, walk, best.bound())) {
         best.add(run, input.index, walk.vertex, walk.edge, screen.rank(run));
+      } else {
+        SparedTests.excusePairing(run, 1);
       }
     }
     return false;

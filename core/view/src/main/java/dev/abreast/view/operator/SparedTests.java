@@ -25,6 +25,13 @@ final class SparedTests {
     workLeft = elements * Sifter.MOST_WORK;
   }
 
+  /** Gives back the work of pairing a row with an element, which a sieve would have held back. */
+  static void excusePairing(Run run, long work) {
+    if (run.sparedTests != null && run.sparedTests.isBurdened) {
+      run.excusedWork += work;
+    }
+  }
+
   /** Notes a test that took this much. */
   void add(Run run, long work) {
     long verdict = Math.min(work, Sifter.MOST_WORK);
