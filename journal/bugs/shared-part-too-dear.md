@@ -10,7 +10,7 @@ A fixer of the views, a model, by reading the code.
 The shared part read the note of every item and passed a view's memory. Its failure went to all views that used it.
 
 ## Fix
-Those views start over with the plan that shares nothing. If all did so at once, one runaway part would become thousands of runaway views. So `Fallback` sends one ahead, lets the rest go once one has a result, and ends them all after three failures.
+Those views start over with the plan that shares nothing. If all did so at once, one runaway part would become thousands of runaway views. So `Fallback` sends one ahead, lets the rest go once one has a result, and ends them all after three failures. [One cheap view](one-cheap-view-frees-a-runaway-part.md) later showed that the rest must go a few at a time.
 
 ## Test
 Three tests of `SharingTest`: `viewsWhosePartIsTooLargeDoWithoutIt`, `onlyAFewOfThemTryIfTheyAreTooLargeToo` and `viewsLoseTheirPartAtAnyMoment`.

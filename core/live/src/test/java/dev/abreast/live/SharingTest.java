@@ -157,6 +157,58 @@ final class SharingTest {
     }
   }
 
+  /** The first to try is cheap, since its bound leaves it one load. */
+  @Test
+  void oneThatIsCheapDoesNotLetAllTheOthersTry() {
+    try (var node = smallNode()) {
+      writeNotes(node, 1);
+      Screen cheap = watchNote(node, "l.kg >= $kg", 999);
+      node.settle();
+      List<Screen> screens = watchNotes(node, "l.kg >= $kg");
+      long advances = node.engine.stats().advances();
+
+      writeNotes(node, 2000);
+
+      assertThat(cheap.rows(1, "m")).containsExactly(List.of(999 + "x".repeat(2000)));
+      assertThat(screens).noneMatch(screen -> screen.isWatching(1));
+      assertThat(node.engine.stats().advances() - advances).isLessThan(DRIVERS / 2);
+    }
+  }
+
+  @Test
+  void aFewThatAreTooLargeAmongManyCheapOnesEndAlone() {
+    try (var node = smallNode()) {
+      writeNotes(node, 1);
+      List<Screen> screens = new ArrayList<>();
+      for (int i = 1; i <= 200; i++) {
+        screens.add(watchNote(node, "l.kg >= $kg", i % 40 == 0 ? i : 999 + i));
+        node.settle();
+      }
+
+      writeNotes(node, 2000);
+
+      assertThat(screens).filteredOn(screen -> screen.isWatching(1)).hasSize(195);
+    }
+  }
+
+  @Test
+  void newViewsThatLoseTheirPartDoNotStartOnAFullNode() {
+    long memoryBytes = 8 << 20;
+    try (var node =
+        new TestNode(
+            new LiveOptions(1000, memoryBytes, 1 << 20, 200_000_000, LiveOptions.Pacing.DEFAULT))) {
+      writeNotes(node, 2000);
+
+      List<Screen> screens =
+          IntStream.range(0, 100).mapToObj(i -> watchNote(node, "l.kg >= $kg", 850 + i)).toList();
+      node.settle();
+
+      assertThat(screens).anyMatch(screen -> screen.isWatching(1));
+      // The last four were admitted while there was room, and each has up to 150 notes.
+      assertThat(node.engine.stats().memoryBytes()).isLessThan(memoryBytes + 4 * 150 * 2100);
+    }
+  }
+
   /** Some come, some leave, and writes go on, while the part outgrows its limit. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})

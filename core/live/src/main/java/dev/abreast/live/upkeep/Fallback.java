@@ -1,27 +1,34 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.model.Failure;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The views whose shared part was too expensive, each of which may yet be cheap by itself. Most
- * likely they have all run away, so one at a time tries, until one has a result or a few have
- * failed. Coordinator only.
+ * likely they have all run away, so one at a time tries until one has a result, and then a few at a
+ * time. If too many fail, the rest end untried. Coordinator only.
  */
 final class Fallback {
+  private static final int MOST_SCOUTS = 4;
   private static final int MOST_FAILURES = 3;
 
-  private final ArrayDeque<SharedView> waiting;
+  /** So many results allow one more failure. */
+  private static final int RESULTS_A_FAILURE = 16;
+
+  private final SequencedSet<SharedView> waiting;
+  private final List<SharedView> scouts = new ArrayList<>();
   private final Consumer<SharedView> wake;
-  private @Nullable SharedView scout;
+  private int results;
   private int failures;
 
   private Fallback(Collection<SharedView> views, Consumer<SharedView> wake) {
-    waiting = new ArrayDeque<>(views);
+    waiting = new LinkedHashSet<>(views);
     this.wake = wake;
   }
 
@@ -29,53 +36,47 @@ final class Fallback {
   static void begin(Collection<SharedView> views, Consumer<SharedView> wake) {
     var fallback = new Fallback(views, wake);
     views.forEach(view -> view.fallback = fallback);
-    fallback.sendScout();
+    fallback.sendScouts();
   }
 
   boolean holdsBack(SharedView view) {
-    return !view.equals(scout);
+    return !scouts.contains(view);
   }
 
   /** One of its views has had a result with no part. */
-  void succeed() {
-    if (scout != null) {
-      waiting.addFirst(scout);
-      scout = null;
-    }
-    for (SharedView view; (view = poll()) != null; ) {
-      view.fallback = null;
-      wake.accept(view);
-    }
+  void noteResult(SharedView view) {
+    results++;
+    remove(view);
   }
 
   /** One of them was too expensive with no part, and is about to be dropped. */
   void noteFailure(SharedView failed, Failure failure, BiConsumer<SharedView, Failure> fail) {
-    if (++failures == MOST_FAILURES) {
-      for (SharedView view; (view = poll()) != null; ) {
-        if (!view.equals(failed)) {
+    if (++failures >= MOST_FAILURES + results / RESULTS_A_FAILURE) {
+      List<SharedView> untried = List.copyOf(waiting);
+      waiting.clear();
+      for (SharedView view : untried) {
+        if (!view.dropped && !view.equals(failed)) {
           fail.accept(view, failure);
         }
       }
     }
   }
 
-  void noteDropped(SharedView view) {
-    if (view.equals(scout)) {
-      sendScout();
-    }
+  /** The view needs no turn any more. */
+  void remove(SharedView view) {
+    view.fallback = null;
+    waiting.remove(view);
+    scouts.remove(view);
+    sendScouts();
   }
 
-  private void sendScout() {
-    scout = poll();
-    if (scout != null) {
-      wake.accept(scout);
+  private void sendScouts() {
+    while (scouts.size() < (results == 0 ? 1 : MOST_SCOUTS) && !waiting.isEmpty()) {
+      SharedView view = waiting.removeFirst();
+      if (!view.dropped) {
+        scouts.add(view);
+        wake.accept(view);
+      }
     }
-  }
-
-  private @Nullable SharedView poll() {
-    while (!waiting.isEmpty() && waiting.getFirst().dropped) {
-      waiting.removeFirst();
-    }
-    return waiting.poll();
   }
 }

@@ -67,7 +67,7 @@ final class Publisher {
     if (advance.failure == null) {
       publish(advance, wasAway);
       if (fallback != null) {
-        fallback.succeed();
+        fallback.noteResult(view);
       }
     } else if (advance.failure.code() == ErrorCode.COMPACTED || advance.mayDoBetter) {
       setBack(view);

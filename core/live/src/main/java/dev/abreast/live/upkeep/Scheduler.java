@@ -259,7 +259,7 @@ final class Scheduler implements Dispatcher.Listener {
   void discard(SharedView view) {
     backlog.inboxes.clear(view);
     if (view.fallback != null) {
-      view.fallback.noteDropped(view);
+      view.fallback.remove(view);
     }
     if (!view.away) {
       context.slowLane.execute(view.runner::close);
@@ -325,7 +325,8 @@ final class Scheduler implements Dispatcher.Listener {
       if (view.dropped) {
         continue;
       }
-      if (view.version == null && view.unwhole == 0 && context.memory.isFullFor(view.client)) {
+      boolean isNew = view.version == null && (view.unwhole == 0 || view.hasLostParts);
+      if (isNew && context.memory.isFullFor(view.client)) {
         fail.accept(view, Refusals.outOfMemory());
       } else {
         view.moveTo(ViewState.ADMITTED);

@@ -47,7 +47,7 @@ public final class SharedView {
   /** Whether one of its parts was too expensive, so that it does without any from then on. */
   boolean hasLostParts;
 
-  /** From then until it is known whether views like it are cheap that way. */
+  /** From then until it has a result that way. */
   @Nullable Fallback fallback;
 
   /** The groups that hold this view, once for each of their slots that does. */
