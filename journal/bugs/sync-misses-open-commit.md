@@ -14,11 +14,11 @@ It asked for the newest revision that had been acknowledged.
 
 ## Fix
 
-With no revision, it first waits for the outcomes of the commits that are open at the call.
+With no revision, it first waits for the outcomes of the commits that are open at the call. Our first form hung a callback on each of them, and a tester of the fix, a model, ran both clients out of memory with a `sync()` after each of 10,000 commits. Each commit now extends one chain.
 
 ## Test
 
-A protocol case in `groups.json`, in both clients.
+A protocol case in `groups.json`, in both clients, and `watch.test.js` for the chain.
 
 ## Cost
 

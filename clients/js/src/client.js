@@ -27,8 +27,9 @@ import { Writer } from "./writer.js";
 export class Client {
   #session;
   #writer = new Writer();
-  /** @type {Set<Promise<unknown>>} */
-  #openCommits = new Set();
+  #openCommits = 0;
+  /** Resolves once every commit so far has an outcome, whichever that is. */
+  #settled = Promise.resolve();
   #namedCluster;
 
   /**
@@ -74,7 +75,8 @@ export class Client {
     const key = turn && { writer: this.#writer.name, seq: turn.seq };
     const request = { ...commit, ...key, op: "commit" };
     const answer = call(this.#session, request, "committed", turn);
-    this.#openCommits.add(answer);
+    this.#openCommits++;
+    this.#settled = Promise.allSettled([this.#settled, answer]).then(() => {});
     try {
       const { revision, time, results } = await answer;
       return { revision, time, ...(results && { results }) };
@@ -85,7 +87,7 @@ export class Client {
       }
       throw error;
     } finally {
-      this.#openCommits.delete(answer);
+      this.#openCommits--;
     }
   }
 
@@ -147,8 +149,8 @@ export class Client {
         return watch.error;
       },
       sync: (min) =>
-        min === undefined && this.#openCommits.size > 0
-          ? Promise.allSettled(this.#openCommits).then(() => watch.sync())
+        min === undefined && this.#openCommits > 0
+          ? this.#settled.then(() => watch.sync())
           : watch.sync(min),
       async modify({ set = {}, drop = [], ...others }) {
         refuseOthers("modify", others);

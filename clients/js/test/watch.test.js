@@ -1,3 +1,4 @@
+import { promiseHooks } from "node:v8";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { connect } from "../src/index.js";
 import { FakeSocket } from "./fake-socket.js";
@@ -27,6 +28,15 @@ beforeEach(() => {
 afterEach(() => {
   client.close();
   vi.useRealTimers();
+});
+
+test("a sync makes few promises, however many commits are open", () => {
+  for (let i = 0; i < 100; i++) client.commit({ do: [] }).catch(() => {});
+  let made = 0;
+  const stop = promiseHooks.onInit(() => made++);
+  group.sync().catch(() => {});
+  stop();
+  expect(made).toBeLessThan(10);
 });
 
 test("a timeout that no timer can hold does not end at once", async () => {

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,11 @@ public final class Client implements AutoCloseable {
   private final Session session;
   private final Runnable release;
   private final OpenCommit.Writer writer;
-  private final Map<Long, CompletableFuture<?>> openCommits = new ConcurrentHashMap<>();
+
+  /** Completes once every commit so far has an outcome, whichever that is. */
+  private final AtomicReference<CompletableFuture<?>> settled =
+      new AtomicReference<>(CompletableFuture.completedFuture(true));
+
   private final @Nullable String namedCluster;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
@@ -77,18 +81,13 @@ public final class Client implements AutoCloseable {
    * bring their own key.
    */
   public CompletableFuture<Committed> commit(Commit commit) {
-    long id = session.newId();
-    var open = call(new Request.Commit(id, commit), Response.Committed.class);
-    openCommits.put(id, open);
-    return open.whenComplete((answer, failure) -> openCommits.remove(id))
-        .thenApply(
-            answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
-  }
-
-  /** Completes once every commit that is open now has an outcome, whichever that is. */
-  private CompletableFuture<?> afterOpenCommits() {
-    return CompletableFuture.allOf(openCommits.values().toArray(CompletableFuture<?>[]::new))
-        .handle((done, failure) -> true);
+    var open = call(new Request.Commit(session.newId(), commit), Response.Committed.class);
+    var next = new CompletableFuture<Boolean>();
+    var unused =
+        CompletableFuture.allOf(settled.getAndSet(next), open)
+            .handle((done, failure) -> next.complete(true));
+    return open.thenApply(
+        answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
   }
 
   /** Reads a group once, at a revision that holds every commit acknowledged anywhere so far. */
@@ -135,7 +134,7 @@ public final class Client implements AutoCloseable {
     encode(new Request.Subscribe(0, members));
     return new Group(
         subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)),
-        this::afterOpenCommits);
+        settled::get);
   }
 
   /**

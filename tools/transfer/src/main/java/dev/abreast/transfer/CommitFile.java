@@ -27,14 +27,15 @@ final class CommitFile implements Source {
 
   private final TextFile file;
   private final Reach reach;
+  private final ExportMarks marks;
   private long commits;
   private long changes;
-  private boolean hasMarks;
   private long firstLine = Long.MAX_VALUE;
   private long firstUnrepeatableLine = Long.MAX_VALUE;
 
-  /** {@link #check} adds to {@code reach}. */
-  CommitFile(TextFile file, Reach reach) {
+  /** {@link #check} adds to {@code reach} and {@code marks}. */
+  CommitFile(TextFile file, Reach reach, ExportMarks marks) {
+    this.marks = marks;
     this.reach = reach;
     this.file = file;
   }
@@ -42,6 +43,7 @@ final class CommitFile implements Source {
   @Override
   public long check() throws IOException {
     forEachLine(
+        mark -> marks.take(file, mark.number(), mark.text()),
         line -> parse(line, true),
         parsed -> {
           commits++;
@@ -72,11 +74,6 @@ final class CommitFile implements Source {
   /** After {@link #check}: the number of the first line that is not blank. */
   long firstLine() {
     return firstLine;
-  }
-
-  /** After {@link #check}: whether it has lines that releases before 0.6.0 count as batches. */
-  boolean hasMarks() {
-    return hasMarks;
   }
 
   TextFile file() {
@@ -175,8 +172,13 @@ final class CommitFile implements Source {
   }
 
   private void forEachLine(Function<Line, Parsed> parser, Consumer<Parsed> out) throws IOException {
+    forEachLine(_ -> {}, parser, out);
+  }
+
+  private void forEachLine(
+      Consumer<Line> onMark, Function<Line, Parsed> parser, Consumer<Parsed> out)
+      throws IOException {
     var parsing = new InOrder<List<Parsed>>(chunk -> chunk.forEach(out));
-    var marks = new ExportMarks(file);
     file.read(text -> {
       long number = 0;
       for (String line = text.readLine(); line != null; ) {
@@ -184,7 +186,9 @@ final class CommitFile implements Source {
         for (long chars = 0; line != null && chars < CHUNK_CHARS; line = text.readLine()) {
           number++;
           chars += line.length();
-          if (!line.isBlank() && !marks.take(number, line)) {
+          if (ExportMarks.isMark(line)) {
+            onMark.accept(new Line(number, line));
+          } else if (!line.isBlank()) {
             chunk.add(new Line(number, line));
           }
         }
@@ -192,7 +196,5 @@ final class CommitFile implements Source {
       }
     });
     parsing.finish();
-    marks.requireEnded();
-    hasMarks = marks.wereSeen();
   }
 }

@@ -1,5 +1,7 @@
 package dev.abreast.transfer;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The first and the last line of an export, by which an import tells a whole one from one that is
  * cut between two lines. Both are commits that change nothing, so any reader of commits takes them.
@@ -8,44 +10,41 @@ final class ExportMarks {
   static final String FIRST = mark("begins");
   static final String LAST = mark("ends");
 
-  private final TextFile file;
   private boolean wereSeen;
 
-  /** The line on which an export began that has not ended, or 0. */
-  private long openSince;
-
-  /** Follows one reading of this file, which may hold several exports. */
-  ExportMarks(TextFile file) {
-    this.file = file;
-  }
+  /** What is wrong if the export that has begun never ends, or null if none has begun. */
+  private @Nullable IllegalArgumentException unended;
 
   private static String mark(String id) {
     return "{\"if\":[{\"absent\":[\"_Export\",\"" + id + "\"]}],\"do\":[]}";
   }
 
-  /** Whether this next line is a mark. */
-  boolean take(long number, String line) {
-    if (line.equals(FIRST)) {
-      requireEnded();
-      openSince = number;
-    } else if (line.equals(LAST)) {
-      openSince = 0;
-    } else {
-      return false;
-    }
-    wereSeen = true;
-    return true;
+  static boolean isMark(String line) {
+    return line.equals(FIRST) || line.equals(LAST);
   }
 
+  /** Takes the next mark of an import, which may hold several exports, each in several files. */
+  void take(TextFile file, long number, String mark) {
+    wereSeen = true;
+    if (mark.equals(FIRST)) {
+      requireEnded();
+      unended =
+          file.fault(
+              number,
+              "the export that begins here is cut short, since its last line is missing. Export again, or take out this line to load only a part");
+    } else {
+      unended = null;
+    }
+  }
+
+  /** Releases before 0.6.0 count marks as batches. */
   boolean wereSeen() {
     return wereSeen;
   }
 
   void requireEnded() {
-    if (openSince > 0) {
-      throw file.fault(
-          openSince,
-          "the export that begins here is cut short, since its last line is missing. Export again, or take out this line to load only a part");
+    if (unended != null) {
+      throw unended;
     }
   }
 }

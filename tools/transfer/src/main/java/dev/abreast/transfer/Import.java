@@ -101,9 +101,10 @@ public final class Import {
       addEdges(key);
     }
     sources.addAll(edgeSources);
+    ExportMarks marks = new ExportMarks();
     for (Path path : input.commits()) {
       String before = fingerprint.toString();
-      CommitFile file = new CommitFile(open("commits", path), reach);
+      CommitFile file = new CommitFile(open("commits", path), reach, marks);
       reruns.add(sources.size(), before, file);
       sources.add(file);
     }
@@ -118,6 +119,7 @@ public final class Import {
     for (Source source : sources.subList(vertexSources.size(), sources.size())) {
       changes += source.check();
     }
+    marks.requireEnded();
     // Other values make other batches, so a count from before must not be gone on from.
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
@@ -125,7 +127,7 @@ public final class Import {
     if (tables.stream().anyMatch(CsvTable::quotesLessThanHeader) || catalog.hasIdLikeNull()) {
       fingerprint.append("\nthird reading");
     }
-    if (sources.stream().anyMatch(source -> source instanceof CommitFile file && file.hasMarks())) {
+    if (marks.wereSeen()) {
       fingerprint.append("\nwithout marks");
     }
   }

@@ -55,6 +55,12 @@ class CutExportTest extends WithFiles {
   }
 
   @Test
+  void oneMayComeInSeveralFiles() throws IOException {
+    commits.addAll(List.of(write(text(0, 2)), write(text(2, lines.size()))));
+    assertThat(check().changes()).isEqualTo(VERTICES);
+  }
+
+  @Test
   void aPartLoadsWithoutTheFirstLine() throws IOException {
     commits.add(write(text(1, 2)));
     assertThat(check().changes()).isEqualTo(Batch.MAX_CHANGES);
