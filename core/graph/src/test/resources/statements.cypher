@@ -68,3 +68,7 @@ UNWIND range(1, 20) AS i RETURN count(any(n IN range(1, 30) WHERE 'fine' =~ '(?i
 RETURN 'a' =~ '(a{100}){100}'
 RETURN 'a' =~ '('
 UNWIND range(1, 3000) AS a UNWIND range(1, 3000) AS b RETURN count(*)
+MERGE p = (t:Tug {id: 1})-[:TOWS]->(:Tug {id: 2}) ON CREATE SET t.n = length(p) ON MATCH SET t.n = size(nodes(p)) RETURN t.n
+MATCH (t:Tug)-[r]->(o) DELETE t DELETE o
+MATCH (t:Tug)-[r]->(o) DELETE t DELETE r RETURN count(*)
+MATCH (t:Tug) SET t.note = reduce(s = 'x', i IN range(1, 16) | s + s) WITH t WHERE t.note IS NOT NULL RETURN count(*)

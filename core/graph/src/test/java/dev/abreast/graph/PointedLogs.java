@@ -43,26 +43,40 @@ final class PointedLogs {
   private PointedLogs() {}
 
   static Map<String, Consumer<RecordedLog>> all() {
-    return new TreeMap<>(
-        Map.of(
-            "statements",
-            PointedLogs::statements,
-            "reused names",
-            PointedLogs::reusedNames,
-            "reserved names",
-            PointedLogs::reservedNames,
-            "small heap",
-            PointedLogs::smallHeap,
-            "long work",
-            PointedLogs::longWork,
-            "order and stages",
-            PointedLogs::orderAndStages,
-            "definitions",
-            PointedLogs::definitions,
-            "permissions",
-            TenantLogs::permissions,
-            "shares",
-            TenantLogs::shares));
+    var all =
+        new TreeMap<String, Consumer<RecordedLog>>(
+            Map.of(
+                "statements",
+                PointedLogs::statements,
+                "reused names",
+                PointedLogs::reusedNames,
+                "reserved names",
+                PointedLogs::reservedNames,
+                "small heap",
+                PointedLogs::smallHeap,
+                "long work",
+                PointedLogs::longWork,
+                "order and stages",
+                PointedLogs::orderAndStages,
+                "definitions",
+                PointedLogs::definitions,
+                "permissions",
+                TenantLogs::permissions,
+                "refusals",
+                TenantLogs::refusals,
+                "shares",
+                TenantLogs::shares));
+    all.put("many labels", PointedLogs::manyLabels);
+    return all;
+  }
+
+  private static void manyLabels(RecordedLog log) {
+    List<String> tags = IntStream.range(0, 2304).mapToObj(i -> "Tag" + i).toList();
+    log.commit(new Change.Put(truck(1), Update.NONE.addingLabels(tags)));
+    Change replace = new Change.Put(truck(1), new Update(Map.of(), Map.of(), true, false));
+    for (int count : List.of(1900, 2200)) {
+      log.commit(new Commit(List.of(), Collections.nCopies(count, replace)));
+    }
   }
 
   private static void statements(RecordedLog log) {

@@ -5,6 +5,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -26,10 +27,18 @@ final class TenantLogs {
           "(l:Load) WHERE (FILTER AND " + SEEN + ") OR $auth.sub = 'root'",
           "(l:Load) WHERE (FILTER AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
           "(l:Load {carrier: $auth.carrier}), (d:Depot {owner: $auth.carrier}) WHERE FILTER",
-          "(u:User {id: $auth.sub}), (l:Load) WHERE l.id <> u.id MATCH (u)-->()<-[:AT]-(l) WHERE FILTER");
+          "(u:User {id: $auth.sub}), (l:Load) WHERE l.id <> u.id MATCH (u)-->()<-[:AT]-(l) WHERE FILTER",
+          MAY_SEE + "(l:Load)<-[:OWNS]-(c:Carrier {name: 'bolt'}) WHERE FILTER",
+          "(l:Load) WHERE NOT (NOT (FILTER) OR l.carrier <> $auth.carrier)",
+          "(k:Load) WITH collect(k) AS ks UNWIND [l IN ks WHERE FILTER AND l.carrier = $auth.carrier] AS l");
 
   private static final List<String> FILTERS =
-      List.of("l.late", "l.id > 20", "any(x IN range(1, 9) WHERE x = l.id)", "9 / (l.id - 3) > 0");
+      List.of(
+          "l.late",
+          "l.carrier IS NOT NULL",
+          "l.id > 20",
+          "any(x IN range(1, 9) WHERE x = l.id)",
+          "9 / (l.id - 3) > 0");
 
   private TenantLogs() {}
 
@@ -59,6 +68,13 @@ final class TenantLogs {
     flood(log, 800, i -> Commit.of().withRetryKey(new RetryKey("w".repeat(200) + i, 1)));
     Commit large = cypher("RETURN reduce(s = 'x', i IN range(1, 13) | s + s)");
     flood(log, 6000, i -> large.withRetryKey(new RetryKey("desk", 1 + i)));
+  }
+
+  static void refusals(RecordedLog log) {
+    log.run(
+        "CREATE (h:Hub {id: 1}) WITH h UNWIND range(1, 20000) AS i CREATE (h)-[:TO]->(:End {id: i})");
+    Change fails = new Change.Cypher(new Member("RETURN 1 / 0"));
+    flood(log, 400, _ -> Commit.of(new Change.Delete(new VertexId("Hub", 1L)), fails));
   }
 
   /** One subject makes most of the commits, and another the rest. */
