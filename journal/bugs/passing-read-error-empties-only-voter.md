@@ -14,7 +14,7 @@ This came with [the fix for bad sectors](bad-sector-stops-every-start.md), and w
 
 ## Fix
 
-A failed read is an error of its own. Only checkpoints, the log and blocks turn it into damage. A page after the log's last entry that can't be read is damage too, whatever the recorded end says. A replica's start deletes no checkpoint, since its next one replaces them all.
+A failed read is an error of its own. Only checkpoints, the log and blocks turn it into damage. A page after the log's last entry that can't be read is damage too, whatever the recorded end says. The first fix also took blocks of a later format for torn ones, and those are refused again. A replica's start deletes no checkpoint, since its next one replaces them all.
 
 ## Test
 

@@ -286,6 +286,10 @@ public final class Graph implements AutoCloseable {
    */
   public Checkpoint checkpoint(boolean withRetries) {
     return lock.get(() -> {
+      if (writer.isInBlock()) {
+        throw new AbreastException(
+            ErrorCode.UNAVAILABLE, "this node has stopped in the middle of a commit");
+      }
       writer.saveRegisters(withRetries);
       return new Checkpoint(store, writer, lock, withRetries);
     });

@@ -23,6 +23,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class CommitTest {
@@ -116,6 +119,28 @@ class CommitTest {
     masks.addAll(reported.masks.values());
     assertThat(masks).containsOnly(graph.pinNewest().mask(Name.of("b"))).hasSize(1);
     assertThat(graph.pinNewest().mask(Name.of("c"))).isEqualTo(Keys.ALL_PROPERTIES);
+  }
+
+  @Test
+  void aReplicaThatStoppedInABlockGivesNoCheckpoint() {
+    List<byte[]> commits =
+        List.of(
+            CommitCodec.encode(Commit.of(put(LOAD, "a", 1L))),
+            CommitCodec.encode(Commit.of(put(LOAD, "a", 2L))));
+    Block both = graph.apply(0, commits).block();
+    var checks = new AtomicInteger();
+    try (Graph replica = new Graph()) {
+      LongConsumer stopAtSecond =
+          _ -> {
+            if (checks.incrementAndGet() == 2) {
+              throw new CancellationException();
+            }
+          };
+      assertThatThrownBy(() -> replica.replay(both, stopAtSecond))
+          .isInstanceOf(CancellationException.class);
+      assertThatThrownBy(() -> replica.checkpoint(false).close())
+          .hasMessageContaining("middle of a commit");
+    }
   }
 
   @Test

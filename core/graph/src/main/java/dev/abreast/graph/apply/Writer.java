@@ -61,6 +61,7 @@ public final class Writer {
   private long clockMillis;
 
   private long revision;
+  private boolean isInBlock;
   private long digest;
 
   /** How many revisions the cluster made of its own accord. Any thread may read it. */
@@ -181,6 +182,7 @@ public final class Writer {
       throw new BrokenInvariant(
           next + ", after digest " + next.previousDigest() + ", does not follow " + before);
     }
+    isInBlock = true;
     if (revision == 0) {
       // An empty replica can't know where its cluster began.
       store.level = next.level();
@@ -217,6 +219,12 @@ public final class Writer {
       throw new BrokenInvariant(next + " led to " + after + " here, not to " + next.head());
     }
     publish(after);
+    isInBlock = false;
+  }
+
+  /** Whether a replay has stopped part of the way, so that the cells hold no revision. */
+  public boolean isInBlock() {
+    return isInBlock;
   }
 
   private static void requireAccepted(Outcome outcome, Block block) {

@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -204,24 +203,34 @@ public final class BlockLog {
       DataInputStream in =
           new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), 1 << 20));
       for (long at = FileFormat.headerBytes(0); at < size; ) {
-        int length = in.readInt();
+        int length = ByteBuffer.wrap(next(file, in, Integer.BYTES)).getInt();
         at += Integer.BYTES + (long) length;
         if (length < 0 || at > size) {
           throw new EOFException();
         }
-        byte[] stored = new byte[length];
-        in.readFully(stored);
-        Block block = Block.of(stored);
+        Block block = Block.of(next(file, in, length));
         action.accept(block);
         revision = block.lastRevision();
       }
       return new End(file, revision, true);
-    } catch (FileSystemException | ClosedChannelException e) {
-      // A file that couldn't be opened, or was closed, may be intact.
-      throw e;
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (EOFException
+        | DamagedFileException
+        | UnreadableFileException
+        | IllegalArgumentException e) {
       return new End(file, revision, false);
     }
+  }
+
+  private static byte[] next(Path file, DataInputStream in, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    try {
+      in.readFully(bytes);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UnreadableFileException(file, e);
+    }
+    return bytes;
   }
 
   private static long firstRevisionOf(Path file) {

@@ -47,6 +47,19 @@ class BadSectorTest {
   }
 
   @Test
+  void blocksOfALaterFormatAreNoGap() throws IOException {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph graph = new Graph()) {
+      var log = new BlockLog(folder);
+      Disk.replace(
+          path.resolve("blocks/%018d.blocks".formatted(1)),
+          new FileFormat(0x4142424C, 99).header(new byte[0]));
+
+      assertThatThrownBy(() -> log.replayInto(graph)).hasMessageContaining("format 99");
+    }
+  }
+
+  @Test
   void unreadablePagesAreSalvagedAsZeros() throws IOException {
     Files.createFile(path.resolve("gives-the-folder-a-size"));
     try (FileChannel channel = FileChannel.open(path)) {

@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,6 +23,7 @@ final class Backlog extends ChannelDuplexHandler {
   private final Executor thread;
   private long countedBytes;
   private long seenUnsentBytes;
+  private boolean awaitsDrain;
 
   Backlog(Channel channel, Backlogs all, ReadControl readControl, Executor thread) {
     this.channel = channel;
@@ -47,6 +49,22 @@ final class Backlog extends ChannelDuplexHandler {
   @Override
   public void flush(ChannelHandlerContext context) {
     context.flush();
+    countUntilDrained(context);
+  }
+
+  /** The socket takes the rest with no flush, so an empty write behind it tells when. */
+  private void countUntilDrained(ChannelHandlerContext context) {
+    if (!awaitsDrain && unsentBytes(channel) > 0) {
+      awaitsDrain = true;
+      var _ =
+          context
+              .writeAndFlush(Unpooled.EMPTY_BUFFER)
+              .addListener(_ ->
+                  thread.execute(() -> {
+                    awaitsDrain = false;
+                    countUntilDrained(context);
+                  }));
+    }
     count();
   }
 
@@ -60,7 +78,8 @@ final class Backlog extends ChannelDuplexHandler {
   void giveWay(long bytesThen) {
     thread.execute(() -> {
       if (heldBytes() > 0 && heldBytes() == bytesThen && unsentBytes(channel) == seenUnsentBytes) {
-        var _ = channel.close();
+        // From here, since TLS would keep the bytes for seconds to say goodbye.
+        var _ = channel.pipeline().context(this).close();
       }
       count();
     });

@@ -19,6 +19,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
@@ -148,9 +149,7 @@ class HttpConnectionTest extends WithBackend {
   @Test
   void unsentShortAnswersHaveATotalAndThoseThatAreBeingReadGoLast() {
     for (int i = 0; i < 5; i++) {
-      EmbeddedChannel channel = post(0, 0);
-      replies.getLast().complete(Reply.json(new byte[BACKLOGS_BYTES / 4 - 1000]));
-      channel.runPendingTasks();
+      postForAQuarter();
       unsent(channels.getFirst()).removeBytes(1000);
     }
     channels.forEach(EmbeddedChannel::runPendingTasks);
@@ -158,6 +157,45 @@ class HttpConnectionTest extends WithBackend {
     assertThat(channels)
         .map(EmbeddedChannel::isOpen)
         .containsExactly(true, false, true, true, true);
+  }
+
+  @Test
+  void answersThatHaveLeftNoLongerCount() {
+    for (int i = 0; i < 9; i++) {
+      EmbeddedChannel channel = postForAQuarter();
+      while (i > 0 && !unsent(channel).isEmpty()) {
+        unsent(channel).remove();
+      }
+      channels.forEach(EmbeddedChannel::runPendingTasks);
+    }
+
+    assertThat(channels).allMatch(EmbeddedChannel::isOpen);
+  }
+
+  @Test
+  void aConnectionGivesWayAtOnceThoughTlsWouldPutOffItsClose() {
+    postForAQuarter()
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void close(ChannelHandlerContext context, ChannelPromise promise) {}
+            });
+    for (int i = 0; i < 4; i++) {
+      postForAQuarter();
+    }
+    channels.forEach(EmbeddedChannel::runPendingTasks);
+
+    assertThat(channels)
+        .map(EmbeddedChannel::isOpen)
+        .containsExactly(false, true, true, true, true);
+  }
+
+  private EmbeddedChannel postForAQuarter() {
+    EmbeddedChannel channel = post(0, 0);
+    replies.getLast().complete(Reply.json(new byte[BACKLOGS_BYTES / 4 - 1000]));
+    channel.runPendingTasks();
+    return channel;
   }
 
   @Test
