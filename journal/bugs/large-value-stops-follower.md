@@ -14,13 +14,13 @@ No vertex can hold over 16 MiB, and the mapping had no form for such a value.
 
 ## Fix
 
-The largest values of such a row are cut as long ids are, with a warning. That was [rejected before](stops-on-legal-data.md) as a state that PostgreSQL never had. But the zero character sets the result apart from every text of PostgreSQL, and the digest names the one value that it stands for, so it is a mapping like any other. Base64 would only have moved the limit.
+Such a value is cut as long ids are, with a warning. That was [rejected before](stops-on-legal-data.md) as a state that PostgreSQL never had. But the zero character sets the result apart from every text of PostgreSQL, and the digest names the one value that it stands for, so it is a mapping like any other. Base64 would only have moved the limit.
 
-An update that sends over half a million characters reads the row's other large values back, since all must fit together. Smaller updates that add up to the limit still stop the follower.
+Values that only add up to the limit still stop the follower. Cutting the largest of those [was tried and undone](cut-value-stays-cut.md).
 
 ## Test
 
-`FollowTest.valuesThatDoNotFitARowAreShortened`
+`FollowTest.onlyAValueThatFitsNoVertexIsShortened`
 
 ## Cost
 

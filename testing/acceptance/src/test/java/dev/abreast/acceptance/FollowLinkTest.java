@@ -65,7 +65,7 @@ class FollowLinkTest extends WithDatabase {
     Program follower = follow().awaitOutput("Following");
     try (Connection locking = database.connect();
         Statement statement = locking.createStatement()) {
-      statement.execute("ALTER ROLE app SET lock_timeout = '100ms'");
+      statement.execute("ALTER ROLE app SET lock_timeout = '10ms'");
       statement.execute("BEGIN; LOCK rest");
       database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
       // Its waits are short, so this looks for one that begins over a second after another.
@@ -76,6 +76,7 @@ class FollowLinkTest extends WithDatabase {
       }
     }
     expectFollowing(follower);
+    assertThat(follower.err()).doesNotContain("lock timeout");
   }
 
   @Test

@@ -175,6 +175,20 @@ class FollowSchemaTest extends WithDatabase {
     expectStop(follow(), "public.vans.crew has been renamed to 'blue'");
   }
 
+  @Test
+  void anEnumsOldNameDoesNotHideInAMultirange() throws Exception {
+    database.execute(
+        """
+        CREATE TYPE mood AS ENUM ('calm'); CREATE TYPE moods AS RANGE (subtype = mood);
+        CREATE TABLE vans (id int PRIMARY KEY, crew moods_multirange)\
+        """);
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("ALTER TYPE mood ADD VALUE 'sad'");
+    database.execute("INSERT INTO vans VALUES (1, '{[calm,sad]}')");
+    database.execute("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+    expectStop(follow(), "public.vans.crew has been renamed to 'blue'");
+  }
+
   /** An audit would keep the backlog's keys in memory, and here it would wait for the lock. */
   @Test
   void ordinaryMigrationsNeedNoAudit() throws Exception {

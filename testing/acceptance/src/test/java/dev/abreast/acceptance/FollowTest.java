@@ -257,7 +257,7 @@ class FollowTest extends WithDatabase {
   }
 
   @Test
-  void valuesThatDoNotFitARowAreShortened() throws Exception {
+  void onlyAValueThatFitsNoVertexIsShortened() throws Exception {
     database.execute(
         """
         CREATE TABLE files (id int PRIMARY KEY, a text, b text, raw bytea);
@@ -274,10 +274,11 @@ class FollowTest extends WithDatabase {
 
     database.execute("UPDATE files SET a = repeat('x', 9000000)");
     awaitRows(follower, sizes, "[[9000000, null, 265]]");
+    database.execute("UPDATE files SET b = repeat('\"', 9000000)");
+    awaitRows(follower, sizes, "[[9000000, 265, 265]]");
     database.execute("UPDATE files SET b = repeat('x', 8000000)");
-    awaitRows(follower, sizes, "[[265, 8000000, 265]]");
-    database.execute("UPDATE files SET a = 'short', b = repeat('\"', 9000000)");
-    awaitRows(follower, sizes, "[[5, 265, 265]]");
+    expectStop(follower, "MiB");
+    assertThat(rows(sizes)).hasToString("[[9000000, 265, 265]]");
   }
 
   @Test

@@ -93,9 +93,6 @@ final class Batch implements RowChanges {
           readBack(table, reference, key, values);
         }
       }
-      if (Table.isLarge(values)) {
-        readBack(table.properties, key, values); // All must fit together.
-      }
       keep(key, new Row(table, values, earlier != null && earlier.isNew()));
     } else {
       readBack(table, oldKey, values);

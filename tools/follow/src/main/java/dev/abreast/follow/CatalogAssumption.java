@@ -104,7 +104,7 @@ record CatalogAssumption(
           concat_ws('.', part, attached, relpersistence) FROM parts WHERE part <> t
         UNION ALL SELECT 'enum', t, name, type, coalesce((
             SELECT min(typname::text) FROM types other JOIN pg_type y ON y.oid = other.type
-            WHERE (other.t, other.name) = (types.t, types.name) AND typtype IN ('c', 'r')), ''), type::text
+            WHERE (other.t, other.name) = (types.t, types.name) AND typtype IN ('c', 'r', 'm')), ''), type::text
         FROM types JOIN pg_type y ON y.oid = type AND typtype = 'e'
         UNION ALL SELECT 'enum_value', t, name, 0, enumlabel::text, e.oid || '.' || e.xmin
         FROM types JOIN pg_enum e ON enumtypid = type

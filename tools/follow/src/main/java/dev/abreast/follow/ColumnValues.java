@@ -139,7 +139,7 @@ final class ColumnValues {
     if (!hasShortened) {
       hasShortened = true;
       notes.accept(
-          "Warning: in %s, a value takes its row past %d MiB, so only its beginning and its digest are kept."
+          "Warning: in %s, a value takes over %d MiB, so only its beginning and its digest are kept."
               .formatted(name, Limits.REQUEST_BYTES >> 20));
     }
     return LongTexts.shortened(text);

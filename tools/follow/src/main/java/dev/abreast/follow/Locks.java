@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.joining;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -12,7 +15,8 @@ import java.util.concurrent.locks.LockSupport;
  * Keeps the follower out of deadlocks, which PostgreSQL might end by aborting a migration.
  *
  * <p>A session that may hold a lock waits for another only for a small part of the time after which
- * PostgreSQL looks for a deadlock. It then lets go of all, and tries again.
+ * PostgreSQL looks for a deadlock. It then lets go of all, and tries again. While it holds none, it
+ * can wait for its turn at one table.
  */
 final class Locks {
   static final String WAIT_BRIEFLY =
@@ -54,15 +58,45 @@ final class Locks {
    */
   static void beginReading(Connection connection, String snapshot, Collection<Table> tables)
       throws SQLException {
-    String sql =
+    String begin =
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;"
-            + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot))
-            + forEach(tables, "LOCK %s IN ACCESS SHARE MODE;")
-            + forEach(tables, "TABLE %s LIMIT 0;");
+            + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot));
+    String plan = forEach(tables, "TABLE %s LIMIT 0;");
     connection.setAutoCommit(false);
-    while (!tryInTransaction(connection, sql)) {
+    Optional<Table> busy = Optional.empty();
+    while (true) {
+      Postgres.execute(connection, begin);
+      if (busy.isPresent()) {
+        awaitFirstLock(connection, busy.get(), "ACCESS SHARE");
+      }
+      busy = tryLockingForReading(connection, tables);
+      if (busy.isEmpty() && tryInTransaction(connection, plan)) {
+        return;
+      }
       LockSupport.parkNanos(PAUSE_NANOS);
     }
+  }
+
+  /** Returns the table that was busy, if one was, which has ended the transaction. */
+  private static Optional<Table> tryLockingForReading(
+      Connection connection, Collection<Table> tables) throws SQLException {
+    for (Table table : tables) {
+      String sql = "LOCK %s IN ACCESS SHARE MODE".formatted(Slot.only(table.relation));
+      if (!tryInTransaction(connection, sql)) {
+        return Optional.of(table);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Waits for as long as it takes. None of these statements takes a snapshot. */
+  private static void awaitFirstLock(Connection connection, Table table, String mode)
+      throws SQLException {
+    String brief = Postgres.texts(connection, "SHOW lock_timeout").getFirst();
+    Postgres.execute(
+        connection,
+        "SET LOCAL lock_timeout = 0; LOCK ONLY %s IN %s MODE; SET LOCAL lock_timeout = '%s'"
+            .formatted(table.relation.name(), mode, brief));
   }
 
   /**
@@ -72,13 +106,11 @@ final class Locks {
   static void runDespiteVacuum(Connection connection, String sql, Collection<Table> tables)
       throws SQLException {
     connection.setAutoCommit(false);
+    Iterator<Table> turns = Collections.emptyIterator();
     while (!tryInTransaction(connection, sql)) {
-      for (Table table : tables) {
-        Postgres.execute(
-            connection,
-            "SET LOCAL lock_timeout = 0; LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE"
-                .formatted(table.relation.name()));
-        connection.rollback();
+      turns = turns.hasNext() ? turns : tables.iterator();
+      if (turns.hasNext()) {
+        awaitFirstLock(connection, turns.next(), "SHARE UPDATE EXCLUSIVE");
       }
     }
     connection.setAutoCommit(true); // This commits.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Rows {
   private static final int FETCH_ROWS = 1000;
 
-  /** A fetch takes fewer rows if so many of the widest so far would pass this. */
+  /** A fetch takes fewer rows if so many of the widest in the last one would pass this. */
   private static final int FETCH_CHARS = 8 << 20;
 
   private Rows() {}
@@ -75,13 +75,20 @@ final class Rows {
       }
       try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
         long widest = 1;
-        for (long count = 1; result.next(); count++) {
+        int size = 1;
+        int unread = size;
+        while (result.next()) {
           @Nullable Object[] row = new @Nullable Object[names.size()];
           for (int i = 0; i < row.length; i++) {
             row[i] = result.getString(i + 1);
           }
           widest = Math.max(widest, Table.chars(row));
-          result.setFetchSize(Math.clamp(Math.min(count, FETCH_CHARS / widest), 1, FETCH_ROWS));
+          if (--unread == 0) {
+            size = Math.clamp(Math.min(2L * size, FETCH_CHARS / widest), 1, FETCH_ROWS);
+            result.setFetchSize(size);
+            unread = size;
+            widest = 1;
+          }
           out.accept(row);
         }
       }

@@ -1,7 +1,5 @@
 package dev.abreast.follow;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.follow.Catalog.Column;
 import dev.abreast.follow.Catalog.Relation;
 import dev.abreast.model.Change;
@@ -12,8 +10,6 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.ValueJson;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +24,10 @@ final class Table {
   /** A large value that an update left alone, which PostgreSQL does not send again. */
   static final Object UNCHANGED = new Object();
 
-  /** What the values of a row may take as JSON. The rest of a request is for its id and guard. */
+  /** What a value may take as JSON. The rest of a request is for its id and guard. */
   private static final int MOST_JSON_BYTES = Limits.REQUEST_BYTES - (16 << 10);
 
-  /** No row whose texts have fewer characters comes near that, whatever their types. */
+  /** No text of fewer characters comes near that, whatever its type. */
   private static final int SMALL_CHARS = MOST_JSON_BYTES / 32;
 
   /** A value that was read back from the graph. */
@@ -139,25 +135,14 @@ final class Table {
     for (Property property : properties) {
       Object value = row[property.place()];
       if (value instanceof String text) {
-        ColumnValues values = property.values();
-        set.put(
-            property.name(),
-            text.length() > MOST_JSON_BYTES ? values.shortened(text) : values.parse(text));
+        set.put(property.name(), valueOf(property, text));
       } else if (value instanceof Stored stored) {
         set.put(property.name(), stored.value());
       } else if (value == null && !isNew) {
         set.put(property.name(), null);
       }
     }
-    if (isLarge(row)) {
-      fit(set, row);
-    }
     return Update.setting(set);
-  }
-
-  /** Whether a row may have values that must be shortened. */
-  static boolean isLarge(@Nullable Object[] row) {
-    return chars(row) > SMALL_CHARS;
   }
 
   static long chars(@Nullable Object[] row) {
@@ -168,26 +153,18 @@ final class Table {
     return chars;
   }
 
-  /** Shortens the largest values, until all fit one vertex or edge. */
-  private void fit(Map<String, @Nullable Object> set, @Nullable Object[] row) {
-    Map<Property, Integer> sizes = new HashMap<>();
-    properties.forEach(each -> sizes.put(each, jsonBytes(each, set)));
-    long bytes = sizes.values().stream().mapToLong(size -> size).sum();
-    for (Property property :
-        properties.stream()
-            .sorted(Comparator.comparingInt(each -> -requireNonNull(sizes.get(each))))
-            .toList()) {
-      Object value = row[property.place()];
-      if (bytes > MOST_JSON_BYTES
-          && (value instanceof Stored stored ? stored.value() : value) instanceof String text) {
-        set.put(property.name(), property.values().shortened(text));
-        bytes += jsonBytes(property, set) - requireNonNull(sizes.get(property));
+  /**
+   * Shortens a value that by itself fits no vertex or edge. The rest of the row has no say in that,
+   * since PostgreSQL would not send the value again once there was room for it.
+   */
+  private static Object valueOf(Property property, String text) {
+    if (text.length() <= MOST_JSON_BYTES) {
+      Object value = property.values().parse(text);
+      if (text.length() <= SMALL_CHARS || ValueJson.encode(value).length <= MOST_JSON_BYTES) {
+        return value;
       }
     }
-  }
-
-  private static int jsonBytes(Property property, Map<String, @Nullable Object> set) {
-    return ValueJson.encode(Arrays.asList(property.name(), set.get(property.name()))).length;
+    return property.values().shortened(text);
   }
 
   CannotFollow keyLeftOut(int place) {
