@@ -70,7 +70,7 @@ export const READS = {
       const { graph } = new Graph().commit({ do: lines.flatMap((line) => line.do) });
       return (revision < h.acked(from) || !graph?.equals(h.graph(revision))) && `at ${revision}`;
     },
-    plant: (c) => ({ ...c, commits: c.commits.slice(0, -1) }),
+    plant: (c) => ({ ...c, commits: c.commits.filter((line) => line.do.length).slice(0, -1) }),
   },
   restore: {
     promise: "restore and recover make a cluster with exactly the data",
