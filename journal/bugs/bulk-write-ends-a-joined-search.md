@@ -12,6 +12,8 @@ Since [runaway-search-freezes-its-group](runaway-search-freezes-its-group.md), a
 ## Fix
 Such a view also gets back the work of each pairing that changes nothing, whether it follows changes or starts over. Pairs that match count as before, and so does the limit on all of an advance's work.
 
+A later tester, a model, found that such pairings still counted towards the limit on all work, which 120 million of them passed. They now share the allowance of the tests.
+
 ## Test
 `FloodTest.aJoinThatIsLeftToTestChangesLivesThroughManyThatMatchNoRow`. The script also holds with 40,000 and 60,000 loads in the commit, as on 0.5.0.
 

@@ -242,9 +242,11 @@ final class FloodTest {
     }
   }
 
-  @Test
-  void aJoinThatIsLeftToTestChangesLivesThroughManyThatMatchNoRow() {
-    try (var roomy = new TestNode()) {
+  @ParameterizedTest
+  @ValueSource(longs = {200_000_000, 20_000_000})
+  void aJoinThatIsLeftToTestChangesLivesThroughManyThatMatchNoRow(long limit) {
+    try (var roomy =
+        new TestNode(new LiveOptions(9, 1 << 28, 1 << 26, limit, LiveOptions.Pacing.DEFAULT))) {
       Screen search = roomy.connect();
       roomy.commit(each(WRITES, "{'put':['Town',%1$d],'set':{'name':'town %1$d.'}}"::formatted));
       String parcel = "{'put':['Parcel',%d],'set':{'to':'town 7.','note':'%s'}}";

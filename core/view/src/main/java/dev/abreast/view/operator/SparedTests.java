@@ -27,8 +27,12 @@ final class SparedTests {
 
   /** Gives back the work of pairing a row with an element, which a sieve would have held back. */
   static void excusePairing(Run run, long work) {
-    if (run.sparedTests != null && run.sparedTests.isBurdened) {
+    SparedTests tests = run.sparedTests;
+    if (tests != null && tests.isBurdened) {
+      long spared = Math.min(work, tests.workLeft);
+      tests.workLeft -= spared;
       run.excusedWork += work;
+      run.allowMoreWork(spared);
     }
   }
 
