@@ -2,8 +2,9 @@ package dev.abreast.replication.voter;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -14,16 +15,28 @@ final class DeepStack {
   /** The limits on a query's text keep it to a few MiB. Only what is touched takes memory. */
   private static final long STACK_BYTES = 64 << 20;
 
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(
+  private final ThreadPoolExecutor thread =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("log-queries-", 0).stackSize(STACK_BYTES).factory());
 
-  private DeepStack() {}
+  /** Starts the thread now, since the system may allow none when a committed entry needs it. */
+  void start() {
+    thread.prestartCoreThread();
+  }
+
+  void close() {
+    thread.shutdown();
+  }
 
   /** Returns or throws once the work has, even if this thread is interrupted. */
-  static <T> T get(Supplier<T> work) {
+  <T> T get(Supplier<T> work) {
     try {
-      return CompletableFuture.supplyAsync(work, THREADS).join();
+      return CompletableFuture.supplyAsync(work, thread).join();
     } catch (CompletionException wrapped) {
       if (wrapped.getCause() instanceof Error error) {
         throw error;

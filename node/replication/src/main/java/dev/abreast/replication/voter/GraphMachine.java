@@ -32,6 +32,7 @@ final class GraphMachine implements StateMachine {
   private final GraphOptions options;
   private final Voter.Listener listener;
   private final Runnable onChange;
+  private final DeepStack deepStack = new DeepStack();
   private volatile StoredGraph stored;
   private @Nullable Graph published;
   private volatile long revision;
@@ -100,6 +101,7 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public void publish() {
+    deepStack.start();
     Graph old = published;
     published = graph();
     listener.onGraph(graph());
@@ -136,7 +138,7 @@ final class GraphMachine implements StateMachine {
     FeatureLevel level = graph().level();
     Supplier<Applied> work = () -> graph().apply(entry.stamp(), entry.commits(), beforeShowing);
     boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::hasQueries);
-    Applied applied = hasQueries ? DeepStack.get(work) : work.get();
+    Applied applied = hasQueries ? deepStack.get(work) : work.get();
     beforeAnswering.run();
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());
@@ -170,6 +172,7 @@ final class GraphMachine implements StateMachine {
 
   void close() {
     graph().close();
+    deepStack.close();
   }
 
   private static final class Unheard implements Voter.Listener {

@@ -16,6 +16,30 @@ import org.junit.jupiter.api.Test;
 
 final class LogStackTest {
   @Test
+  void aStatementNeedsNoNewThread() {
+    byte[] commit =
+        CommitCodec.encode(Commit.of(new Change.Cypher(new Member("CREATE (:A {id: 1})"))));
+    var stamp = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
+    InheritableThreadLocal<Boolean> atTheLimit =
+        new InheritableThreadLocal<>() {
+          @Override
+          protected Boolean childValue(Boolean parent) {
+            throw new IllegalStateException("unable to create native thread");
+          }
+        };
+    GraphMachine machine = GraphMachine.offline();
+    machine.publish();
+    atTheLimit.set(true);
+    try {
+      machine.apply(new Entry(stamp, List.of(commit)).encode(), null, () -> {}, () -> {});
+      assertThat(machine.head().revision()).isEqualTo(1);
+    } finally {
+      atTheLimit.remove();
+      machine.close();
+    }
+  }
+
+  @Test
   void theDeepestStatementNeedsNoStackOfWhoeverAppliesTheLog() {
     String deep =
         "MATCH " + "(:A), ".repeat(990) + "(z:A) WHERE z.note =~ '.{0,1000}' SET z.seen = true";
