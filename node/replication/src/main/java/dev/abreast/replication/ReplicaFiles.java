@@ -75,7 +75,7 @@ final class ReplicaFiles implements AutoCloseable {
   /**
    * As much of the graph as the files hold intact, which may be none of it.
    *
-   * @param watch often hears how much memory the checkpoint has taken, and may throw to stop
+   * @param watch often hears how much memory the graph has taken, and may throw to stop
    */
   Graph load(LongConsumer watch) throws IOException {
     stored = null;
@@ -87,14 +87,22 @@ final class ReplicaFiles implements AutoCloseable {
     }
     stored = Objects.requireNonNullElseGet(stored, () -> new StoredGraph(new Graph(options)));
     long startNanos = System.nanoTime();
-    BlockLog.Replayed replayed = log.replayInto(stored.graph());
+    Graph graph = stored.graph();
+    BlockLog.Replayed replayed;
+    try {
+      replayed = log.replayInto(graph, block -> graph.replay(block, watch));
+    } catch (RuntimeException stopped) {
+      stored = null;
+      graph.close();
+      throw stopped;
+    }
     schedule.onApplied(replayed.bytes(), System.nanoTime() - startNanos);
     if (replayed.gap() != null) {
       LOG.info("The feed will make up for a gap in the files: {}", replayed.gap());
     }
-    reached = stored.graph().revision();
+    reached = graph.revision();
     flushSoon();
-    return stored.graph();
+    return graph;
   }
 
   /** Notes the block that the loaded graph has just applied, and how long that took. */

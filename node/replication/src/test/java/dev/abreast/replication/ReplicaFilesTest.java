@@ -1,18 +1,53 @@
 package dev.abreast.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.Block;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaFilesTest {
   @TempDir Path path;
+
+  @Test
+  void aStartStopsInBlocksThatThereIsNoMemoryForAndKeepsThem() throws IOException {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph()) {
+      var create = new Change.Cypher(new Member("UNWIND range(1, 5000) AS i CREATE (:A {id: i})"));
+      Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of(create)))).block();
+      BlockLog log = new BlockLog(folder);
+      log.append(List.of(block));
+      log.endSegment();
+      LongConsumer noMemory =
+          _ -> {
+            throw new ReplicaRoom.OutgrownException();
+          };
+
+      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT)) {
+        assertThatThrownBy(() -> files.load(noMemory))
+            .isInstanceOf(ReplicaRoom.OutgrownException.class);
+      }
+
+      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+          Graph graph = files.load(_ -> {})) {
+        assertThat(graph.revision()).isEqualTo(1);
+      }
+    }
+  }
 
   @Test
   void aStartKeepsACheckpointThatItCannotRead() throws IOException {

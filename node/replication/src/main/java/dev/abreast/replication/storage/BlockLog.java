@@ -64,11 +64,11 @@ public final class BlockLog {
 
   /** Applies every stored block that continues the graph. */
   public Replayed replayInto(Graph graph) throws IOException {
-    return replayInto(graph, () -> {});
+    return replayInto(graph, graph::replay);
   }
 
-  /** The same, with a call after each block that it applies. */
-  public Replayed replayInto(Graph graph, Runnable onApplied) throws IOException {
+  /** The same, where {@code replay} applies each block to the graph. */
+  public Replayed replayInto(Graph graph, Consumer<Block> replay) throws IOException {
     long[] bytes = {0};
     long reached = reached();
     End torn = null;
@@ -78,9 +78,8 @@ public final class BlockLog {
               file,
               block -> {
                 if (block.follows(graph.head())) {
-                  graph.replay(block);
+                  replay.accept(block);
                   bytes[0] += block.bytes().length;
-                  onApplied.run();
                 }
               });
       reached = Math.max(reached, Math.max(end.revision(), firstRevisionOf(file)));

@@ -71,7 +71,15 @@ final class Salvage implements AutoCloseable {
               .formatted(fork));
     }
     long withoutBlocks = graph().revision();
-    String gap = blocks.replayInto(graph(), () -> note(true)).gap();
+    String gap =
+        blocks
+            .replayInto(
+                graph(),
+                block -> {
+                  graph().replay(block);
+                  note(true);
+                })
+            .gap();
     if (gap != null) {
       leftOut.add(gap);
     }
