@@ -10,7 +10,7 @@ A view joined 1,000 towns with loads by `CONTAINS` and `=~`. One commit of 20,00
 Since [runaway-search-freezes-its-group](runaway-search-freezes-its-group.md), a view that tests changes for its sieves got back only the work of its conditions. Pairing each load with each town costs two more steps, which the sieve would have spared it too.
 
 ## Fix
-Such a view also gets back the work of each pairing that changes nothing, whether it follows changes or starts over. Pairs that match count as before, and so does the limit on all of an advance's work.
+Such a view also gets back the work of each pairing that changes nothing, whether it follows changes or starts over. Pairs that match count as before.
 
 A later tester, a model, found that such pairings still counted towards the limit on all work, which 120 million of them passed. They now share the allowance of the tests.
 
