@@ -1,7 +1,7 @@
-// Not in CI: it needs release 0.3.0, whose launcher goes in OLD.
 // Under 0.3.0, two followers of two databases share a label, and their rows have different keys. One ends and its vertex is deleted.
 // The other is upgraded, and goes on with the first one's rows, which it can't tell from the user's own vertices.
 // Good: it stops, or the graph has only its rows. The control leaves the second database's table empty.
+// Not in CI: it needs release 0.3.0, whose launcher goes in OLD.
 const { run, setUp, follow, log, CONTROL } = require("../lib/postgres");
 run(async () => {
   const old = process.env.OLD;

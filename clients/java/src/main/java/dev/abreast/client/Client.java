@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +48,7 @@ public final class Client implements AutoCloseable {
   private final OpenCommit.Writer writer;
 
   /** Completes once every commit so far has an outcome, whichever that is. */
-  private final AtomicReference<CompletableFuture<?>> settled =
-      new AtomicReference<>(CompletableFuture.completedFuture(true));
+  private volatile CompletableFuture<?> settled = CompletableFuture.completedFuture(true);
 
   private final @Nullable String namedCluster;
 
@@ -82,10 +80,10 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Committed> commit(Commit commit) {
     var open = call(new Request.Commit(session.newId(), commit), Response.Committed.class);
-    var next = new CompletableFuture<Boolean>();
-    var unused =
-        CompletableFuture.allOf(settled.getAndSet(next), open)
-            .handle((done, failure) -> next.complete(true));
+    synchronized (writer) {
+      // The JDK completes a chain of dependent futures without recursion, however long it is.
+      settled = CompletableFuture.allOf(settled, open).handle((done, failure) -> true);
+    }
     return open.thenApply(
         answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
   }
@@ -134,7 +132,7 @@ public final class Client implements AutoCloseable {
     encode(new Request.Subscribe(0, members));
     return new Group(
         subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)),
-        settled::get);
+        () -> settled);
   }
 
   /**

@@ -71,6 +71,23 @@ class ClientTest {
   }
 
   @Test
+  void aSyncEndsThoughThousandsOfCommitsWereRefusedBehindAnOpenOne() {
+    var world = new FakeEnvironment(1);
+    Client client = Client.builder(List.of("a:1")).environment(world).connect();
+    Group group = client.watch(Map.of("m", new Member("RETURN 1")), state -> {});
+    var last = client.commit(Commit.of());
+    for (int i = 0; i < 150_000; i++) {
+      last = client.commit(Commit.of());
+    }
+    world.advance(1);
+    assertThat(last).isCompletedExceptionally();
+    var synced = group.sync();
+    client.close();
+    world.advance(1);
+    assertThat(synced).isDone();
+  }
+
+  @Test
   void aCommitToNobodyNamesTheAddress() throws IOException {
     int port;
     try (var unused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
