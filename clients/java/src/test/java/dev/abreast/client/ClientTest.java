@@ -8,11 +8,13 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -75,9 +77,17 @@ class ClientTest {
     var world = new FakeEnvironment(1);
     Client client = Client.builder(List.of("a:1")).environment(world).connect();
     Group group = client.watch(Map.of("m", new Member("RETURN 1")), state -> {});
+    var socket = world.accept();
+    greet(socket, List.of());
     var last = client.commit(Commit.of());
-    for (int i = 0; i < 150_000; i++) {
-      last = client.commit(Commit.of());
+    world.advance(0);
+    for (int seq = 1; seq <= 20_000; seq++) {
+      socket.sent.clear();
+      last = client.commit(Commit.of().withRetryKey(new RetryKey("own", seq)));
+      world.advance(0);
+      Object id = ((Map<?, ?>) ValueJson.decode(socket.sent.getLast())).get("id");
+      String refusal = "{'op':'error','id':" + id + ",'code':'bad_request','message':'no'}";
+      socket.listener.onMessage(refusal.replace('\'', '"').getBytes(UTF_8));
     }
     world.advance(1);
     assertThat(last).isCompletedExceptionally();
