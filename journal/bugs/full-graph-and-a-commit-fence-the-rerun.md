@@ -14,12 +14,12 @@ The refused claim used up the seq, and any newer revision is taken for another r
 
 ## Fix
 
-**None; it is still a known issue.** To try: leave room between seqs, and retry with the next.
+Each revision has 63 seqs for first commits, and a run tries them in turn. The seq with which a run ends is above them all.
 
 ## Test
 
-`testing/known-issues/connectors/full-graph-and-a-commit-fence-the-rerun.js` shows it.
+`FullGraphTest.anImportThatAFullGraphRefusedIsNotTakenForOneThatEnded`.
 
 ## Cost
 
-None.
+A run that is overtaken sends 63 commits that are refused before it says so.

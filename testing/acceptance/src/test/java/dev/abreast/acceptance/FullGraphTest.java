@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A graph at its limit, as clients and operators see it. */
@@ -39,6 +41,20 @@ class FullGraphTest extends InShell {
         shell.folder.resolve("fee.jsonl"), "{\"do\":[{\"put\":[\"Fee\",1],\"add\":{\"n\":1}}]}");
     for (int run = 0; run < 2; run++) {
       assertThat(shell.abreast("import", url, "fee.jsonl").exitCode()).isEqualTo(3);
+    }
+
+    var rerun = new CompletableFuture<Shell.Program>();
+    var hasRoom = new AtomicBoolean();
+    HoldingLink.Moment checked =
+        _ -> {
+          if (rerun.join().out().contains("commits with") && !hasRoom.getAndSet(true)) {
+            shell.abreast("commit", url, "{\"do\":[{\"delete\":[\"Doc\",0]}]}").result();
+          }
+          return false;
+        };
+    try (var link = new HoldingLink(port, checked)) {
+      rerun.complete(shell.abreast("import", link.url(), "--timeout=300", "fee.jsonl"));
+      assertThat(rerun.join().result()).contains("Loaded 1 change");
     }
   }
 

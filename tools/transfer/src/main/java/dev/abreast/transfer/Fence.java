@@ -21,6 +21,9 @@ record Fence(Client client, String input, long firstRevision) {
   private static final Set<ErrorCode> REFUSALS =
       Set.of(ErrorCode.EXPIRED, ErrorCode.SEQ_REUSED, ErrorCode.OUTCOME_FORGOTTEN);
 
+  /** A refused first commit uses up a seq and no revision, so each revision has several seqs. */
+  private static final int SEQS_A_REVISION = 64;
+
   static IllegalArgumentException overtaken() {
     return new IllegalArgumentException(
         "another run of this import has ended since this one began, or is ahead of it, so this one has loaded nothing. Look at what that run printed: if it has loaded all, running the command again would load it a second time");
@@ -28,22 +31,25 @@ record Fence(Client client, String input, long firstRevision) {
 
   /** Has a run's first commit made with this key, or with none. Throws if it is overtaken. */
   void pass(Consumer<@Nullable RetryKey> first) {
-    try {
-      first.accept(key(2 * firstRevision + 1));
-    } catch (AbreastException e) {
-      if (!REFUSALS.contains(e.code())) {
-        throw e;
+    for (int turn = 1; turn < SEQS_A_REVISION; turn++) {
+      try {
+        first.accept(key(SEQS_A_REVISION * firstRevision + turn));
+        return;
+      } catch (AbreastException e) {
+        if (!REFUSALS.contains(e.code())) {
+          throw e;
+        }
       }
-      if (FirstLook.revisionOf(client) > firstRevision) {
-        throw overtaken();
-      }
-      // Nothing has been committed, so the seq went to a run whose first commit was refused.
-      first.accept(null);
     }
+    if (FirstLook.revisionOf(client) > firstRevision) {
+      throw overtaken();
+    }
+    // Nothing has been committed, so the seqs all went to runs whose first commits were refused.
+    first.accept(null);
   }
 
   RetryKey lastKey() {
-    return key(2 * FirstLook.revisionOf(client));
+    return key(SEQS_A_REVISION * FirstLook.revisionOf(client));
   }
 
   private RetryKey key(long seq) {
