@@ -6,6 +6,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.server.access.Grant;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Reply;
 import java.io.IOException;
@@ -28,13 +29,13 @@ final class Backup {
     this.backend = backend;
   }
 
-  CompletableFuture<Reply> answer() {
+  CompletableFuture<Reply> answer(Grant grant) {
     backend.requireVerified();
     return backend
         .replication()
         .confirm(Freshness.DEFAULT_WAIT_MILLIS)
-        .thenApply(
-            revision -> Reply.download("application/octet-stream", out -> write(revision, out)));
+        .thenApply(revision ->
+            Reply.download("application/octet-stream", grant, out -> write(revision, out)));
   }
 
   private void write(long minRevision, WritableByteChannel out) throws IOException {

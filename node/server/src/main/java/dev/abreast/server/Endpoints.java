@@ -82,7 +82,7 @@ final class Endpoints {
             Role.ADMIN,
             body -> definitionEndpoints.define(body, true)),
         new Route(GET, "/v1/status", Role.METRICS, _ -> aside(this::status)),
-        new Route(GET, "/v1/backup", Role.ADMIN, _ -> backup.answer()),
+        new Route(GET, "/v1/backup", Role.ADMIN, body -> backup.answer(body.grant())),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),
         new Route(
             POST,

@@ -125,8 +125,31 @@ final class ConnectionOptions implements Http {
   /** The same, for a body that is too long to hold. */
   InputStream download(String path) throws IOException, InterruptedException {
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(timeout);
     return new WatchedStream(
-        exchange(HttpRequest.newBuilder().timeout(timeout), urls, path), timeout);
+        exchange(request, urls, path), timeout, () -> requireTokenStillGood(request, path));
+  }
+
+  /**
+   * A node cuts a download short when its token expires, and HTTP has no way to say why. So the
+   * same node is asked about the same token, whatever this machine's clock or the file now say.
+   */
+  private void requireTokenStillGood(HttpRequest.Builder sent, String path) {
+    String url = sent.build().uri().toString();
+    try {
+      readAll(send(sent, List.of(url.substring(0, url.length() - path.length())), "/v1/status"));
+    } catch (AbreastException e) {
+      if (e.code() == ErrorCode.UNAUTHORIZED) {
+        throw new AbreastException(
+            e.code(),
+            "the download was cut short, and needs a token that lasts until its end; "
+                + e.getMessage());
+      }
+    } catch (IOException e) {
+      // The caller reports the loss as it is.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Like {@link #get}. A node that was given up on may still act, so all get one retry key. */
@@ -193,6 +216,11 @@ final class ConnectionOptions implements Http {
     if (bearer != null) {
       request.setHeader("Authorization", "Bearer " + bearer);
     }
+    return send(request, nodes, path);
+  }
+
+  private InputStream send(HttpRequest.Builder request, List<String> nodes, String path)
+      throws IOException, InterruptedException {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)

@@ -11,18 +11,32 @@ import java.util.concurrent.TimeUnit;
 /** A download that fails when its node falls silent. The JDK's timeout ends with the headers. */
 final class WatchedStream extends FilterInputStream {
   private final Duration timeout;
+  private final Runnable explainLoss;
   private volatile boolean timedOut;
 
-  WatchedStream(InputStream body, Duration timeout) {
+  /** {@code explainLoss} runs if the answer is cut short, and throws if it can tell why. */
+  WatchedStream(InputStream body, Duration timeout, Runnable explainLoss) {
     super(body);
+    this.explainLoss = explainLoss;
     this.timeout = timeout;
   }
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
-    if (in.available() > 0) {
-      return in.read(buffer, offset, length);
+    try {
+      return in.available() > 0
+          ? in.read(buffer, offset, length)
+          : awaitBytes(buffer, offset, length);
+    } catch (IOException e) {
+      if (timedOut) {
+        throw new IOException("the node sent nothing for " + timeout.toSeconds() + " s", e);
+      }
+      explainLoss.run();
+      throw new IOException("the connection was lost before the end of the answer", e);
     }
+  }
+
+  private int awaitBytes(byte[] buffer, int offset, int length) throws IOException {
     Future<?> alarm =
         ForkJoinPool.commonPool()
             .schedule(
@@ -35,12 +49,6 @@ final class WatchedStream extends FilterInputStream {
                 TimeUnit.MILLISECONDS);
     try {
       return in.read(buffer, offset, length);
-    } catch (IOException e) {
-      throw new IOException(
-          timedOut
-              ? "the node sent nothing for " + timeout.toSeconds() + " s"
-              : "the connection was lost before the end of the answer",
-          e);
     } finally {
       alarm.cancel(false);
     }

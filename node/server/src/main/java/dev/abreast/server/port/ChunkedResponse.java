@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.server.access.Grant;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends a long body in chunks, from a thread of its own that waits for the client. If that fails
- * part of the way, the connection is closed without the last chunk, so the client can tell.
+ * part of the way, or the token expires, the connection is closed without the last chunk, so the
+ * client can tell.
  */
 final class ChunkedResponse implements WritableByteChannel {
   private static final Logger LOG = LoggerFactory.getLogger(ChunkedResponse.class);
@@ -28,9 +30,11 @@ final class ChunkedResponse implements WritableByteChannel {
 
   private final Channel channel;
   private final HttpResponse head;
+  private final Grant grant;
   private boolean started;
 
-  private ChunkedResponse(Channel channel, HttpResponse whole) {
+  private ChunkedResponse(Channel channel, HttpResponse whole, Grant grant) {
+    this.grant = grant;
     this.channel = channel;
     head = new DefaultHttpResponse(whole.protocolVersion(), whole.status(), whole.headers());
     head.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
@@ -46,14 +50,14 @@ final class ChunkedResponse implements WritableByteChannel {
   static void start(
       Channel channel,
       HttpResponse head,
-      Reply.Body body,
+      Reply.Download download,
       Consumer<ChannelFuture> onSent,
       Consumer<Reply> onRefused) {
-    ChunkedResponse download = new ChunkedResponse(channel, head);
+    ChunkedResponse response = new ChunkedResponse(channel, head, download.grant());
     Thread.ofPlatform()
         .daemon()
         .name("download")
-        .start(() -> download.run(body, onSent, onRefused));
+        .start(() -> response.run(download.body(), onSent, onRefused));
   }
 
   private void run(Reply.Body body, Consumer<ChannelFuture> onSent, Consumer<Reply> onRefused) {
@@ -72,6 +76,7 @@ final class ChunkedResponse implements WritableByteChannel {
 
   @Override
   public int write(ByteBuffer bytes) throws IOException {
+    grant.requireUnexpired(System.currentTimeMillis());
     if (!started) {
       started = true;
       var _ = channel.write(head);

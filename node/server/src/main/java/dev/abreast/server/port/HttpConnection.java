@@ -226,7 +226,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     }
     reply.with(HttpHeaderNames.CONNECTION, keepAlive ? "keep-alive" : "close");
-    Reply.Body longBody = reply.longBody();
+    Reply.Download longBody = reply.longBody();
     int bytes = reply.response().content().readableBytes();
     if (bytes >= Backend.LARGE_ANSWER_BYTES) {
       MessageMemory.Share share = backend.traffic().answers.tryTake(context.channel(), bytes);

@@ -5,6 +5,7 @@ import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import dev.abreast.server.access.Grant;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -25,8 +26,11 @@ public final class Reply {
     void writeTo(WritableByteChannel out) throws IOException;
   }
 
+  /** A long body, which is sent for as long as the grant lasts. */
+  record Download(Body body, Grant grant) {}
+
   private final FullHttpResponse response;
-  private @Nullable Body longBody;
+  private @Nullable Download longBody;
 
   public Reply(int status, String contentType, byte[] body) {
     response =
@@ -40,9 +44,9 @@ public final class Reply {
         .set("x-content-type-options", "nosniff");
   }
 
-  public static Reply download(String contentType, Body body) {
+  public static Reply download(String contentType, Grant grant, Body body) {
     Reply reply = new Reply(200, contentType, new byte[0]);
-    reply.longBody = body;
+    reply.longBody = new Download(body, grant);
     return reply;
   }
 
@@ -78,7 +82,7 @@ public final class Reply {
     return this;
   }
 
-  @Nullable Body longBody() {
+  @Nullable Download longBody() {
     return longBody;
   }
 
