@@ -107,6 +107,11 @@ final class GraphHost implements FeedHost {
   }
 
   @Override
+  public boolean hasNoCommitAt(long timeMillis) {
+    return folder.pauses().covers(timeMillis);
+  }
+
+  @Override
   public ClientLoad load() {
     return listener.load();
   }

@@ -150,6 +150,7 @@ final class VoterBacking implements Backing, Consensus {
   private final class Events implements Voter.Listener {
     private final GraphHost host;
     private @Nullable Graph standIn;
+    private long timeMillis;
 
     Events(GraphHost host) {
       this.host = host;
@@ -158,6 +159,7 @@ final class VoterBacking implements Backing, Consensus {
 
     @Override
     public void onGraph(Graph graph) {
+      timeMillis = graph.head().timeMillis();
       host.replace(graph, feed::onGraph);
       if (standIn != null) {
         standIn.close();
@@ -167,6 +169,8 @@ final class VoterBacking implements Backing, Consensus {
 
     @Override
     public void onBlock(Block block) {
+      folder.pauses().note(timeMillis, block.timeMillis());
+      timeMillis = block.timeMillis();
       network.execute(() -> feed.onBlock(block));
       host.onBlock(block);
     }

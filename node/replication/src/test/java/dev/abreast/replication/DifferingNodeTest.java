@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes whose history is not the cluster's. */
 class DifferingNodeTest extends NodesTestBase {
@@ -64,6 +66,54 @@ class DifferingNodeTest extends NodesTestBase {
     assertThat(nodes.values()).noneMatch(node -> node.mustRestart().isDone());
     try (DataFolder aside = DataFolder.open(data(founder).resolve("set-aside-1"))) {
       assertThat(NewCluster.recover(aside).revision()).isPositive();
+    }
+  }
+
+  /** The voter's last start leaves it no block from before its checkpoint. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicaThatIsFarBehindKeepsItsFilesOnlyIfTheVoterHasLostItsCommits(boolean isPutBack)
+      throws Exception {
+    startVoters(1);
+    Address voter = voters.getFirst();
+    Address address = Ports.free();
+    awaitReady();
+    commit(nodes.get(voter), 3, 10);
+    stop(voter);
+    Path snapshot = folder.resolve("snapshot");
+    copy(data(voter), snapshot);
+    start(voter);
+    start(address);
+    awaitReady();
+    commit(nodes.get(voter), 5, 20);
+    awaitSameHistory();
+    stop(address);
+    stop(voter);
+    if (isPutBack) {
+      Files.move(data(voter), folder.resolve("lost"));
+      Files.move(snapshot, data(voter));
+    }
+    start(voter);
+    awaitReady();
+    while (files(voter, "checkpoints", ".checkpoint").isEmpty()) {
+      commit(nodes.get(voter), 10, 1 << 18);
+    }
+    stop(voter);
+    start(voter);
+
+    Replication replica = start(address);
+    await(() -> replica.mustRestart().isDone() || replica.ready());
+
+    assertThat(replica.mustRestart().isDone()).isEqualTo(isPutBack);
+    stop(address);
+    start(address);
+    awaitSameHistory();
+    Path aside = data(address).resolve("set-aside-1");
+    assertThat(Files.exists(aside)).isEqualTo(isPutBack);
+    if (isPutBack) {
+      try (DataFolder kept = DataFolder.open(aside)) {
+        assertThat(NewCluster.recover(kept).revision()).isEqualTo(8);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Accept;
 import dev.abreast.replication.feed.Message.Attach;
@@ -63,7 +64,7 @@ final class Downstream {
           public void onMessage(Message message) {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
-              case Copy _ -> onCopy(connection);
+              case Copy copy -> onCopy(connection, copy.head());
               case ChangeVoter change -> VoterChangeRelay.serve(feed, connection, change);
               case Attach attach ->
                   add(new Child(feed, connection, Child.Kind.FOLLOWER, attach.voter(), null));
@@ -181,12 +182,12 @@ final class Downstream {
           new Refuse(Reason.UNFIT, List.of(), voters.contains(follow.node()) ? voters : List.of()));
     } else if (follow.level() < feed.ring.level() && !takesOutdated(follow.node())) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
+    } else if (!ahead && isOffThisHistory(follow.head())) {
+      connection.send(new Refuse(Reason.DIVERGED, List.of()));
     } else if (!feed.ring.reaches(follow.head().revision())
         || feed.ring.hasBlockOver(follow.head().revision(), follow.mostBlockBytes())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
       connection.send(new Refuse(Reason.TOO_OLD, leads(follow)));
-    } else if (!ahead && !feed.ring.passesThrough(follow.head())) {
-      connection.send(new Refuse(Reason.DIVERGED, List.of()));
     } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
       connection.send(new Accept(!hasPlace));
       Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
@@ -194,6 +195,13 @@ final class Downstream {
     } else {
       connection.send(new Refuse(Reason.FULL, leads(follow)));
     }
+  }
+
+  /** Whether a head that is not ahead of this node's is known to be another history's. */
+  private boolean isOffThisHistory(Head head) {
+    return feed.ring.reaches(head.revision())
+        ? !feed.ring.passesThrough(head)
+        : feed.host.hasNoCommitAt(head.timeMillis());
   }
 
   /**
@@ -212,11 +220,14 @@ final class Downstream {
     return true;
   }
 
-  private void onCopy(Connection connection) {
+  private void onCopy(Connection connection, Head replaced) {
     // A leader of several has a follower that is up to date, and better things to do.
     boolean spared = feed.role() == Role.LEADER && feed.voters().size() > 1;
-    if (!feed.takesChildren()) {
+    // This node may have been put back since the replica found itself too far behind.
+    if (!feed.takesChildren() || replaced.revision() > feed.ring.head().revision()) {
       connection.send(new Refuse(Reason.UNFIT, List.of()));
+    } else if (replaced.revision() > 0 && isOffThisHistory(replaced)) {
+      connection.send(new Refuse(Reason.DIVERGED, List.of()));
     } else if (spared || copies.size() >= feed.options.copies()) {
       connection.send(new Refuse(Reason.FULL, sources()));
     } else {

@@ -16,6 +16,11 @@ public interface FeedHost {
     return Long.MAX_VALUE;
   }
 
+  /** Whether this node's history is known to have no commit of this time. */
+  default boolean hasNoCommitAt(long timeMillis) {
+    return false;
+  }
+
   /** Any thread may ask. */
   ClientLoad load();
 

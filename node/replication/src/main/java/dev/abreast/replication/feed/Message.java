@@ -37,8 +37,12 @@ sealed interface Message {
     }
   }
 
-  /** A replica asks for a checkpoint. */
-  record Copy() implements Message {}
+  /**
+   * A replica asks for a checkpoint.
+   *
+   * @param head where the history that it will replace ends, or empty from 0.5.0 and earlier
+   */
+  record Copy(Head head) implements Message {}
 
   /**
    * A follower opens its way to the leader. It gets its blocks through Raft.

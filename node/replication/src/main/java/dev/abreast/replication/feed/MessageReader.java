@@ -65,7 +65,7 @@ final class MessageReader {
     byte tag = in.get();
     return switch (tag) {
       case 'F' -> follow();
-      case 'C' -> new Copy();
+      case 'C' -> new Copy(in.hasRemaining() ? head() : Head.EMPTY);
       case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'V' -> new ChangeVoter(address(), flag());
       case 'v' -> new VotersChanged(list(this::address), flag() ? failure() : null);

@@ -69,7 +69,7 @@ final class MessageWriter {
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
         number(m.epoch()).number(m.blockBytes()).number(m.level());
       }
-      case Copy _ -> tag('C');
+      case Copy m -> tag('C').head(m.head());
       case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));
       case ChangeVoter m -> tag('V').address(m.voter()).flag(m.votes());
       case VotersChanged(List<Address> voters, Failure failure) -> {

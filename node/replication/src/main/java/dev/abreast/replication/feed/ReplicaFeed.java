@@ -290,7 +290,7 @@ public final class ReplicaFeed extends Feed {
     Supplier<Message> request =
         () ->
             asked == Want.COPY
-                ? new Copy()
+                ? new Copy(ring.head())
                 : new Follow(
                     options.self(),
                     ring.head(),

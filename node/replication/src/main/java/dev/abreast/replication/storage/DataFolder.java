@@ -29,17 +29,19 @@ public final class DataFolder implements Closeable {
   private static final List<String> EPOCH_FILES = List.of("epoch", "epoch-copy");
 
   private static final String LINEAGE = "lineage";
+  private static final String PAUSES = "pauses";
   private static final String RESTORING = "restoring";
   private static final String SET_ASIDE = "set-aside-";
   private static final String BEFORE_RECOVERY = "before-recovery-";
 
   /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
   private static final List<String> HISTORY =
-      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints", LINEAGE);
+      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints", LINEAGE, PAUSES);
 
   private final Path path;
   private final FileChannel lock;
   private final Checkpoints checkpoints;
+  private final Pauses pauses;
   private volatile @Nullable String clusterId;
   private volatile long epoch;
 
@@ -57,6 +59,7 @@ public final class DataFolder implements Closeable {
       highest = Math.max(highest, readEpoch(name));
     }
     epoch = highest;
+    pauses = new Pauses(path.resolve(PAUSES));
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -136,6 +139,10 @@ public final class DataFolder implements Closeable {
 
   public Checkpoints checkpoints() {
     return checkpoints;
+  }
+
+  public Pauses pauses() {
+    return pauses;
   }
 
   /** Where a recovery notes what it knew of the history that it has put into one checkpoint. */

@@ -152,6 +152,48 @@ class DivergenceTest {
   }
 
   @Test
+  void aReplicaThatDiffersIsToldSoThoughItCouldNotTakeTheBlocks() {
+    cluster.blockBytes = 1;
+    settle(3);
+    cluster.add(1);
+    SimNode wrong = cluster.restart(cluster.nodes.getLast(), new Head(5, 0, 1));
+    cluster.network.run(3_000);
+
+    assertThat(wrong.diverged).isNotNull();
+    assertThat(wrong.copiesInstalled).isZero();
+  }
+
+  @Test
+  void noCopyIsGivenInPlaceOfCommitsThatTheSourceLacks() {
+    settleAndRest();
+    Head head = cluster.leader().head;
+
+    assertThat(answerToCopyOver(new Head(head.revision() + 1, 0, 1)))
+        .isEqualTo(new Message.Refuse(Message.Reason.UNFIT, List.of()));
+    assertThat(answerToCopyOver(new Head(head.revision(), 0, 1)))
+        .isEqualTo(new Message.Refuse(Message.Reason.DIVERGED, List.of()));
+    assertThat(answerToCopyOver(head)).isEqualTo(new Message.Accept(true));
+  }
+
+  private Message answerToCopyOver(Head head) {
+    List<Message> answers = new ArrayList<>();
+    Connection link = Connection.dial(cluster.leader().process, followers().getFirst().address());
+    link.handWith(
+        new Connection.Handler() {
+          @Override
+          public void onMessage(Message message) {
+            answers.add(message);
+          }
+
+          @Override
+          public void onClose(String reason) {}
+        });
+    link.send(new Message.Copy(head));
+    cluster.network.run(500);
+    return answers.getFirst();
+  }
+
+  @Test
   void everyNodeLearnsTheEpochAndNoneFollowsALowerOne() {
     settle(6);
     assertThat(cluster.nodes).allMatch(node -> node.epoch == 2);

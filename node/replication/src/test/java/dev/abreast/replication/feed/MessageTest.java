@@ -27,6 +27,7 @@ class MessageTest {
   @Test
   void aMessageOfAnOlderNodeIsTheStartOfOurs() {
     assertExtends(new Attach(NODE), 1, new Attach(null));
+    assertExtends(new Message.Copy(HEAD), 1, new Message.Copy(Head.EMPTY));
     Confirm confirm = new Confirm(5, true, HEAD, 2, 6);
     assertExtends(confirm, 10, new Confirm(5, true, null, 0, Confirm.NO_INDEX));
     assertExtends(confirm, 42, new Confirm(5, true, HEAD, 2, Confirm.NO_INDEX));
