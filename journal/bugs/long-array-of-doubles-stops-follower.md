@@ -14,12 +14,12 @@ A value is cut by its size as JSON, but a stored double takes about 9 bytes.
 
 ## Fix
 
-**None; it is still a known issue.** To try: cut by the larger of the two sizes.
+It is cut by the larger of the two sizes. By reading, no other type is stored in much more than its JSON.
 
 ## Test
 
-`testing/known-issues/connectors/long-array-of-doubles-stops-follower.js` shows it.
+`FollowTest.anArrayOfDoublesIsShortenedByItsStoredSize`
 
 ## Cost
 
-None.
+An array of over about 1.86 million doubles is cut, with a warning.

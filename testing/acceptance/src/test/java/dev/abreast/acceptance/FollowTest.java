@@ -282,6 +282,17 @@ class FollowTest extends WithDatabase {
   }
 
   @Test
+  void anArrayOfDoublesIsShortenedByItsStoredSize() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE traces (id int PRIMARY KEY, samples float8[]);
+        INSERT INTO traces VALUES (1, array_fill(0.5, ARRAY[1860000])), (2, array_fill(0.5, ARRAY[1870000]))\
+        """);
+    awaitRows(
+        follow(), "MATCH (t:traces) RETURN size(t.samples) ORDER BY t.id", "[[1860000], [265]]");
+  }
+
+  @Test
   void aDecimalIsNeverRoundedUnasked() throws Exception {
     database.execute(
         "CREATE TABLE fees (id int PRIMARY KEY, fee numeric(30, 10)); INSERT INTO fees VALUES (1, 19.99)");

@@ -24,8 +24,10 @@ final class Table {
   /** A large value that an update left alone, which PostgreSQL does not send again. */
   static final Object UNCHANGED = new Object();
 
-  /** What a value may take as JSON. The rest of a request is for its id and guard. */
+  /** What a value may take, as JSON or stored. The rest of a request is for its id and guard. */
   private static final int MOST_JSON_BYTES = Limits.REQUEST_BYTES - (16 << 10);
+
+  private static final int STORED_DOUBLE_BYTES = 1 + Double.BYTES;
 
   /** No text of fewer characters comes near that, whatever its type. */
   private static final int SMALL_CHARS = MOST_JSON_BYTES / 32;
@@ -160,11 +162,18 @@ final class Table {
   private static Object valueOf(Property property, String text) {
     if (text.length() <= MOST_JSON_BYTES) {
       Object value = property.values().parse(text);
-      if (text.length() <= SMALL_CHARS || ValueJson.encode(value).length <= MOST_JSON_BYTES) {
+      if (text.length() <= SMALL_CHARS || bytesOf(value) <= MOST_JSON_BYTES) {
         return value;
       }
     }
     return property.values().shortened(text);
+  }
+
+  /** The larger of its sizes as JSON and as stored. Only a double is much shorter as JSON. */
+  private static long bytesOf(Object value) {
+    long doubles =
+        value instanceof List<?> list ? list.stream().filter(Double.class::isInstance).count() : 0;
+    return Math.max(ValueJson.encode(value).length, doubles * STORED_DOUBLE_BYTES);
   }
 
   CannotFollow keyLeftOut(int place) {
