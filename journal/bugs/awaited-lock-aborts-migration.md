@@ -14,12 +14,25 @@ Brief waits are safe only if nobody has queued behind the follower for long. Sin
 
 ## Fix
 
-**None; it is still a known issue.** To try: take the other tables with `NOWAIT` after that wait.
+This, `queue-at-a-partition-starves-follower.md` and `autovacuum-starves-publication.md` have one design. A waiting session looks for a deadlock just once, and `pg_locks` says when it began to wait.
+
+- With no lock held, the follower waits for one relation without a limit.
+- With locks held, it first tries without waiting. It then waits only until the next session's look is near, and for half of `deadlock_timeout` at most, so that no later one looks either.
+- The publication takes in one table in each transaction, and the read of the catalog locks none.
+
+| Not chosen | Why |
+| --- | --- |
+| `NOWAIT` alone after the first lock | Two tables with queues of even the shortest locks would starve it |
+| A thread that cancels a wait in time | A paused follower would get migrations aborted |
+
+Some waits remain in which a look could fall. A statement that has no `NOWAIT` waits for 1 ms. One statement that meets several locks may wait for each. And within a copy or an audit, a lock that can't be taken in advance is awaited for 100 ms.
 
 ## Test
 
-`testing/known-issues/connectors/awaited-lock-aborts-migration.js` shows it.
+`FollowLocksTest`: `aMigrationThatHasQueuedBehindThePublication` and `aMigrationThatHasQueuedBehindTheCopy`.
+
+Two tests waited for the read of the catalog to meet a lock, which it no longer does. `whileItReadsTheCatalog` now requires a start while the partition stays locked, and its old scene is `whileItLocksAPartition`. `FollowLinkTest.aCancelAndALockAreWaitedOut` now locks a table that the follower must audit.
 
 ## Cost
 
-None.
+A copy or an audit takes a round trip for each partition; not measured. While it waits for a further lock, it holds up a migration of its other tables for up to half a second, where it was a tenth.

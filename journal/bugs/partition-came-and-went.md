@@ -24,7 +24,7 @@ A partition that has left does leave a trace. Its entry in `pg_inherits` stays f
 | The cumulative count of deletes in `pg_inherits` | It is late, is lost in a crash, and counts other tables |
 | Look for a table that seems to have been detached | It may have been dropped |
 
-**One form is still a known issue.** If the backlog writes every row of a rewritten partition, nothing tells an unlogged spell from a `VACUUM FULL` or a `TRUNCATE`. Doubting all of those would stop the follower at an ordinary reload of a large table.
+Two forms escaped this, and have their own entries: `departure-offset-by-older-one.md`, and `unlogged-change-wholly-overwritten.md`. If the backlog writes every row of a rewritten partition, the rows don't tell an unlogged spell from a `VACUUM FULL` or a `TRUNCATE`. Doubting all of those would stop the follower at an ordinary reload of a large table.
 
 ## Test
 

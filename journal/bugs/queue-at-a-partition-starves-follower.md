@@ -14,12 +14,12 @@ The follower waits its turn only at the parent table.
 
 ## Fix
 
-**None; it is still a known issue.** To try: take turns over each partition too.
+It takes its turn at each partition that it may name, and the read of the catalog no longer locks partitions. The default mapping takes its locks as the copy does. [The design](awaited-lock-aborts-migration.md) has the rest.
 
 ## Test
 
-`testing/known-issues/connectors/queue-at-a-partition-starves-follower.js` shows it.
+`FollowLocksTest.itGetsItsTurnAtAPartitionThatIsNeverFree`
 
 ## Cost
 
-None.
+A queue of over half of `deadlock_timeout` can still keep it waiting: at a second table, at a partition that it may read only through its table, or where it looks up single rows or a new partition's size.

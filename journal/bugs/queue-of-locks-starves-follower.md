@@ -18,7 +18,7 @@ While it holds no lock, it waits for one table without a timeout, and keeps that
 
 ## Test
 
-Only the tester's script. `FollowLocksTest` checks that no migration is aborted.
+`FollowLocksTest.itGetsItsTurnAtATableThatIsNeverFree`
 
 ## Cost
 

@@ -14,12 +14,19 @@ The query that lists the old vertices in pages, in the order of their ids, passe
 
 ## Fix
 
-**None; it is still a known issue.** Halving the page at each refusal, from 50,000 rows down to 1,562, was tried and did not help. So the cost seems to lie in the label's size, and not in the page's.
+When the pages are refused, a copy in steps deletes the first 50,000 vertices again and again, which needs no comparison of ids. Without steps, and for a `TRUNCATE`, the follower stops and names that way out. Ids of that bulk come near a stage's limit anyway.
+
+| Tried, with a million ids of 232 characters | Outcome |
+| --- | --- |
+| Halving the page at each refusal | no help: comparing each id with the page's start costs the steps |
+| A range of ids with no order | `too_expensive` too |
+| Splitting the label by the ids' ends | it passed, but costs steps for each character too, so longer ids would not |
+| `SKIP` | it passed, but the node must hold all that it skips |
 
 ## Test
 
-`testing/known-issues/connectors/recopy-of-many-ids-too-expensive.js` shows it.
+`FollowLargeTest.aNewCopyReplacesManyIdsThatBeginAlike`
 
 ## Cost
 
-None.
+Each page reads the whole label, which took 6 to 11 s for a million ids on a busy machine. By reading, a label of several million such vertices passes the limit of steps even so.

@@ -29,6 +29,10 @@ class FollowDoubtsTest extends WithDatabase {
       """;
   private static final String DROP = "DROP TABLE late; UPDATE totals SET n = 2";
 
+  /** It has no key, and so is not followed. */
+  private static final String LOGS =
+      "CREATE TABLE logs (day int) PARTITION BY RANGE (day); CREATE TABLE old_logs PARTITION OF logs DEFAULT";
+
   /** In a heap of 96 MiB, the first is more than a usual batch, and the second more than any. */
   private static final int SOME_MIB = 8;
 
@@ -60,10 +64,98 @@ class FollowDoubtsTest extends WithDatabase {
   }
 
   @Test
+  void aPartitionThatLeftBeforeTheCopyHidesNoOther() throws Exception {
+    long first = copyAfter("CREATE TABLE old PARTITION OF trips DEFAULT; DROP TABLE old");
+    database.execute(ATTACH);
+    writeNotes(SOME_MIB);
+    database.execute(DROP);
+    expectNoTotalOfOne(first);
+  }
+
+  @Test
+  void aPartitionThatLeftBeforeTheCopyAndAgain() throws Exception {
+    String attach = "ALTER TABLE trips ATTACH PARTITION late DEFAULT;";
+    String detach = "ALTER TABLE trips DETACH PARTITION late;";
+    database.execute("CREATE TABLE late (LIKE trips); INSERT INTO late VALUES (11, 5);" + attach);
+    long first = copyAfter(detach);
+    database.execute(attach + "UPDATE totals SET n = 1");
+    writeNotes(SOME_MIB);
+    database.execute(detach + "UPDATE totals SET n = 2");
+    expectNoTotalOfOne(first);
+  }
+
+  @Test
+  void anOpenMigrationHidesNoPartitionThatCameAndWent() throws Exception {
+    long first = copy();
+    database.execute(ATTACH);
+    writeNotes(SOME_MIB);
+    database.execute(DROP);
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; LOCK ONLY trips IN SHARE UPDATE EXCLUSIVE MODE");
+      expectNoTotalOfOne(first);
+    }
+  }
+
+  @Test
+  void anOldDepartureAndOneFromAnotherTableLeaveNoDoubt() throws Exception {
+    database.execute(LOGS);
+    database.execute("SELECT pg_create_logical_replication_slot('other', 'pgoutput')");
+    database.execute("CREATE TABLE old PARTITION OF trips DEFAULT; DROP TABLE old");
+    copy();
+    database.execute("DROP TABLE old_logs");
+    writeNotes(MANY_MIB);
+    database.execute("UPDATE totals SET n = 2");
+    awaitRows(followInSmallHeap(), TOTAL, "[[2]]");
+  }
+
+  @Test
+  void aDoubtThatAMigrationMayEndIsWaitedOut() throws Exception {
+    database.execute(LOGS);
+    copy();
+    database.execute("DROP TABLE old_logs; CREATE TABLE last (LIKE trips)");
+    writeNotes(MANY_MIB);
+    database.execute("UPDATE totals SET n = 2");
+    Program follower;
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; ALTER TABLE trips ATTACH PARTITION last DEFAULT");
+      follower = followInSmallHeap().awaitOutput("a migration must end");
+      statement.execute("COMMIT");
+    }
+    awaitRows(follower, TOTAL, "[[2]]");
+  }
+
+  @Test
+  void anUnloggedChangeInAPartitionThatWasWhollyOverwritten() throws Exception {
+    long first = copy();
+    database.execute(
+        "ALTER TABLE early SET UNLOGGED; UPDATE trips SET km = 1; ALTER TABLE early SET LOGGED; UPDATE totals SET n = 1");
+    writeNotes(SOME_MIB);
+    database.execute("UPDATE trips SET km = 2; UPDATE totals SET n = 2");
+    expectNoTotalOfOne(first);
+  }
+
+  @Test
+  void aPartitionThatBeganUnloggedAndWasTruncated() throws Exception {
+    long first = copy();
+    database.execute(
+        """
+        CREATE UNLOGGED TABLE late PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (11, 5);
+        ALTER TABLE late SET LOGGED; UPDATE totals SET n = 1\
+        """);
+    writeNotes(SOME_MIB);
+    database.execute("TRUNCATE trips; UPDATE totals SET n = 2");
+    expectNoTotalOfOne(first);
+  }
+
+  @Test
   void ordinaryWorkOnPartitionsLeavesNoDoubt() throws Exception {
     copy();
     database.execute("BEGIN; CREATE TABLE late PARTITION OF trips DEFAULT; ROLLBACK");
     database.execute("CREATE TABLE late PARTITION OF trips FOR VALUES FROM (10) TO (20)");
+    database.execute("VACUUM FULL early");
+    database.execute("TRUNCATE trips");
     database.execute("TRUNCATE trips; INSERT INTO trips VALUES (1), (11)");
     database.execute("CREATE TABLE last (LIKE trips)");
     writeNotes(MANY_MIB);
@@ -125,6 +217,16 @@ class FollowDoubtsTest extends WithDatabase {
   private long copy() throws Exception {
     follow().awaitOutput("Following").process().destroyForcibly().waitFor();
     return revision();
+  }
+
+  /** A reader keeps PostgreSQL from clearing away what the migration left, until the copy ends. */
+  private long copyAfter(String migration) throws Exception {
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE totals");
+      database.execute(migration);
+      return copy();
+    }
   }
 
   private void writeNotes(int mebibytes) throws Exception {

@@ -66,9 +66,10 @@ class FollowLinkTest extends WithDatabase {
     try (Connection locking = database.connect();
         Statement statement = locking.createStatement()) {
       statement.execute("ALTER ROLE app SET lock_timeout = '10ms'");
-      statement.execute("BEGIN; LOCK rest");
+      statement.execute("BEGIN; LOCK ONLY trips");
+      database.execute("VACUUM FULL rest"); // So that it must read the table.
       database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
-      // Its waits are short, so this looks for one that begins over a second after another.
+      // It must still be waiting, or be waiting again, a second after it first did.
       String waiting = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
       for (int waits = 0; waits < 2; waits++) {
         Thread.sleep(1000);

@@ -36,6 +36,7 @@ final class Audit implements RowChanges {
   private static final int PAGE_CHARS = 4 << 20;
 
   private final Connection connection;
+  private final Slot slot;
   private final CatalogWatch watch;
   private final Decoder decoder;
   private final GraphReader graph;
@@ -63,12 +64,14 @@ final class Audit implements RowChanges {
    */
   Audit(
       Connection connection,
+      Slot slot,
       CatalogWatch watch,
       Decoder decoder,
       GraphReader graph,
       Map<String, Table> tables)
       throws SQLException {
     this.connection = connection;
+    this.slot = slot;
     this.watch = watch;
     this.decoder = decoder;
     this.graph = graph;
@@ -84,7 +87,8 @@ final class Audit implements RowChanges {
     }
     Set<Table> read = new HashSet<>(streamed.keySet());
     doubts.added().values().forEach(name -> read.add(table(name)));
-    Locks.beginReading(connection, "", read);
+    Locks.beginReading(
+        connection, slot.connection, "", read.stream().map(table -> table.relation).toList());
     snapshot = Snapshot.of(connection);
     watch.check();
   }
@@ -95,7 +99,7 @@ final class Audit implements RowChanges {
    *
    * @throws CannotFollow if rows have changed outside the stream
    */
-  long run(Slot slot, SlotStream stream) throws SQLException, InterruptedException {
+  long run(SlotStream stream) throws SQLException, InterruptedException {
     long checkedLsn = decoder.place().lsn();
     boolean isChecked = true;
     long endLsn = slot.sendHeartbeat();
@@ -120,13 +124,20 @@ final class Audit implements RowChanges {
         compare(entry.getKey(), entry.getValue());
       }
     }
+    for (long oid : doubts.rewritten().keySet()) {
+      // It takes one rewrite to make a partition unlogged, unless it began so, and one to undo
+      // that.
+      doubtsEarlierStates |=
+          UnseenEntries.rewritesOf(slot.connection, oid)
+              >= (doubts.added().containsKey(oid) ? 1 : 2);
+    }
     return watch.facts().equals(facts) ? decoder.place().lsn() : checkedLsn;
   }
 
   /**
    * Whether later writes may have covered up what this looked for, since it sees only the last
    * state of each row. That is so for a doubted column in rows that the stream has, and for a
-   * partition whose rows were written anew outside the stream.
+   * partition that may have been unlogged for a time.
    */
   boolean doubtsEarlierStates() {
     return doubtsEarlierStates;

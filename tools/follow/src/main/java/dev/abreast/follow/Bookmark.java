@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
  * @param unreached the lines of those that are {@link Unreached}
  * @param labels those under which a copy, whole or not, may have left vertices
- * @param departures the count of {@link Departures} that the place has accounted for
+ * @param departures the lines of the {@link Departures} that the place has accounted for
  * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
  */
@@ -28,7 +28,7 @@ record Bookmark(
     List<String> facts,
     List<String> unreached,
     List<String> labels,
-    long departures,
+    List<String> departures,
     long wholeLsn,
     @Nullable String stop) {
   static final String LABEL = "AbreastFollower";
@@ -48,7 +48,7 @@ record Bookmark(
           texts(facts),
           properties.get("unreached") instanceof List<?> lines ? texts(lines) : List.of(),
           labels,
-          properties.get("departures") instanceof Long departures ? departures : 0,
+          properties.get("departures") instanceof List<?> traces ? texts(traces) : List.of(),
           properties.get("whole") instanceof Long wholeLsn ? wholeLsn : 0,
           properties.get("stop") instanceof String stop ? stop : null);
     }
@@ -96,7 +96,7 @@ record Bookmark(
         new VertexId(LABEL, name), Update.setting(Map.of("unreached", unreached)));
   }
 
-  static Change accountFor(String name, long departures) {
+  static Change accountFor(String name, List<String> departures) {
     return new Change.Put(
         new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
   }
@@ -110,7 +110,7 @@ record Bookmark(
     properties.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited, "facts", facts));
     properties.put("labels", hasCopy() ? null : labels);
     properties.put("unreached", unreached.isEmpty() ? null : unreached);
-    properties.put("departures", departures == 0 ? null : departures);
+    properties.put("departures", departures.isEmpty() ? null : departures);
     properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
     properties.put("stop", stop);
     return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));

@@ -72,21 +72,24 @@ record Catalog(Map<String, Catalog.Relation> tables) {
             JOIN pg_attribute a ON a.attrelid = %s AND a.attnum = k.number ORDER BY place)\
       """;
 
+  /** It takes no lock on a table, as {@code pg_partition_tree} would. */
   private static final String TABLES =
       """
+      WITH leaves AS MATERIALIZED (
+        SELECT pg_partition_root(oid) AS root, bool_or(relpersistence <> 'p') AS has_unlogged,
+               bool_or(relreplident = 'n') AS has_no_identity
+        FROM pg_class WHERE relispartition AND relkind IN ('r', 'f') GROUP BY 1)
       SELECT c.oid, c.oid::regclass::text, n.nspname, c.relname, c.relkind = 'p',
-             c.relpersistence = 'p' AND NOT EXISTS (
-               SELECT FROM pg_partition_tree(c.oid) t JOIN pg_class p ON p.oid = t.relid
-               WHERE t.isleaf AND p.relpersistence <> 'p'), %s, i.indisprimary,
+             c.relpersistence = 'p' AND has_unlogged IS NOT TRUE, %s, i.indisprimary,
              EXISTS (SELECT FROM pg_class p JOIN pg_attribute a ON a.attrelid = p.oid
                      WHERE p.relreplident = 'f' AND a.attgenerated = 'v' AND NOT a.attisdropped
                        AND coalesce(pg_partition_root(p.oid), p.oid) = c.oid)
       FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+      LEFT JOIN leaves ON root = c.oid
       LEFT JOIN pg_index i ON i.indrelid = c.oid AND i.indimmediate AND i.indisvalid
            AND c.relreplident <> 'n'
            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
-           AND NOT EXISTS (SELECT FROM pg_partition_tree(c.oid) t JOIN pg_class p ON p.oid = t.relid
-                           WHERE t.isleaf AND (p.relreplident = 'n' OR NOT i.indisprimary))
+           AND (root IS NULL OR (i.indisprimary AND NOT has_no_identity))
       WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition
         AND n.nspname !~ '^pg_' AND n.nspname <> 'information_schema'
         AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass

@@ -407,7 +407,7 @@ final class CatalogWatch {
       if (partition.isUnlogged() || (partition.isAttached() && partition.hasHadRows())) {
         throw CannotFollow.unseenPartition(partition.name(), fact.table());
       }
-      if (partition.hasHadRows() && Departures.hasLeftBefore(connection, fact.oid())) {
+      if (partition.hasHadRows() && UnseenEntries.hasLeftBefore(connection, fact.oid())) {
         throw CannotFollow.withoutNewCopy(
             "the new partition %s of %s has been detached for a time"
                 .formatted(partition.name(), fact.table()));

@@ -32,16 +32,22 @@ final class DefaultMapping {
 
   private final Map<String, Relation> usable = new LinkedHashMap<>();
   private final Connection connection;
+  private final Connection spare;
   private final Consumer<String> notes;
 
-  private DefaultMapping(Connection connection, Consumer<String> notes) {
+  private DefaultMapping(Connection connection, Connection spare, Consumer<String> notes) {
     this.connection = connection;
+    this.spare = spare;
     this.notes = notes;
   }
 
-  static Mapping of(Connection connection, Catalog catalog, Consumer<String> notes)
+  /**
+   * @param spare as {@link Locks#beginReading} needs one
+   */
+  static Mapping of(
+      Connection connection, Connection spare, Catalog catalog, Consumer<String> notes)
       throws SQLException {
-    DefaultMapping maker = new DefaultMapping(connection, notes);
+    DefaultMapping maker = new DefaultMapping(connection, spare, notes);
     for (Relation table : catalog.tables().values()) {
       String obstacle = MappingResolver.obstacle(table);
       if (obstacle == null) {
@@ -113,7 +119,7 @@ final class DefaultMapping {
       String sql =
           "SELECT 1 FROM %s WHERE %s::text ~ ? LIMIT 1"
               .formatted(Slot.only(table), Postgres.quoted(column.name()));
-      if (ColumnValues.mayBeWide(column) && !Postgres.texts(connection, sql, WIDE).isEmpty()) {
+      if (ColumnValues.mayBeWide(column) && findsRow(List.of(table), sql, WIDE)) {
         wide.add(column.name());
         notes.accept(
             "Kept as text: %s.%s has more digits than a double. A mapping can list it under \"rounded\" instead."
@@ -150,7 +156,15 @@ final class DefaultMapping {
                 asTexts("a", key.columns()),
                 Slot.only(target(key)),
                 asTexts("b", key.referred()));
-    return Postgres.texts(connection, sql).isEmpty();
+    return !findsRow(List.of(table, target(key)), sql);
+  }
+
+  private boolean findsRow(List<Relation> tables, String sql, Object... parameters)
+      throws SQLException {
+    Locks.beginReading(connection, spare, "", tables);
+    boolean isFound = !Postgres.texts(connection, sql, parameters).isEmpty();
+    connection.setAutoCommit(true); // This commits.
+    return isFound;
   }
 
   private static String asTexts(String table, List<String> columns) {

@@ -30,12 +30,17 @@ final class FirstCopy {
 
   /** Puts {@code connection} in the exported snapshot, and keeps the tables from changing shape. */
   FirstCopy(
-      Connection connection, String snapshot, Collection<Table> tables, Consumer<String> notes)
+      Connection connection,
+      Connection other,
+      String snapshot,
+      Collection<Table> tables,
+      Consumer<String> notes)
       throws SQLException {
     this.connection = connection;
     this.tables = tables;
     this.notes = notes;
-    Locks.beginReading(connection, snapshot, tables);
+    Locks.beginReading(
+        connection, other, snapshot, tables.stream().map(table -> table.relation).toList());
     for (Table table : tables) {
       if (!Postgres.texts(connection, REWRITTEN, table.relation.oid()).isEmpty()) {
         // An older snapshot would see it as empty.

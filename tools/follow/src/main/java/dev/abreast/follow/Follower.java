@@ -64,8 +64,9 @@ public final class Follower {
 
   public static Mapping defaultMapping(Postgres postgres, Consumer<String> notes)
       throws SQLException {
-    try (Connection connection = postgres.connect()) {
-      return DefaultMapping.of(connection, Catalog.read(connection), notes);
+    try (Connection connection = postgres.connect();
+        Connection spare = postgres.connect()) {
+      return DefaultMapping.of(connection, spare, Catalog.read(connection), notes);
     }
   }
 
@@ -197,7 +198,9 @@ public final class Follower {
     Connection reading = sessions.open();
     Catalog catalog = Catalog.read(reading);
     Mapping mapping =
-        options.mapping() != null ? options.mapping() : DefaultMapping.of(reading, catalog, notes);
+        options.mapping() != null
+            ? options.mapping()
+            : DefaultMapping.of(reading, slot.connection, catalog, notes);
     MappingResolver schema = new MappingResolver(mapping, catalog, notes);
     if (old != null) {
       List<String> kept = old.labels().stream().filter(mapping.labels()::contains).toList();
@@ -221,7 +224,7 @@ public final class Follower {
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
     Bookmark claim =
-        new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, 0, 0, null);
+        new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null);
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -230,6 +233,9 @@ public final class Follower {
     // Another may have claimed one meanwhile.
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     slot.dropSlot();
+    // Only those from before the slot are sure to be in no state that it sends.
+    Departures departures = new Departures(slot.connection, schema.tables.values(), List.of());
+    departures.look(CatalogAssumption.read(slot.connection, slot.name, mapping));
     try (reading;
         Connection replication = sessions.openForReplication();
         Repeater _ = sender.keepStage()) {
@@ -243,14 +249,13 @@ public final class Follower {
               .withOutputPlugin("pgoutput")
               .make();
       String snapshot = String.valueOf(made.getSnapshotName());
-      FirstCopy copy = new FirstCopy(reading, snapshot, schema.tables.values(), notes);
+      FirstCopy copy =
+          new FirstCopy(reading, slot.connection, snapshot, schema.tables.values(), notes);
       CatalogWatch.awaitShown(slot.connection, Snapshot.of(reading));
       if (!Catalog.read(reading).tables().values().containsAll(relations(schema))) {
         throw new SQLException("a table changed as the copy began", "40001");
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
-      Departures departures = new Departures(slot.connection, schema.tables.values(), 0);
-      departures.haveGrown(facts);
       Bookmark bookmark =
           new Bookmark(
               Place.ofCopy(made.getConsistentPoint().asLong()),
@@ -259,11 +264,16 @@ public final class Follower {
               CatalogAssumption.lines(facts),
               List.of(),
               mapping.labels(),
-              departures.takeChange().orElse(0),
+              departures.takeChange().orElse(List.of()),
               0,
               null);
+      Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
       for (String label : replaced) {
-        graph.vertices(label, vertex -> sender.accept(new Change.Delete(vertex)));
+        if (options.inSteps()) {
+          graph.drain(label, delete, sender::flush);
+        } else {
+          graph.vertices(label, delete);
+        }
       }
       sender.endDeletes();
       long rows = copy.write(sender);

@@ -3,7 +3,9 @@ package dev.abreast.follow;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ final class GraphReader {
   private final Client patient;
 
   /**
-   * @param patient for the read whose time grows with a table
+   * @param patient for reads whose time grows with a table
    */
   GraphReader(Client client, Client patient) {
     this.client = client;
@@ -117,8 +119,46 @@ final class GraphReader {
     return !rows("MATCH (v:%s) RETURN v.id LIMIT 1".formatted(quoted(label)), Map.of()).isEmpty();
   }
 
-  /** Lists a label in pages: first its integer ids, and then its strings. */
   void vertices(String label, Consumer<VertexId> out) {
+    if (!tryListing(label, out)) {
+      throw new CannotFollow(
+          "the graph can't list the vertices labelled %s, since too many of their ids begin alike. --recopy --in-steps gets past it"
+              .formatted(label));
+    }
+  }
+
+  /**
+   * Gives each vertex of a label at least once, for them to be deleted.
+   *
+   * @param flush returns once those that were given are gone, apart from a few
+   */
+  void drain(String label, Consumer<VertexId> out, Runnable flush) {
+    String query =
+        "MATCH (v:%s) WHERE labels(v)[0] = $own WITH v LIMIT %d RETURN v.id"
+            .formatted(quoted(label), PAGE_ROWS);
+    for (boolean isDone = tryListing(label, out); !isDone; ) {
+      flush.run();
+      var page = rows(patient, query, Map.of("own", label));
+      page.forEach(row -> out.accept(new VertexId(label, requireNonNull(row.getFirst()))));
+      isDone = page.size() < PAGE_ROWS;
+    }
+  }
+
+  /** To find where a page begins, a node must compare all the ids that its index can't order. */
+  private boolean tryListing(String label, Consumer<VertexId> out) {
+    try {
+      list(label, out);
+      return true;
+    } catch (RuntimeException e) {
+      if (AbreastException.find(e).filter(f -> f.code() == ErrorCode.TOO_EXPENSIVE).isEmpty()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Lists a label in pages: first its integer ids, and then its strings. */
+  private void list(String label, Consumer<VertexId> out) {
     if (!hasVertices(label)) {
       return; // The pages would make the node keep an index.
     }

@@ -1,31 +1,63 @@
 package dev.abreast.follow;
 
-import static java.util.stream.Collectors.joining;
-
+import dev.abreast.follow.Catalog.Relation;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.Optional;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the follower out of deadlocks, which PostgreSQL might end by aborting a migration.
  *
- * <p>A session that may hold a lock waits for another only for a small part of the time after which
- * PostgreSQL looks for a deadlock. It then lets go of all, and tries again. While it holds none, it
- * can wait for its turn at one table.
+ * <p>A session that waits looks for a deadlock once, after {@code deadlock_timeout}. The follower
+ * can be part of one only while it holds a lock and waits for another. So while it holds none, it
+ * waits for its turn at one table for as long as that takes. Otherwise it waits only for a time in
+ * which no session will look, and then lets go of all and tries again.
  */
 final class Locks {
-  static final String WAIT_BRIEFLY =
+  /** Most statements have no {@code NOWAIT}, and this is the nearest to it. */
+  static final String DO_NOT_WAIT = "SET lock_timeout = 1";
+
+  /**
+   * For how many milliseconds no session will look for a deadlock. One that begins to wait now has
+   * its whole timeout left. On a busy server, a look may come late.
+   */
+  private static final String QUIET_MILLIS =
       """
-      SELECT set_config('lock_timeout', least(setting::int / 10 + 1, 100)::text, false)
+      SELECT greatest(1, least(0.5 * timeout, (
+        SELECT min(0.8 * timeout - waited)
+        FROM pg_locks, LATERAL (SELECT 1000 * extract(epoch FROM clock_timestamp() - waitstart)) w(waited)
+        WHERE NOT granted AND waited < 1.5 * timeout)))::int::text
+      FROM (SELECT setting::int FROM pg_settings WHERE name = 'deadlock_timeout') s(timeout)\
+      """;
+
+  /**
+   * What a reader can't lock in advance, such as a table's large values, a vacuum may hold for a
+   * moment. Giving up at once would lose the whole copy.
+   */
+  private static final String WAIT_BRIEFLY =
+      """
+      SELECT set_config('lock_timeout', least(setting::int / 10 + 1, 100)::text, true)
       FROM pg_settings WHERE name = 'deadlock_timeout'\
       """;
 
+  /** Those partitions of a table that this user may lock by name. */
+  private static final String PARTITIONS =
+      """
+      SELECT oid::regclass::text FROM pg_class
+      WHERE relispartition AND relkind IN ('r', 'p') AND pg_partition_root(oid) = ?::oid
+        AND has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')\
+      """;
+
   private static final String NOT_AVAILABLE = "55P03";
+  private static final Set<String> NO_SUCH_TABLE = Set.of("42P01", "3F000");
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A statement that is run. */
@@ -33,106 +65,159 @@ final class Locks {
     T run() throws SQLException;
   }
 
+  /** Steps go in this order. */
+  private enum Scope {
+    TABLE,
+    PARTITION,
+    /** It takes in those that the user may not name, and any that are new. */
+    ALL_PARTITIONS,
+    /** Planning a query locks them. It also takes the transaction's snapshot. */
+    INDEXES
+  }
+
+  private record Step(Scope scope, String target) {
+    boolean takesOneLock() {
+      return scope == Scope.TABLE || scope == Scope.PARTITION;
+    }
+
+    String sql(boolean mayWait) {
+      return scope == Scope.INDEXES
+          ? "TABLE %s LIMIT 0".formatted(target)
+          : "LOCK %s IN ACCESS SHARE MODE %s".formatted(target, mayWait ? "" : "NOWAIT");
+    }
+  }
+
   private Locks() {}
 
   /** Repeats a statement that met a lock, unless that has ended a longer transaction. */
   static <T> T retrying(Connection connection, Attempt<T> attempt) throws SQLException {
-    while (true) {
-      try {
-        return attempt.run();
-      } catch (SQLException e) {
-        if (!isBusy(e) || !connection.getAutoCommit()) {
-          throw e;
-        }
-        LockSupport.parkNanos(PAUSE_NANOS);
-      }
-    }
-  }
-
-  /**
-   * Begins a transaction that has all the locks for reading these tables, which keeps them from
-   * changing shape. Planning a query locks their indexes.
-   *
-   * @param snapshot an exported one, or nothing for one from after the tables were locked, since an
-   *     older one would see no rows after a rewrite
-   */
-  static void beginReading(Connection connection, String snapshot, Collection<Table> tables)
-      throws SQLException {
-    String begin =
-        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;"
-            + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot));
-    String plan = forEach(tables, "TABLE %s LIMIT 0;");
-    connection.setAutoCommit(false);
-    Optional<Table> busy = Optional.empty();
-    while (true) {
-      Postgres.execute(connection, begin);
-      if (busy.isPresent()) {
-        awaitFirstLock(connection, busy.get(), "ACCESS SHARE");
-      }
-      busy = tryLockingForReading(connection, tables);
-      if (busy.isEmpty() && tryInTransaction(connection, plan)) {
-        return;
-      }
-      LockSupport.parkNanos(PAUSE_NANOS);
-    }
-  }
-
-  /** Returns the table that was busy, if one was, which has ended the transaction. */
-  private static Optional<Table> tryLockingForReading(
-      Connection connection, Collection<Table> tables) throws SQLException {
-    for (Table table : tables) {
-      String sql = "LOCK %s IN ACCESS SHARE MODE".formatted(Slot.only(table.relation));
-      if (!tryInTransaction(connection, sql)) {
-        return Optional.of(table);
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Waits for as long as it takes. None of these statements takes a snapshot. */
-  private static void awaitFirstLock(Connection connection, Table table, String mode)
-      throws SQLException {
-    String brief = Postgres.texts(connection, "SHOW lock_timeout").getFirst();
-    Postgres.execute(
-        connection,
-        "SET LOCAL lock_timeout = 0; LOCK ONLY %s IN %s MODE; SET LOCAL lock_timeout = '%s'"
-            .formatted(table.relation.name(), mode, brief));
-  }
-
-  /**
-   * Runs a transaction that can't share these tables with a vacuum. An automatic one gives way only
-   * to a session that waits for long, as this may for one table at a time.
-   */
-  static void runDespiteVacuum(Connection connection, String sql, Collection<Table> tables)
-      throws SQLException {
-    connection.setAutoCommit(false);
-    Iterator<Table> turns = Collections.emptyIterator();
-    while (!tryInTransaction(connection, sql)) {
-      turns = turns.hasNext() ? turns : tables.iterator();
-      if (turns.hasNext()) {
-        awaitFirstLock(connection, turns.next(), "SHARE UPDATE EXCLUSIVE");
-      }
-    }
-    connection.setAutoCommit(true); // This commits.
-  }
-
-  private static boolean tryInTransaction(Connection connection, String sql) throws SQLException {
+    boolean hasWaited = false;
     try {
-      Postgres.execute(connection, sql);
-      return true;
+      while (true) {
+        try {
+          return attempt.run();
+        } catch (SQLException e) {
+          if (!isBusy(e) || !connection.getAutoCommit()) {
+            throw e;
+          }
+        }
+        if (hasWaited) {
+          LockSupport.parkNanos(PAUSE_NANOS);
+        }
+        hasWaited = true;
+        trySetting(
+            connection, "SELECT set_config('lock_timeout', (%s), false)".formatted(QUIET_MILLIS));
+      }
+    } finally {
+      if (hasWaited && !connection.isClosed()) {
+        trySetting(connection, DO_NOT_WAIT);
+      }
+    }
+  }
+
+  /** Even this can meet a lock, on the catalog. */
+  private static void trySetting(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
     } catch (SQLException e) {
       if (!isBusy(e)) {
         throw e;
       }
-      connection.rollback();
-      return false;
     }
   }
 
-  private static String forEach(Collection<Table> tables, String statement) {
-    return tables.stream()
-        .map(table -> statement.formatted(Slot.only(table.relation)))
-        .collect(joining());
+  /** Runs a transaction that locks one table. Only so long a wait makes an automatic vacuum end. */
+  static void runInTurn(Connection connection, String sql) throws SQLException {
+    Postgres.execute(connection, "SELECT set_config('lock_timeout', '0', true);" + sql);
+  }
+
+  /**
+   * Begins a transaction that has all the locks for reading these tables, which keeps them from
+   * changing shape.
+   *
+   * @param other for questions, which in the transaction would take its snapshot too early
+   * @param snapshot an exported one, or nothing for one from after the tables were locked, since an
+   *     older one would see no rows after a rewrite
+   */
+  static void beginReading(
+      Connection connection, Connection other, String snapshot, Collection<Relation> tables)
+      throws SQLException {
+    String begin =
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;"
+            + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot));
+    connection.setAutoCommit(false);
+    Step busy = null;
+    while (true) {
+      List<Step> steps = steps(other, tables);
+      Postgres.execute(connection, begin);
+      if (busy != null && busy.takesOneLock()) {
+        tryStep(connection, busy, 0);
+      }
+      busy = takeAll(connection, other, steps);
+      if (busy == null) {
+        Postgres.execute(connection, WAIT_BRIEFLY);
+        return;
+      }
+      connection.rollback();
+      LockSupport.parkNanos(PAUSE_NANOS);
+    }
+  }
+
+  private static List<Step> steps(Connection other, Collection<Relation> tables)
+      throws SQLException {
+    List<Step> steps = new ArrayList<>();
+    for (Relation relation : tables) {
+      steps.add(new Step(Scope.TABLE, "ONLY " + relation.name()));
+      if (relation.isPartitioned()) {
+        for (String partition : Postgres.texts(other, PARTITIONS, relation.oid())) {
+          steps.add(new Step(Scope.PARTITION, "ONLY " + partition));
+        }
+        steps.add(new Step(Scope.ALL_PARTITIONS, relation.name()));
+      }
+      steps.add(new Step(Scope.INDEXES, Slot.only(relation)));
+    }
+    steps.sort(Comparator.comparing(Step::scope));
+    return steps;
+  }
+
+  /** Returns the step that stayed busy, if one did. */
+  private static @Nullable Step takeAll(Connection connection, Connection other, List<Step> steps)
+      throws SQLException {
+    for (Step step : steps) {
+      if (!tryStep(connection, step, 1) && !tryStep(connection, step, quietMillis(other))) {
+        return step;
+      }
+    }
+    return null;
+  }
+
+  private static int quietMillis(Connection other) throws SQLException {
+    return Postgres.query(other, QUIET_MILLIS, row -> row.getInt(1)).getFirst();
+  }
+
+  /**
+   * The transaction keeps its other locks either way.
+   *
+   * @param millis as {@code lock_timeout} takes them, where 0 is for ever, and 1 is as short as can
+   *     be
+   */
+  private static boolean tryStep(Connection connection, Step step, int millis) throws SQLException {
+    try {
+      Postgres.execute(
+          connection,
+          "SAVEPOINT step; SET LOCAL lock_timeout = %d; %s; RELEASE step"
+              .formatted(millis, step.sql(millis != 1)));
+      return true;
+    } catch (SQLException e) {
+      boolean isGone =
+          step.scope() == Scope.PARTITION
+              && NO_SUCH_TABLE.contains(String.valueOf(e.getSQLState()));
+      if (!isGone && !isBusy(e)) {
+        throw e;
+      }
+      Postgres.execute(connection, "ROLLBACK TO step; RELEASE step");
+      return isGone;
+    }
   }
 
   private static boolean isBusy(SQLException failure) {

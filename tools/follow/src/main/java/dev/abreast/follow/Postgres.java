@@ -72,7 +72,7 @@ public final class Postgres {
   }
 
   Connection connect() throws SQLException {
-    return connect(properties, SETTINGS + ";" + Locks.WAIT_BRIEFLY);
+    return connect(properties, SETTINGS + ";" + Locks.DO_NOT_WAIT);
   }
 
   private Connection connect(Properties with, String settings) throws SQLException {

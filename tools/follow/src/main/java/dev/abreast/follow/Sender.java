@@ -67,8 +67,8 @@ final class Sender implements Consumer<Change> {
   @Override
   public synchronized void accept(Change change) {
     long size = bytesOf(change);
-    if (bytes + size > PART_BYTES && !changes.isEmpty()) {
-      sendPart();
+    if (bytes + size > PART_BYTES) {
+      flush();
     }
     changes.add(change);
     bytes += size;
@@ -76,9 +76,16 @@ final class Sender implements Consumer<Change> {
 
   /** Must come between the deletes of a copy and its rows. */
   synchronized void endDeletes() {
-    if (inSteps && !changes.isEmpty()) {
-      sendPart();
+    if (inSteps) {
+      flush();
       hubs.forEach(hub -> commit(List.of(hub), null).join());
+    }
+  }
+
+  /** Sends what it has as a part. In steps, that has applied when this returns. */
+  synchronized void flush() {
+    if (!changes.isEmpty()) {
+      sendPart();
     }
   }
 

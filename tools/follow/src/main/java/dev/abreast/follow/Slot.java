@@ -1,7 +1,7 @@
 package dev.abreast.follow;
 
 import static dev.abreast.follow.Postgres.texts;
-import static java.util.stream.Collectors.joining;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.follow.Catalog.Relation;
 import java.sql.Connection;
@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a follower has in the database: a replication slot and a publication, of one name. */
@@ -99,15 +100,35 @@ final class Slot {
           connection.getMetaData().getDatabaseMajorVersion() >= PUBLISHES_GENERATED_VERSION
               ? "WITH (publish_generated_columns = stored)"
               : "";
-      Locks.runDespiteVacuum(
+      String draft = draft();
+      Postgres.execute(
           connection,
-          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s FOR TABLE %2$s %3$s"
-              .formatted(
-                  name,
-                  tables.stream().map(table -> only(table.relation)).collect(joining(", ")),
-                  with),
-          tables);
+          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s %2$s".formatted(draft, with));
+      try {
+        for (Table table : tables) {
+          Locks.runInTurn(
+              connection,
+              "ALTER PUBLICATION %s ADD TABLE %s".formatted(draft, only(table.relation)));
+        }
+        Postgres.execute(
+            connection,
+            "DROP PUBLICATION IF EXISTS %1$s; ALTER PUBLICATION %2$s RENAME TO %1$s"
+                .formatted(name, draft));
+      } catch (SQLException e) {
+        if (!connection.isClosed()) {
+          Postgres.execute(connection, "DROP PUBLICATION IF EXISTS " + draft);
+        }
+        throw e;
+      }
     }
+  }
+
+  /**
+   * The name of a publication that is being made. It takes in one table at a time, so that no lock
+   * is held while another is awaited, and replaces the real one only once it is whole.
+   */
+  private String draft() {
+    return Postgres.quoted("abreast draft " + UUID.nameUUIDFromBytes(name.getBytes(UTF_8)));
   }
 
   /** A table with its partitions, but without the tables that inherit from it. */
@@ -124,6 +145,6 @@ final class Slot {
   }
 
   void dropPublication() throws SQLException {
-    Postgres.execute(connection, "DROP PUBLICATION IF EXISTS " + name);
+    Postgres.execute(connection, "DROP PUBLICATION IF EXISTS %s, %s".formatted(name, draft()));
   }
 }

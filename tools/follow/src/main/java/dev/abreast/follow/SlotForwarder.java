@@ -30,8 +30,12 @@ final class SlotForwarder {
   /** How much of its log PostgreSQL may have to keep because only other tables are changing. */
   private static final long IDLE_LOG_BYTES = 16 << 20;
 
-  /** Where a batch may end at the earliest, and why. */
-  private record Reach(long lsn, String doubt) {}
+  /**
+   * Where a batch may end at the earliest, and why.
+   *
+   * @param mayPass whether the doubt may be gone once a migration has ended
+   */
+  private record Reach(long lsn, String doubt, boolean mayPass) {}
 
   private final Slot slot;
   private final SlotStream stream;
@@ -103,7 +107,8 @@ final class SlotForwarder {
       reach =
           new Reach(
               bookmark.wholeLsn(),
-              "a partition has been rewritten, or a column may have lent its name to another");
+              "a partition has been rewritten, or a column may have lent its name to another",
+              false);
     }
     while (true) {
       ByteBuffer message = stream.next(IDLE_MILLIS);
@@ -134,32 +139,39 @@ final class SlotForwarder {
         if (watch.hasDoubts() && lsn > auditedLsn) {
           return;
         }
-        if (departures.haveGrown(watch.facts())) {
-          reachPresent("a partition has come and gone, and PostgreSQL did not send its rows");
+        Departures.Finding left = departures.look(watch.facts());
+        if (left != Departures.Finding.NONE) {
+          reachPresent(
+              "a partition has come and gone, and PostgreSQL did not send its rows",
+              left == Departures.Finding.DURING_MIGRATION);
           continue;
         }
         OldEdges.Outdated outdated = batch.outdatedEdges(slot.connection);
         if (outdated.isForPresent() && reach == null) {
-          reachPresent("a deleted row had an edge that a foreign key may have needed since");
+          reachPresent("a deleted row had an edge that a foreign key may have needed since", false);
           continue;
         }
         List<Change> news = watch.takeNews();
-        departures.takeChange().ifPresent(count -> news.add(Bookmark.accountFor(slot.name, count)));
+        departures.takeChange().ifPresent(lines -> news.add(Bookmark.accountFor(slot.name, lines)));
         pass(outdated, news, message == null, lsn == auditedLsn && lsn > sentLsn, startNanos);
       }
     }
   }
 
-  private void reachPresent(String doubt) throws SQLException {
-    reach = new Reach(slot.sendHeartbeat(), doubt);
+  private void reachPresent(String doubt, boolean mayPass) throws SQLException {
+    reach = new Reach(slot.sendHeartbeat(), doubt, mayPass);
   }
 
   /** Whether the batch must take more transactions. It throws if it has no room for them. */
-  private boolean fallsShort(long lsn) {
+  private boolean fallsShort(long lsn) throws SQLException {
     if (reach == null || lsn >= reach.lsn()) {
       return false;
     }
     if (batch.heapBytes() > WHOLE_BYTES || pace.isFull(batch.transactions(), lsn, true)) {
+      if (reach.mayPass()) {
+        throw new SQLException(
+            "a migration must end before it shows whether a partition has come and gone", "55006");
+      }
       throw CannotFollow.withoutNewCopy(
           reach.doubt() + ", so the backlog must apply at one revision, for which it is too large");
     }

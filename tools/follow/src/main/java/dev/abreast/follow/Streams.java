@@ -88,8 +88,8 @@ final class Streams {
       if (watch.hasDoubts() && place.lsn() >= auditedLsn) {
         List<Change> news = new ArrayList<>(watch.newsAfterAudit());
         try (Connection reading = sessions.open()) {
-          Audit audit = new Audit(reading, watch, decoder, graph, schema.tables);
-          auditedLsn = audit.run(slot, stream);
+          Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables);
+          auditedLsn = audit.run(stream);
           if (audit.doubtsEarlierStates()) {
             news.add(Bookmark.keepWhole(slot.name, decoder.place().lsn()));
           }
