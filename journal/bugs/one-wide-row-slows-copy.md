@@ -18,7 +18,7 @@ It follows the widest row of the last fetch, and at most doubles.
 
 ## Test
 
-Only the tester's script, which counts round trips. There is no JUnit test.
+`FollowLargeTest.narrowRowsAfterAWideOneAreFetchedManyAtOnce`
 
 ## Cost
 

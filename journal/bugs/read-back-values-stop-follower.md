@@ -18,7 +18,7 @@ It reads nothing back, since [a value is cut by its own size](cut-value-stays-cu
 
 ## Test
 
-`FollowTest.onlyAValueThatFitsNoVertexIsShortened` covers the rule. The large update has no test of its own.
+`FollowLargeTest.anUpdateDoesNotWriteOtherLargeValuesAgain`
 
 ## Cost
 

@@ -7,8 +7,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A network between a follower and its database, which can stall or forget a connection. */
@@ -22,6 +25,7 @@ final class DatabaseLink implements AutoCloseable {
   private final List<Pair> forgotten = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> stalled = new CompletableFuture<>();
   private final CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+  private final Map<Pair, Integer> requests = new ConcurrentHashMap<>();
   private final String stallAt;
 
   /**
@@ -51,6 +55,10 @@ final class DatabaseLink implements AutoCloseable {
     Shell.await(stalled::isDone);
   }
 
+  int mostRequestsOnAConnection() {
+    return Collections.max(requests.values());
+  }
+
   void resume() {
     resumed.complete(true);
   }
@@ -69,6 +77,9 @@ final class DatabaseLink implements AutoCloseable {
       try {
         for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
           String text = new String(bytes, 0, count, ISO_8859_1);
+          if (from.equals(pair.client())) {
+            requests.merge(pair, 1, Integer::sum);
+          }
           if (text.contains("START_REPLICATION")) {
             streams.add(pair);
           }

@@ -51,6 +51,51 @@ class FollowLargeTest extends WithDatabase {
     awaitRows(follower, DOCS, "[[400]]");
   }
 
+  @Test
+  void aNewCopyReplacesManyIdsThatBeginAlike() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx3g", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id text PRIMARY KEY);
+        INSERT INTO docs SELECT repeat('p', 1000) || i FROM generate_series(1, 160000) i\
+        """);
+    follow("--in-steps").awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("TRUNCATE docs; INSERT INTO docs VALUES ('new')");
+    awaitRows(follow("--recopy", "--in-steps", "--timeout=180"), DOCS, "[[1]]");
+  }
+
+  @Test
+  void narrowRowsAfterAWideOneAreFetchedManyAtOnce() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs VALUES (0, repeat('x', 5000000)); INSERT INTO docs SELECT generate_series(1, 10000)\
+        """);
+    try (DatabaseLink link = new DatabaseLink(database, port + 18, "nothing stalls")) {
+      awaitRows(shell.abreast("follow", link.url, url), DOCS, "[[10001]]");
+      assertThat(link.mostRequestsOnAConnection()).isLessThan(5000);
+    }
+  }
+
+  /** With the values that it leaves alone, the update would pass the limit of a stage. */
+  @Test
+  void anUpdateDoesNotWriteOtherLargeValuesAgain() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx2g", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, scan text, body text);
+        INSERT INTO docs SELECT generate_series(1, 20), repeat('x', 7 << 20)\
+        """);
+    Program follower = follow("--in-steps").awaitOutput("Following");
+    database.execute("UPDATE docs SET body = repeat('y', 600000)");
+    awaitRows(follower, "MATCH (d:docs) RETURN count(d.body)", "[[20]]");
+  }
+
   /** A lock holds the audit back until the node is paused, so that its count is the slow read. */
   @Test
   void theCountOfATableMayOutlastTheTimeout() throws Exception {
