@@ -29,9 +29,9 @@ Some waits remain in which a look could fall. A statement that has no `NOWAIT` w
 
 ## Test
 
-`FollowLocksTest`: `aMigrationThatHasQueuedBehindThePublication` and `aMigrationThatHasQueuedBehindTheCopy`.
+`FollowLocksTest`: `aMigrationThatHasQueuedBehindThePublication` and `aMigrationThatHasQueuedBehindAnAudit`.
 
-Two tests waited for the read of the catalog to meet a lock, which it no longer does. `whileItReadsTheCatalog` now requires a start while the partition stays locked, and its old scene is `whileItLocksAPartition`. `FollowLinkTest.aCancelAndALockAreWaitedOut` now locks a table that the follower must audit.
+Two tests waited for the read of the catalog to meet a lock, which it no longer does. `whileItReadsTheCatalog` now requires a start while the partition stays locked, and `whileItLocksAPartition` has its old migration, against an audit. `FollowLinkTest.aCancelAndALockAreWaitedOut` now locks a table that the follower must audit.
 
 ## Cost
 

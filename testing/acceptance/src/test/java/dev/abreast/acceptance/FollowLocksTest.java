@@ -58,6 +58,8 @@ class FollowLocksTest extends WithDatabase {
 
   @Test
   void whileItLocksAPartition() throws Exception {
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("TRUNCATE trips, visits");
     migrateAsItStarts("LOCK all_visits");
   }
 
@@ -67,8 +69,9 @@ class FollowLocksTest extends WithDatabase {
   }
 
   @Test
-  void aMigrationThatHasQueuedBehindTheCopy() throws Exception {
-    database.execute("CREATE PUBLICATION abreast FOR TABLE trips, visits");
+  void aMigrationThatHasQueuedBehindAnAudit() throws Exception {
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("TRUNCATE trips, visits");
     migrateBehindIt("LOCK ONLY trips");
   }
 
@@ -162,7 +165,9 @@ class FollowLocksTest extends WithDatabase {
         Statement migration = two.createStatement()) {
       ahead.execute("BEGIN;" + first);
       Program follower = follow();
-      awaitWaiters(1);
+      // It waits for so long only while it holds no lock.
+      String waiting = "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '1.2 s'";
+      Shell.await(() -> database.value(waiting).equals("1"));
       Future<?> outcome =
           thread.submit(
               () -> migration.execute("BEGIN; LOCK ONLY visits; LOCK ONLY trips; COMMIT"));
