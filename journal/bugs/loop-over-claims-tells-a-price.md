@@ -14,12 +14,17 @@ The loop's element is not known to come from a claim.
 
 ## Fix
 
-**None; it is still a known issue.** To try: trust the element if its list is trusted, at a new edition.
+From feature level 5 the element is trusted if its list is, also in the loop's subqueries.
+
+The order alone is not enough in a view, which reads a loop's properties and runs its subqueries before the loop. So a condition that needs some element to pass is treated as an `OR` is:
+its permission is copied into an `any()` of its own, which goes first (`TiedLoops`). That also rejects a row for which the permission gives null.
+
+A loop ends at its first error. So there is no copy if the permission computes on the element, as in `any(n IN $auth.shares WHERE n > $least AND l.price / n > 1)`, where it would fail for an element that the filter skips.
 
 ## Test
 
-`testing/known-issues/tenants/loop-over-claims-tells-a-price.js` shows it.
+Eleven forms in `TenantQueries`, and `TenantsTest.aLoopSkipsAnElementThatItsPermissionWouldFailFor`.
 
 ## Cost
 
-None.
+An accepted row runs the permission twice. Such commits take other steps at level 5. Speed was not measured.

@@ -304,13 +304,17 @@ public final class Permission {
     return new Test(kind, reads, awaited(reads, isCostly), rank + 5 * distance);
   }
 
-  /** The checker puts the permission that is in an OR before it. The OR itself is then a filter. */
+  /**
+   * The checker puts the permission that is in an OR or a loop before it. That is then a filter.
+   */
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
   private void deferNarrowing() {
     for (int i = 1; i < conditions.size(); i++) {
       Expr wider = conditions.get(i - 1);
       Expr condition = conditions.get(i);
-      if (condition instanceof Expr.Or && !condition.equals(wider) && narrows(condition, wider)) {
+      if ((condition instanceof Expr.Or || isCopiedLoop(wider, condition))
+          && !condition.equals(wider)
+          && narrows(condition, wider)) {
         Kind kind = isCostly(condition) ? Kind.COSTLY_FILTER : Kind.FILTER;
         int rank = kind.ordinal() * RANKS_PER_KIND + rank(condition) % RANKS_PER_KIND;
         tests.put(
@@ -334,7 +338,16 @@ public final class Permission {
       }
       return found == kept.size();
     }
-    return narrow.equals(wide) || lenient(narrow, edition).equals(wide);
+    return narrow.equals(wide)
+        || lenient(narrow, edition).equals(wide)
+        || isCopiedLoop(wide, narrow);
+  }
+
+  /** Only a loop's copy has the same variable. */
+  private boolean isCopiedLoop(Expr copy, Expr original) {
+    return edition.atLeast(Edition.FOURTH)
+        && copy instanceof Expr.Quantified loop
+        && Parts.of(original).anyMatch(loop.element()::equals);
   }
 
   /**

@@ -31,7 +31,8 @@ final class TenantQueries {
   private record Form(String match, String test) {
     /** Whether it needs no subquery, loop or probe. */
     boolean isPlain() {
-      return Stream.of("EXISTS", "any(", "->").noneMatch(test::contains)
+      return Stream.of("EXISTS", "any(", "c IN $auth.carriers WHERE", "->")
+              .noneMatch(test::contains)
           && !match.contains("[:KNOWS]");
     }
   }
@@ -122,6 +123,33 @@ final class TenantQueries {
           new Form(
               "MATCH LOAD WITH l AS k WHERE any(l IN [k] TESTS) WITH k AS l",
               "l.carrier = $auth.carrier"),
+          new Form("MATCH LOAD", "any(c IN $auth.carriers WHERE FILTER AND c = l.carrier)"),
+          new Form("MATCH LOAD", "single(c IN $auth.carriers WHERE FILTER AND c = l.carrier)"),
+          new Form("MATCH LOAD", "any(c IN [l.carrier] WHERE FILTER AND c = $auth.carrier)"),
+          new Form("MATCH LOAD", "size([c IN $auth.carriers WHERE FILTER AND c = l.carrier]) > 0"),
+          new Form("MATCH LOAD", "NOT none(c IN $auth.carriers WHERE FILTER AND c = l.carrier)"),
+          new Form(
+              "MATCH LOAD",
+              "(any(c IN $auth.carriers WHERE FILTER AND c = l.carrier) OR $auth.sub = 'root')"),
+          new Form(
+              "MATCH LOAD",
+              "any(c IN $auth.carriers WHERE FILTER AND (l)<-[:OWNS]-(:Carrier {id: c}))"),
+          new Form(
+              "MATCH LOAD",
+              "any(c IN $auth.carriers WHERE EXISTS { (l)<-[:OWNS]-(:Carrier {id: c}) WHERE FILTER })"),
+          new Form(
+              "MATCH LOAD",
+              "any(c IN $auth.carriers WHERE any(k IN [l.carrier] WHERE FILTER AND k = c))"),
+          new Form(
+              "MATCH (u:User), LOAD",
+              "u.id = $auth.sub AND any(c IN [u.carrier] WHERE FILTER AND c = l.carrier)"),
+          new Form(
+              "WITH [c IN $auth.carriers WHERE c <> $text] AS mine MATCH LOAD WITH l, mine",
+              "any(c IN mine WHERE FILTER AND c = l.carrier)"),
+          new Form("MATCH LOAD MATCH (:User {id: $auth.sub, admin: true}) WITH l", ""),
+          new Form("MATCH LOAD MATCH " + ME + " WITH l, u WHERE u.admin WITH l", ""),
+          new Form("MATCH " + ME + " MATCH LOAD MATCH (u)-[:HAS]->(:Role) WITH l", ""),
+          new Form("MATCH LOAD WITH l", "$auth.sub = 'root'"),
           new Form("MATCH LOAD", "NOT (NOT (FILTER) OR l.carrier <> $auth.carrier)"),
           new Form("MATCH LOAD", "((FILTER AND " + OWN + ") OR $auth.sub = 'root')"),
           new Form("MATCH LOAD", "((FILTER AND FLAG AND " + OWN + ") OR $auth.sub = 'root')"),

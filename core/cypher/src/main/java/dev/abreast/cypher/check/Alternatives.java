@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /**
  * Finds the permission in a condition with an OR. {@code (filter AND mine) OR admin} accepts a row
  * only if {@code mine OR admin} does, so that becomes a condition of its own, to be tested first.
+ * The same goes for {@code any()}, which is an OR over its list.
  */
 final class Alternatives {
   /** How likely an operand of an AND is to be a permission, the likeliest first. */
@@ -40,16 +41,21 @@ final class Alternatives {
   /**
    * The conditions, with its permission before each OR that holds more than that.
    *
+   * @param loops see {@link TiedLoops#found}
    * @param flags the operands that go before a costly permission, which would else run for all rows
    */
   List<Expr> withPermissions(
-      List<Expr> conditions, Function<Expr, Role> roles, Predicate<Expr> flags) {
+      List<Expr> conditions,
+      Map<Expr, Expr.Quantified> loops,
+      Function<Expr, Role> roles,
+      Predicate<Expr> flags) {
     List<Expr> all = new ArrayList<>();
     for (Expr written : conditions) {
-      boolean hasPermission = written instanceof Expr.Or && isTie(written, roles);
+      boolean hasPermission =
+          (written instanceof Expr.Or || loops.containsKey(written)) && isTie(written, roles);
       Expr condition = hasPermission ? inOrder(written, roles, flags) : written;
       if (hasPermission && copied < MOST_COPIED_PARTS) {
-        Expr permission = permissionIn(condition, roles, flags);
+        Expr permission = permissionIn(condition, loops, roles, flags);
         if (!permission.equals(condition)) {
           copied += Parts.of(permission).count();
           all.add(permission);
@@ -94,12 +100,22 @@ final class Alternatives {
     };
   }
 
-  private Expr permissionIn(Expr test, Function<Expr, Role> roles, Predicate<Expr> flags) {
+  private Expr permissionIn(
+      Expr test,
+      Map<Expr, Expr.Quantified> loops,
+      Function<Expr, Role> roles,
+      Predicate<Expr> flags) {
+    Expr.Quantified loop = loops.get(test);
+    if (loop != null) {
+      Expr kept = permissionIn(loop.test(), loops, roles, flags);
+      var wider = new Expr.Quantified(loop.quantifier(), loop.element(), loop.list(), kept);
+      return kept.equals(loop.test()) || TiedLoops.mayFailForSome(wider) ? test : wider;
+    }
     if (!(test instanceof Expr.Or || test instanceof Expr.And)) {
       return test;
     }
     List<Expr> operands =
-        test.children().stream().map(each -> permissionIn(each, roles, flags)).toList();
+        test.children().stream().map(each -> permissionIn(each, loops, roles, flags)).toList();
     if (test instanceof Expr.Or) {
       return new Expr.Or(operands);
     }

@@ -52,6 +52,13 @@ final class Trust {
     }
   }
 
+  /** Notes that a variable takes each element of a list in a loop. */
+  void deriveElement(Variable element, Expr list) {
+    if (checker.edition.atLeast(Edition.FOURTH)) {
+      derive(element, list);
+    }
+  }
+
   /** A match, with what it trusts. The variables that it ties to that are trusted after it. */
   Clause.Match tie(
       ParserRuleContext syntax,
@@ -104,8 +111,13 @@ final class Trust {
         sources.addAll(Permission.subjectsOfId(condition));
       }
     }
+    var loops = new TiedLoops(checker.parameters, sources);
+    if (checker.edition.atLeast(Edition.FOURTH)) {
+      conditions.forEach(loops::search);
+    }
     return alternatives.withPermissions(
         conditions,
+        loops.found(),
         test -> role(test, sources),
         test -> isFlag(test, sources) && Collections.disjoint(Parts.freeVariables(test), named));
   }
@@ -145,9 +157,11 @@ final class Trust {
             .toList());
   }
 
+  /** The element is one of them only beside a row that is still to be accepted. */
   private Set<Expr> sourcesInLoop(Expr test, Variable element) {
+    boolean hasRow = !firm.containsAll(Parts.freeVariables(test));
     return checker.edition.atLeast(Edition.FOURTH)
-        ? Set.copyOf(among(Parts.of(test), element.slot()))
+        ? Set.copyOf(among(Parts.of(test), element.slot() + (hasRow ? 1 : 0)))
         : Set.of();
   }
 
