@@ -134,6 +134,25 @@ final class CheapPermissionTest {
     }
   }
 
+  @Test
+  void aRankingKeepsFewRowsThoughItsPermissionComesLater() {
+    String me = "MATCH (u:User {id: $auth.sub}) ";
+    String top = " WITH l.ref AS ref ORDER BY ref DESC LIMIT 1";
+    try (Graph graph = depots()) {
+      for (String loads : List.of("MATCH (l:Load) ", "MATCH (l:Load) WHERE NOT l.late ")) {
+        long first = bytesOf(query(me + loads + top), graph);
+        for (String later :
+            List.of(
+                loads + me,
+                loads + me + "WITH l, u WHERE u.banned IS NULL",
+                me + loads + "MATCH (u)-[:MAY_SEE]->(:Depot)",
+                loads + "WITH l WHERE $auth.sub = 'bolt'")) {
+          assertThat(bytesOf(query(later + top), graph)).as(later).isLessThan(first + 8 * EACH);
+        }
+      }
+    }
+  }
+
   private static long workWithoutClaims(String match, Graph graph, long count) {
     String text = query(match).query().replace("$auth.sub", "$sub");
     return workOf(new Member(text, Map.of("sub", "bolt")), graph, count);

@@ -13,6 +13,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
@@ -128,6 +129,56 @@ final class TenantsTest {
         same(query, one, other, world -> world.watch(query));
         same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
       }
+    }
+  }
+
+  @Test
+  void aRankingWhosePermissionComesLaterFollowsItAndFailsAsWritten() {
+    try (World world = new World(0, false)) {
+      for (String filter : List.of("l.price > 5", "l.late", "1 / (l.price - l.price) > 0")) {
+        for (String user : List.of("{admin: true})", ") WHERE u.admin", ") WHERE u.admin = true")) {
+          for (String label : List.of("Load", "Nothing")) {
+            var query =
+                new Member(
+                    "MATCH (l:%s) WHERE %s MATCH (u:User {id: $auth.sub}) MATCH (u %s"
+                            .formatted(label, filter, user)
+                        + " RETURN l.id, l.price + 1 ORDER BY l.price DESC LIMIT 3",
+                    Map.of("auth.sub", "bolt"));
+            var watched = new Watched(world.planner, world.planner.key(query), world.graph);
+            for (Object admin : List.of(false, true, "yes", true, false)) {
+              world.write(List.of(World.put("User", "bolt", Map.of("admin", admin))));
+              var _ = world.checked(query, watched.catchUp());
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRankingReadsNothingBeforeALaterPermissionThatRejectsAllRows() {
+    var query =
+        new Member(
+            "MATCH (l:Load) MATCH (:User {id: $auth.sub, admin: true})"
+                + " RETURN size(l.tags + l.tags) ORDER BY l.note LIMIT 3",
+            Map.of("auth.sub", "bolt"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.watch(query));
+    }
+  }
+
+  @Test
+  void aLoopSkipsAnElementThatItsPermissionWouldFailFor() {
+    var query =
+        new Member(
+            "MATCH (l:Load {id: 'bolt-1'})"
+                + " WHERE any(n IN $auth.shares WHERE n > $least AND l.price / n >= 0) RETURN 1",
+            Map.of("auth.shares", List.of(0L, 2L), "least", 0L));
+    try (World world = new World(0, false)) {
+      assertThat(NaiveEvaluator.evaluate(query, world.naive.newest()))
+          .isInstanceOfSatisfying(Rows.class, found -> assertThat(found.rows()).hasSize(1));
     }
   }
 

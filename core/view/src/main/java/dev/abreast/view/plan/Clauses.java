@@ -37,9 +37,15 @@ final class Clauses {
   }
 
   void plan(List<Clause> clauses) {
+    plan(clauses, Set.of());
+  }
+
+  /** The same, where it is known that no permission in them rejects the {@code admitted}. */
+  void plan(List<Clause> clauses, Set<Variable> admitted) {
     for (Clause clause : clauses) {
       if (checksPermission(clause)) {
-        flow.forgetLookups(variable -> !flow.accepted.contains(variable));
+        flow.forgetLookups(
+            variable -> !flow.accepted.contains(variable) && !admitted.contains(variable));
       }
       switch (clause) {
         case Clause.Match match -> Patterns.plan(match, flow);
@@ -60,7 +66,7 @@ final class Clauses {
    * Whether it may reject rows as another tenant's. What later clauses want of those, named here or
    * not, must then not be read or computed by an earlier lookup.
    */
-  private static boolean checksPermission(Clause clause) {
+  static boolean checksPermission(Clause clause) {
     return switch (clause) {
       case Clause.Match match -> !match.trusted().isEmpty();
       case Clause.Filter filter -> !filter.trusted().isEmpty();
