@@ -23,4 +23,4 @@ tell of hidden rows by the time taken.
 
 ## Cost
 
-In one run, the 600 guards took 0.34 s and 2 revisions. Guards whose texts differ or alternate still start one by one, so a few hundred of those still time out, as `testing/known-issues/tenants/many-different-guards-time-out.js` shows. No format changes.
+In one run, the 600 guards took 0.34 s and 2 revisions. Guards whose texts differ or alternate still start one by one, which needed [a fix of its own](many-different-guards-time-out.md). No format changes.

@@ -25,20 +25,25 @@ import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.transaction.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the guards of one commit as a group, the way that a client would. So it shares views with
  * the node's consoles, and each view is under the same limits. Consoles that fill the node do not
- * keep it out. Its lane's thread owns all but the volatile fields.
+ * keep it out. Its lane's thread owns all but the volatile and atomic fields.
  *
  * <p>A guard that reads claims may be the permission for those after it. As in the log, they run
- * only once it holds, or their cost would tell of rows that the caller may not see.
+ * only once it holds, or their cost would tell of rows that the caller may not see. Each change of
+ * a group takes a revision, so such guards first start in groups of their own, the scouts, and then
+ * join the one group together.
  */
 final class GuardConsole implements GuardViews, Outlet {
   private static final long GROUP_ID = 1;
@@ -49,8 +54,16 @@ final class GuardConsole implements GuardViews, Outlet {
   private final Map<String, @Nullable Failure> objections = new LinkedHashMap<>();
   private @Nullable Console console;
 
-  /** How many of the guards, from the first, the group has been asked for. */
+  /** How many of the guards, from the first, have been started. */
   private int asked;
+
+  /** Those that only scouts have been asked for, and what they have answered. */
+  private final Map<String, Member> scouted = new LinkedHashMap<>();
+
+  private final Map<String, MemberResult> reports = new HashMap<>();
+  private final Set<String> objectors = new HashSet<>();
+  private final List<Long> scouts = new ArrayList<>();
+  private final AtomicInteger scoutsSent = new AtomicInteger();
 
   private long revision = -1;
   private long wantedRevision = -1;
@@ -100,9 +113,12 @@ final class GuardConsole implements GuardViews, Outlet {
     console = lane.open(this);
     console.account = Account.forGuards();
     console.setCaller(Caller.BOUND);
-    console.handle(
-        new Request.Subscribe(
-            GROUP_ID, nextMembers(), 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS));
+    console.handle(subscription(GROUP_ID, nextMembers()));
+  }
+
+  private static Request subscription(long id, Map<String, Member> members) {
+    return new Request.Subscribe(
+        id, members, 0, Protocol.NONE, null, Freshness.DEFAULT_WAIT_MILLIS);
   }
 
   /**
@@ -134,14 +150,40 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   private void askForMore() {
-    if (console != null && results.size() == asked && !isDecided()) {
-      console.handle(new Request.Modify(GROUP_ID, nextMembers(), List.of()));
+    if (console == null || results.size() + reports.size() < asked || isDecided()) {
+      return;
+    }
+    if (objectors.isEmpty()) {
+      Map<String, Member> next = nextMembers();
+      scouted.putAll(next);
+      if (asked < guards.size()) {
+        scouts.add(GROUP_ID + scoutsSent.incrementAndGet());
+        console.handle(subscription(scouts.getLast(), next));
+        return;
+      }
+    }
+    var join = new Request.Modify(GROUP_ID, new LinkedHashMap<>(scouted), List.of());
+    scouted.clear();
+    reports.clear();
+    objectors.clear();
+    console.handle(join);
+  }
+
+  /** Scouts keep their views running until the group has taken those over. */
+  private void dismissScouts() {
+    while (console != null && results.size() == asked && !scouts.isEmpty()) {
+      console.handle(new Request.Unsubscribe(scouts.removeLast()));
     }
   }
 
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public int waits() {
+    return scoutsSent.get();
   }
 
   @Override
@@ -190,6 +232,18 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private void take(@Nullable Response response) {
     switch (response) {
+      case Response.Snapshot snapshot when snapshot.id() != GROUP_ID -> {
+        snapshot.members().forEach(this::report);
+        lane.execute(() -> attempt(this::askForMore));
+      }
+      case Response.Delta delta when delta.id() != GROUP_ID ->
+          delta
+              .members()
+              .forEach((name, change) -> {
+                if (reports.containsKey(name)) {
+                  report(name, change.applyTo(reports.get(name)));
+                }
+              });
       case Response.Snapshot snapshot -> {
         snapshot.members().forEach(this::update);
         reach(snapshot.revision());
@@ -211,8 +265,21 @@ final class GuardConsole implements GuardViews, Outlet {
     objections.put(name, Verdicts.objection(requireNonNull(guards.get(name)), result));
   }
 
+  private void report(String name, MemberResult result) {
+    if (scouted.containsKey(name)) {
+      reports.put(name, result);
+      objectors.remove(name);
+      if (Verdicts.objection(requireNonNull(guards.get(name)), result) != null) {
+        objectors.add(name);
+      }
+    }
+  }
+
   private void reach(long pushed) {
     revision = pushed;
+    if (!scouts.isEmpty()) {
+      lane.execute(this::dismissScouts);
+    }
     if (isDecided()) {
       isReady = true;
       answerIfThere();

@@ -135,6 +135,28 @@ class TenantsTest extends WithTenants {
   }
 
   @Test
+  void differentPermissionsTakeNoRevisionEach() throws Exception {
+    start(0);
+    String ann = token("write", "ann", "carrier=bolt");
+    List<String> guards = new ArrayList<>(List.of("{'some':'RETURN size(range(1, 200000))'}"));
+    for (int i = 0; i < 40; i++) {
+      guards.add("{'some':'MATCH (l:Load {id: 1, carrier: $auth.carrier}) RETURN " + i + "'}");
+    }
+    long before = commit("");
+    JsonNode answer = write(ann, "'if':" + guards + ",'do':[]");
+    assertThat(code(answer)).isEqualTo("ok");
+    assertThat(answer.path("revision").asLong()).isBetween(before + 1, before + 30);
+
+    guards.set(20, "{'some':'MATCH (l:Load {id: 2, carrier: $auth.carrier}) RETURN 1'}");
+    guards.set(
+        21,
+        "{'some':'RETURN all(a IN range(1, 9000) WHERE all(b IN range(1, 9000) WHERE b > -a))'}");
+    answer = write(ann, "'if':" + guards + ",'do':[]");
+    assertThat(code(answer)).isEqualTo("guard_failed");
+    assertThat(answer.findPath("index").asInt()).isEqualTo(20);
+  }
+
+  @Test
   void groupsFollowDefinitionsPermissionsAndClaims() throws Exception {
     start(1);
     int replica = port + 3;

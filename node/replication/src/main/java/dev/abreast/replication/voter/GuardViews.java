@@ -10,6 +10,9 @@ public interface GuardViews {
   /** Whether {@link #verdictsAt} would now answer quickly. */
   boolean isReady();
 
+  /** How often so far guards have had to wait for a permission before they could start. */
+  int waits();
+
   /** Whether a guard reads the clock. It is known once they are ready. */
   boolean readClock();
 

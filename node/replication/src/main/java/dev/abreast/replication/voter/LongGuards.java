@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -41,6 +42,9 @@ final class LongGuards {
 
   /** Views have 3 s to start. That is counted in looks, so a pause of the process is only one. */
   private static final int LOOKS = 30;
+
+  /** Each wait for a permission adds 5 ms, which passes between threads and not in any view. */
+  private static final int WAITS_FOR_A_LOOK = 20;
 
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
 
@@ -82,13 +86,13 @@ final class LongGuards {
   }
 
   /**
-   * @param looks how often its views were found not to be ready
+   * @param isSlow whether its views were not ready in time
    * @param askedNanos when its commit last came
    * @param waitNanos how long the next hold waits for the views
    */
   private record Open(
       @Nullable GuardViews views,
-      AtomicInteger looks,
+      AtomicBoolean isSlow,
       AtomicLong askedNanos,
       AtomicLong waitNanos) {}
 
@@ -164,11 +168,10 @@ final class LongGuards {
   private @Nullable Failure failureOf(Open known) {
     GuardViews views = known.views();
     Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
-    boolean isSlow = known.looks().get() == LOOKS;
     if (failure == null && known.waitNanos().get() >= 2 * HOLD_NANOS) {
       return TOO_SLOW;
     }
-    return failure == null && isSlow ? TOO_EXPENSIVE : failure;
+    return failure == null && known.isSlow().get() ? TOO_EXPENSIVE : failure;
   }
 
   /** Puts a submission back as two, which answer as one. */
@@ -280,11 +283,11 @@ final class LongGuards {
       Open opened =
           new Open(
               log.openViews(commit),
-              new AtomicInteger(),
+              new AtomicBoolean(),
               new AtomicLong(log.nanoTime()),
               new AtomicLong(VIEW_WAIT_NANOS));
       open.put(content, opened);
-      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, opened));
+      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, opened, 1));
       log.schedule(OPEN_NANOS, () -> close(content, opened));
     }
   }
@@ -296,15 +299,16 @@ final class LongGuards {
         .ifPresent(idle -> close(idle.getKey(), idle.getValue()));
   }
 
-  private synchronized void stopIfSlow(ByteBuffer content, Open known) {
+  private synchronized void stopIfSlow(ByteBuffer content, Open known, int looks) {
     GuardViews views = known.views();
     if (views == null || views.isReady() || !known.equals(open.get(content))) {
       return;
     }
-    if (known.looks().incrementAndGet() == LOOKS) {
+    if (looks >= LOOKS + views.waits() / WAITS_FOR_A_LOOK) {
+      known.isSlow().set(true);
       views.close();
     } else {
-      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, known));
+      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, known, looks + 1));
     }
   }
 

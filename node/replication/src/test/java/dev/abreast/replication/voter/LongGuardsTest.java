@@ -47,6 +47,7 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private boolean readClock;
   private long viewsMillis;
   private int openViews;
+  private int waits;
 
   @Test
   void aLongGuardIsDecidedBetweenTheCommitsAroundIt() {
@@ -80,6 +81,18 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     ask();
     pass(3100);
     assertThat(openViews).isZero();
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  @Test
+  void eachWaitForAPermissionGivesTheViewsALittleLonger() {
+    ask();
+    waits = 1000;
+    pass(7900);
+    assertThat(openViews).isOne();
+    pass(200);
     guards.submit(List.of(LONG), outcomes::addAll);
     pass(1);
     assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
@@ -203,6 +216,11 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   @Override
   public boolean isReady() {
     return isReady;
+  }
+
+  @Override
+  public int waits() {
+    return waits;
   }
 
   @Override
