@@ -54,8 +54,8 @@ too, and that limit tells the same. A query whose permission alone is too expens
   other, the product of both would be built before either was filtered (see [the bug](bugs/auth-query-builds-product.md) that this caused). A probe checks its edges and its ties to the claims, if it is narrow.
   It checks [fixed conditions too](bugs/named-vertex-flag-tells-a-price.md). Conditions with a parameter or a loop are left out, since each half would otherwise run its filters on the other's hidden rows.
   Where both sides have only fixed conditions, nothing in the text says which is the permission.
-- **A plain filter on a row that a key or one edge from the user accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each. By the argument above, the choice is between this leak and
-  refusing the commonest queries. `testing/known-issues/tenants/comparison-on-watched-row-tells-a-price.js` shows it.
+- **A plain filter on a row that a key accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each. By the argument above, the choice is between this leak and
+  refusing the commonest queries. `testing/known-issues/tenants/comparison-beside-key-tells-a-price.js` shows it. One edge from the user [no longer counts](bugs/comparison-on-watched-row-tells-a-price.md).
 - **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
   For the same reason, a flag is tested before a subquery that is the only permission, and before a probe.
 - **Values that mix claims with parameters, and rows that an earlier clause has compared with the user,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).

@@ -59,7 +59,7 @@ public final class Lookahead {
   private final Set<Variable> anchors = new HashSet<>();
 
   /**
-   * The vertices that a key on the claims accepts, or one hop from a vertex that a claim names. A
+   * The vertices that a key on the claims accepts, and the edges of a vertex that a claim names. A
    * probe for each would cost more than a plain filter saves, so only costly ones wait for it.
    */
   private final Set<Variable> owned = new HashSet<>();
@@ -92,7 +92,11 @@ public final class Lookahead {
     users.addAll(anchors);
     hops.stream()
         .filter(hop -> hop.length() == null && members(hop).anyMatch(anchors::contains))
-        .forEach(hop -> members(hop).forEach(owned::add));
+        .flatMap(hop ->
+            members(hop)
+                .filter(each ->
+                    each.equals(hop.edge()) || anchors.contains(each) || permission.trustsOneHop()))
+        .forEach(owned::add);
     for (PatternVertex node : match.nodes()) {
       if (node.bound()) {
         single.add(node.variable());

@@ -185,6 +185,11 @@ public final class Permission {
             .allMatch(part -> !(part instanceof Expr.Parameter) || constants.contains(part));
   }
 
+  /** Whether one hop from the user accepts a row. It may lead to rows that are only watched. */
+  boolean trustsOneHop() {
+    return !edition.atLeast(Edition.FOURTH);
+  }
+
   /** The variables that a condition reads, and that are not trusted. */
   Set<Variable> reads(Expr condition) {
     return tests.getOrDefault(condition, AT_ONCE).reads;

@@ -23,6 +23,9 @@ final class TenantQueries {
 
   private static final String WATCHED = ME + "-[:WATCHES]->(l:Load {id: $id})";
 
+  /** One edge joins the user to each load, the other tenant's too. */
+  private static final String WATCHES = ME + "-[:WATCHES]->LOAD";
+
   /**
    * {@code LOAD} stands for the load's pattern, {@code TESTS} for a WHERE that is not at the end,
    * and {@code test} for the part of the permission that is written among the other conditions. A
@@ -33,7 +36,7 @@ final class TenantQueries {
     boolean isPlain() {
       return Stream.of("EXISTS", "any(", "c IN $auth.carriers WHERE", "->")
               .noneMatch(test::contains)
-          && !match.contains("[:KNOWS]");
+          && Stream.of("[:KNOWS]", WATCHES).noneMatch(match::contains);
     }
   }
 
@@ -101,6 +104,9 @@ final class TenantQueries {
               "c.name = $auth.carrier"),
           new Form("MATCH " + NEAR + ", (d)<-[:RUNS]-(c:Carrier {name: $auth.carrier})", ""),
           new Form("MATCH " + WATCHED + "<-[:OWNS]-(c {active: true})<-[:WORKS_FOR]-(u)", ""),
+          new Form("MATCH " + WATCHES + "<-[:OWNS]-(c {active: true})<-[:WORKS_FOR]-(u)", CHOSEN),
+          new Form("MATCH " + WATCHES + "<-[:OWNS]-(c)<-[w:WORKS_FOR]-(u)", "w.level > 2"),
+          new Form("MATCH " + WATCHES + "-[:FOR]->(c:Carrier {name: $auth.carrier})", ""),
           new Form("MATCH " + WATCHED + "<-[:OWNS]-(c)<-[w:WORKS_FOR]-(u)", "w.level > 2"),
           new Form(
               "MATCH " + NEAR + "<-[:OWNS]-(c:Carrier)<-[:WORKS_FOR]-(u)",

@@ -102,6 +102,21 @@ final class TenantsTest {
   }
 
   @Test
+  void aRowThatOneEdgeJoinsToTheUserWaitsForTheRestOfItsPermission() {
+    var query =
+        new Member(
+            "MATCH (u:User {id: $auth.sub})-[:WATCHES]->(l:Load),"
+                + " (l)<-[:OWNS]-(c:Carrier {active: true})<-[:WORKS_FOR]-(u)"
+                + " WHERE l.price >= $least RETURN count(size(l.tags))",
+            Map.of("auth.sub", "bolt", "least", 50L));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+      same(query, one, other, world -> world.read(query));
+    }
+  }
+
+  @Test
   void anIndexAnswersOnlyTheBoundsOfItsProperty() {
     var query =
         new Member(

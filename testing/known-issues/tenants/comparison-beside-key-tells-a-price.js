@@ -1,27 +1,23 @@
-// One edge joins the user to a load, so a comparison of its price goes before the rest of the permission. Only a load that passes
+// An = joins a load to a claim, so a comparison of its price goes before the rest of the permission. Only a load that passes
 // pays for that rest, so a console that fills the write's budget can tell whether a hidden price is above a number of its choice.
 // Good: the steps that are left don't depend on the hidden price. CONTROL=1 leaves the carrier's variable out.
 const A = require("../lib/tenants");
 A.run(async () => {
   const [node] = await A.cluster();
-  const user = ["User", "bolt"];
   const load = ["Load", 7];
   const carrier = ["Carrier", "acme"];
   await (await A.connect(node, A.token("write"))).must([
-    { put: user },
-    { put: carrier, set: { active: false } },
-    { put: load, set: { price: 500 } },
-    { link: [user, "WATCHES", load] },
-    { link: [user, "WORKS_FOR", carrier] },
+    { put: carrier, set: { name: "acme" } },
+    { put: load, set: { region: "north", price: 500 } },
     { link: [carrier, "OWNS", load] },
   ]);
-  const cypher = `MATCH (u:User {id: $auth.sub})-[:WATCHES]->(l:Load),
-    (l)<-[:OWNS]-(${A.CONTROL ? "" : "c"}:Carrier {active: true})<-[:WORKS_FOR]-(u)
+  const cypher = `MATCH (l:Load {region: $auth.region}),
+    (l)<-[:OWNS]-(${A.CONTROL ? "" : "c"}:Carrier {name: $auth.sub})
     WHERE l.price >= $least SET l.seen = true`;
   const filler = "RETURN reduce(s = 0, x IN range(1, $n) | s + 1)";
   await A.define(node, { w: { console: true, do: [{ cypher: filler }, { cypher }] } });
   await A.sleep(1000);
-  const bolt = await A.connect(node, A.token("console", "bolt"));
+  const bolt = await A.connect(node, A.token("console", "bolt", { region: "north" }));
   const left = [];
   for (const least of [500, 501]) {
     let n = 0;
