@@ -3,6 +3,7 @@ import { call } from "./call.js";
 import { AbreastError, refuseOthers, report } from "./error.js";
 import { Feed } from "./feed.js";
 import { copy } from "./json.js";
+import { OpenCommits } from "./open-commits.js";
 import { Session } from "./session.js";
 import { noteQueries } from "./unchanged.js";
 import { Watch } from "./watch.js";
@@ -27,9 +28,7 @@ import { Writer } from "./writer.js";
 export class Client {
   #session;
   #writer = new Writer();
-  #openCommits = 0;
-  /** Resolves once every commit so far has an outcome, whichever that is. */
-  #settled = Promise.resolve();
+  #openCommits = new OpenCommits();
   #namedCluster;
 
   /**
@@ -75,8 +74,7 @@ export class Client {
     const key = turn && { writer: this.#writer.name, seq: turn.seq };
     const request = { ...commit, ...key, op: "commit" };
     const answer = call(this.#session, request, "committed", turn);
-    this.#openCommits++;
-    this.#settled = Promise.allSettled([this.#settled, answer]).then(() => {});
+    const noteEnd = this.#openCommits.add();
     try {
       const { revision, time, results } = await answer;
       return { revision, time, ...(results && { results }) };
@@ -87,7 +85,7 @@ export class Client {
       }
       throw error;
     } finally {
-      this.#openCommits--;
+      noteEnd();
     }
   }
 
@@ -149,8 +147,8 @@ export class Client {
         return watch.error;
       },
       sync: (min) =>
-        min === undefined && this.#openCommits > 0
-          ? this.#settled.then(() => watch.sync())
+        min === undefined && this.#openCommits.count > 0
+          ? this.#openCommits.settled().then(() => watch.sync())
           : watch.sync(min),
       async modify({ set = {}, drop = [], ...others }) {
         refuseOthers("modify", others);

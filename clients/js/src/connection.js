@@ -59,8 +59,12 @@ export class Connection {
       try {
         onText(whole);
       } catch (error) {
-        if (!(error instanceof ProtocolViolation || error instanceof SyntaxError)) throw error;
-        this.end(`broke the protocol: ${error.message}`);
+        if (error instanceof ProtocolViolation || error instanceof SyntaxError) {
+          return this.end(`broke the protocol: ${error.message}`);
+        }
+        // No message may follow the gap.
+        this.end("sent a message that this client failed to take");
+        throw error;
       }
     });
     /** @param {{ code?: number }} event */

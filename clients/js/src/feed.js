@@ -9,6 +9,9 @@ import { CLOSED } from "./session.js";
 /** Past this many revisions and changes that wait for the handler, the feed stops reading. */
 const MOST_WAITING = 10_000;
 
+/** This much of a message weighs as one more change. */
+const LENGTH_A_CHANGE = 2048;
+
 /**
  * Hands a handler every revision after a place, one at a time.
  * @implements {Operation}
@@ -25,8 +28,10 @@ export class Feed {
   #last;
   /** Its mark, if it came with one. */
   #mark;
-  /** @type {Revision[]} */
+  /** @type {{ revision: Revision, weight: number }[]} */
   #waiting = [];
+  /** What has come since the last whole revision. */
+  #receivedLength = 0;
   #weight = 0;
   #handling = false;
   #closing = false;
@@ -75,6 +80,7 @@ export class Feed {
     }
     this.#search.noteSources();
     this.#parts = [];
+    this.#receivedLength = 0;
     const id = this.#session.newId();
     const mark = this.#session.link.hasFeature("marks") ? this.#mark : undefined;
     const parts = this.#session.link.hasFeature("feed_parts") || undefined;
@@ -88,7 +94,10 @@ export class Feed {
     try {
       if (message.op === "changed") {
         const { revisions, more } = message;
-        for (const next of revisions) this.#keep(next, Boolean(more) && next === revisions.at(-1));
+        for (const next of revisions) {
+          this.#receivedLength += this.#session.link.messageLength / revisions.length;
+          this.#keep(next, Boolean(more) && next === revisions.at(-1));
+        }
       }
     } finally {
       void this.#handle();
@@ -145,9 +154,11 @@ export class Feed {
     this.#last++;
     this.#mark = mark;
     this.#search = HistorySearch.afterRevision(this.#session);
-    this.#weight += 1 + next.do.length;
+    const weight = 1 + next.do.length + Math.floor(this.#receivedLength / LENGTH_A_CHANGE);
+    this.#receivedLength = 0;
+    this.#weight += weight;
     const place = `${this.#cluster}:${next.revision}${mark === undefined ? "" : `@${mark}`}`;
-    this.#waiting.push(Object.freeze({ ...next, place }));
+    this.#waiting.push({ revision: Object.freeze({ ...next, place }), weight });
   }
 
   async #handle() {
@@ -155,9 +166,9 @@ export class Feed {
     this.#handling = true;
     try {
       for (let next = this.#waiting.shift(); next && !this.#closing; next = this.#waiting.shift()) {
-        this.#weight -= 1 + next.do.length;
+        this.#weight -= next.weight;
         if (this.#weight < MOST_WAITING / 2) this.#session.resume(this);
-        await this.#onRevision(next);
+        await this.#onRevision(next.revision);
       }
       if (this.#error) throw this.#error;
     } catch (error) {

@@ -39,6 +39,8 @@ export class Link {
    * @type {string | undefined}
    */
   cluster;
+  /** The length of the message that is being received. */
+  messageLength = 0;
   #nodes;
   #listener;
   #openSocket;
@@ -221,7 +223,9 @@ export class Link {
         if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
       },
       onText: (text) => {
-        if (connection === this.#current) this.#receive(connection, decode(text));
+        if (connection !== this.#current) return;
+        this.messageLength = text.length;
+        this.#receive(connection, decode(text));
       },
       onEnd: (reason, wasSilent) => {
         if (wasSilent) this.#silences++;

@@ -57,6 +57,10 @@ export class SharedGroup {
    */
   #awaited = [];
   #mostAdded = Infinity;
+  /** Whether the node had no room for the last change, so that the next only drops, if it can. */
+  #needsRoom = false;
+  /** How long a group with no state may keep members that nobody wants. */
+  #patienceMs = RETRY_MS;
   #isChanging = false;
   #isScheduled = false;
   /** @type {Timer} */
@@ -148,10 +152,19 @@ export class SharedGroup {
       if (this.#group?.state) this.#show(this.#group.state);
     }
     const drop = [...this.#names].filter(([key]) => !wanted.has(key));
-    const added = [...wanted].filter(([key]) => !this.#names.has(key)).slice(0, this.#mostAdded);
-    if (added.length === 0) this.#mostAdded = Infinity;
+    const missing = [...wanted].filter(([key]) => !this.#names.has(key));
+    if (missing.length === 0) this.#mostAdded = Infinity;
+    const added = this.#needsRoom && drop.length > 0 ? [] : missing.slice(0, this.#mostAdded);
+    this.#needsRoom = false;
     const isEmptyWanted = [...this.#wants].some(({ size }) => size === 0);
     if (added.length + drop.length === 0 && (this.#group || !isEmptyWanted)) return;
+    if (this.#group && added.length === 0 && drop.length === this.#names.size) {
+      // A group needs a member.
+      this.#forgetGroup();
+      this.#publish({ results: new Map(), refusals: this.#snapshot.refusals });
+      this.#schedule();
+      return;
+    }
 
     const taken = new Set(this.#names.values());
     /** @type {[string, Member][]} */
@@ -203,8 +216,11 @@ export class SharedGroup {
     /** @param {GroupState} state */
     const onState = (state) => {
       this.#show(state);
-      if (!hasState) this.#changed();
+      if (hasState) return;
       hasState = true;
+      clearTimeout(this.#retry);
+      this.#patienceMs = RETRY_MS;
+      this.#changed();
     };
     /** @type {Group | undefined} */
     let group;
@@ -218,11 +234,27 @@ export class SharedGroup {
       else if (hasState) this.#changeLater();
       else this.#refused(keys, error);
     };
+    this.#awaitFirstState(keys);
     try {
       group = this.#group = this.client.watch(members, onState, onError);
     } catch (error) {
       onError(/** @type {AbreastError} */ (error));
     }
+  }
+
+  /**
+   * A group takes no change before its first state, which members that have gone may hold up for
+   * good. It then starts over, each time later, so that a page that keeps changing gets a state too.
+   * @param {string[]} keys
+   */
+  #awaitFirstState(keys) {
+    this.#retry = setTimeout(() => {
+      const wanted = new Set([...this.#wants].flatMap((want) => [...want.values()]));
+      if (keys.every((key) => wanted.has(key))) return this.#awaitFirstState(keys);
+      this.#patienceMs *= 2;
+      this.#forgetGroup();
+      this.#schedule();
+    }, this.#patienceMs);
   }
 
   /** @param {GroupState} state */
@@ -247,6 +279,7 @@ export class SharedGroup {
     );
     if (group !== this.#group || group.error) return;
     for (const key of error ? keys : drop.keys()) this.#names.delete(key);
+    this.#needsRoom = error?.code === "overloaded";
     if (!error) this.#changed();
     else if (isTransient(error) || keys.length === 0) this.#changeLater();
     else this.#refused(keys, error);

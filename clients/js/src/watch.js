@@ -101,6 +101,7 @@ export class Watch {
       this.#mark(reason);
     } else if (message.op === "error") {
       this.quarantine.answered();
+      if (message.code === "overloaded") this.#session.link.report(message);
       this.#modifies.shift()?.reject(new AbreastError(message));
       this.#sendModify();
     }

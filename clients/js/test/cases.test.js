@@ -154,8 +154,9 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     },
     greet: (revision, more) =>
       socket().receive({ op: "hello", protocol: 1, node: "n", cluster: "c", revision, ...more }),
-    bulk(id, { revision, changes }) {
-      const revisions = [{ revision, time: 1, do: Array(changes).fill({ put: ["T", 1] }) }];
+    bulk(id, { revision, changes, length = 1 }) {
+      const put = ["T", "x".repeat(length)];
+      const revisions = [{ revision, time: 1, do: Array(changes).fill({ put }) }];
       socket().receive({ op: "changed", id: bound(id), revisions });
     },
     part() {

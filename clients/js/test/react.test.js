@@ -59,6 +59,11 @@ async function serve(most = Infinity) {
     ops.push(op);
     if (Object.values(set ?? {}).some(({ query }) => query === "BAD")) {
       await receive({ op: "error", id, request: op, code: "bad_query", message: "" });
+    } else if (
+      op === "modify" &&
+      Object.keys({ ...group.members, ...set }).length === drop.length
+    ) {
+      await receive({ op: "error", id, request: op, code: "bad_request", message: "" });
     } else if (op === "subscribe") {
       group = { id, members, version: 0 };
       await receive({ op: "subscribed", id });
@@ -177,6 +182,59 @@ test("a push renders only the components whose rows changed, or that read the re
   expect([rendered, shown()]).toEqual([[2], ["1", "new", "3@3"]]);
   await receive({ op: "lagging", id: group.id, ms: 2000 });
   expect(shown()).toEqual(["1 stale", "new stale", "3@3 stale"]);
+});
+
+test("panels that have gone are not asked for while the first state is awaited", async () => {
+  const asked = () => socket.sent.splice(0).flatMap(({ members }) => Object.values(members ?? {}));
+  await show(provided(panel(1), panel(2)));
+  expect(asked()).toHaveLength(2);
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  await receive({ op: "alive" });
+  expect(asked()).toEqual([]);
+  await show(provided(panel(1)));
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  expect([await serve(), shown()]).toEqual([["unsubscribe", "subscribe"], ["1@2"]]);
+});
+
+test("a page that keeps changing waits ever longer for its first state", async () => {
+  let subscribes = 0;
+  for (let second = 0; second < 20; second++) {
+    await show(provided(panel(second)));
+    await receive({ op: "alive" });
+    await act(() => vi.advanceTimersByTimeAsync(1000));
+    subscribes += socket.sent.splice(0).filter(({ op }) => op === "subscribe").length;
+  }
+  expect(subscribes).toBeLessThanOrEqual(6);
+});
+
+test("panels that have gone give up their room if there is none for the new ones", async () => {
+  await show(provided(panel(1), panel(2)));
+  await serve();
+  await show(provided(panel(1), panel(3)));
+  socket.sent.length = 0;
+  await receive({ op: "error", id: group.id, request: "modify", code: "overloaded", message: "" });
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  expect(socket.sent).toMatchObject([{ drop: [expect.any(String)] }]);
+  expect(socket.sent[0].set).toEqual({});
+  expect([await serve(), shown()]).toEqual([
+    ["modify", "modify"],
+    ["1@4", "3@4"],
+  ]);
+});
+
+test("a group whose panels have all gone is closed to make room for the new ones", async () => {
+  await show(provided(panel(1)));
+  await serve();
+  await show(provided(panel(2)));
+  socket.sent.length = 0;
+  await receive({ op: "error", id: group.id, request: "modify", code: "overloaded", message: "" });
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  await show(provided(panel(1), panel(2)));
+  expect(shown()).toEqual(["loading", "loading"]);
+  expect([await serve(), shown()]).toEqual([
+    ["unsubscribe", "subscribe", "modify"],
+    ["1@4", "2@4"],
+  ]);
 });
 
 test("a group that a node ends is opened again", async () => {

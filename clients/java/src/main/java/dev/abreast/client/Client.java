@@ -46,10 +46,7 @@ public final class Client implements AutoCloseable {
   private final Session session;
   private final Runnable release;
   private final OpenCommit.Writer writer;
-
-  /** Completes once every commit so far has an outcome, whichever that is. */
-  private volatile CompletableFuture<?> settled = CompletableFuture.completedFuture(true);
-
+  private final OpenCommits openCommits = new OpenCommits();
   private final @Nullable String namedCluster;
 
   Client(Environment environment, ClientOptions options, Runnable release) {
@@ -80,10 +77,7 @@ public final class Client implements AutoCloseable {
    */
   public CompletableFuture<Committed> commit(Commit commit) {
     var open = call(new Request.Commit(session.newId(), commit), Response.Committed.class);
-    synchronized (writer) {
-      // The JDK completes a chain of dependent futures without recursion, however long it is.
-      settled = CompletableFuture.allOf(settled, open).handle((done, failure) -> true);
-    }
+    openCommits.add(open);
     return open.thenApply(
         answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
   }
@@ -132,7 +126,7 @@ public final class Client implements AutoCloseable {
     encode(new Request.Subscribe(0, members));
     return new Group(
         subscribe(new Watch(session, Parameters.detach(members), every.toMillis(), listener)),
-        () -> settled);
+        openCommits::settled);
   }
 
   /**

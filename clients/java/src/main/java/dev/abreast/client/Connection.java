@@ -21,6 +21,9 @@ final class Connection implements Environment.SocketListener {
   private Environment.Timer watchdog = Environment.Timer.NONE;
   private @Nullable Long firstPartAtMillis;
 
+  /** Stays set if taking a message fails, as for want of heap. None may then follow the gap. */
+  private boolean isWithinMessage;
+
   Connection(Environment environment, Link link, URI node, long helloMillis) {
     this.environment = environment;
     this.link = link;
@@ -67,12 +70,18 @@ final class Connection implements Environment.SocketListener {
 
   @Override
   public void onMessage(byte[] message) {
+    if (isWithinMessage) {
+      link.onEnd(this, "sent a message that this client failed to take");
+      return;
+    }
+    isWithinMessage = true;
     heardAtMillis = environment.monotonicMillis();
     if (firstPartAtMillis != null) {
       onProgress();
       firstPartAtMillis = null;
     }
     link.onMessage(this, message);
+    isWithinMessage = false;
   }
 
   @Override

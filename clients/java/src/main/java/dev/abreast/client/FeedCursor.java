@@ -24,11 +24,16 @@ final class FeedCursor extends Subscription {
   /** Past this many revisions and changes that wait for the handler, the feed stops reading. */
   private static final int MOST_WAITING = 10_000;
 
+  /** This much of a message weighs as one more change. */
+  private static final int BYTES_A_CHANGE = 2048;
+
+  private record Waiting(Response.Revision revision, long weight) {}
+
   private static final Pattern PLACE =
       Pattern.compile("(?:(.+):)?([0-9]{1,15})(?:@([0-9]{1,15}))?");
 
   private final Function<Response.Revision, ? extends CompletionStage<?>> handler;
-  private final ArrayDeque<Response.Revision> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
 
   /** Finds a node that has the next revision, if one lacks it. */
   private HistorySearch search;
@@ -43,6 +48,9 @@ final class FeedCursor extends Subscription {
 
   /** Its mark, if it came with one. */
   private long mark;
+
+  /** What has come since the last whole revision. */
+  private long receivedBytes;
 
   private long weight;
   private boolean handling;
@@ -86,6 +94,7 @@ final class FeedCursor extends Subscription {
   Request request(long id) {
     search.noteSources();
     received.clear();
+    receivedBytes = 0;
     return new Request.Changes(
         id,
         revision,
@@ -100,6 +109,7 @@ final class FeedCursor extends Subscription {
       if (response instanceof Response.Changed changed) {
         int left = changed.revisions().size();
         for (Response.Revision next : changed.revisions()) {
+          receivedBytes += session.link.messageBytes / changed.revisions().size();
           keep(next, --left == 0 && changed.more());
         }
       }
@@ -133,25 +143,32 @@ final class FeedCursor extends Subscription {
       return;
     }
     List<Change> changes = received.stream().flatMap(List::stream).toList();
-    received.clear();
+    String place =
+        cluster + ":" + next.revision() + (next.mark() == Protocol.NONE ? "" : "@" + next.mark());
+    long added = 1 + changes.size() + receivedBytes / BYTES_A_CHANGE;
+    // It counts as received only once nothing can keep it from the handler.
+    waiting.add(
+        new Waiting(
+            new Response.Revision(next.revision(), next.timeMillis(), next.mark(), changes, place),
+            added));
     revision++;
     mark = next.mark();
+    weight += added;
+    received.clear();
+    receivedBytes = 0;
     search = HistorySearch.afterRevision(session);
-    weight += 1 + changes.size();
-    String place = cluster + ":" + revision + (mark == Protocol.NONE ? "" : "@" + mark);
-    waiting.add(new Response.Revision(revision, next.timeMillis(), mark, changes, place));
   }
 
   private void handle() {
     while (!handling && !isStopped() && !waiting.isEmpty()) {
-      Response.Revision next = waiting.remove();
-      weight -= 1 + next.changes().size();
-      if (weight < MOST_WAITING / 2) {
-        session.resume(this);
-      }
+      Waiting next = waiting.remove();
+      weight -= next.weight();
       CompletableFuture<?> handled;
       try {
-        handled = handler.apply(next).toCompletableFuture();
+        if (weight < MOST_WAITING / 2) {
+          session.resume(this);
+        }
+        handled = handler.apply(next.revision()).toCompletableFuture();
       } catch (Throwable e) {
         handled = CompletableFuture.failedFuture(e);
       }

@@ -115,12 +115,15 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
     long arrivedNanos = keptUpAtNanos;
     clientThread.execute(() -> {
       unhandled.decrementAndGet();
-      socket.request(1);
-      long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
-      if (waitedMillis > BACKLOG_MILLIS) {
-        listener.onBacklog(waitedMillis);
+      try {
+        socket.request(1);
+        long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);
+        if (waitedMillis > BACKLOG_MILLIS) {
+          listener.onBacklog(waitedMillis);
+        }
+      } finally {
+        event.run();
       }
-      event.run();
     });
   }
 

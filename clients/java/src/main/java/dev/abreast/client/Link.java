@@ -53,6 +53,9 @@ final class Link {
 
   final Probes probes;
 
+  /** The length of the message that is being received. */
+  int messageBytes;
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Listener listener;
@@ -434,6 +437,7 @@ final class Link {
     if (connection != current) {
       return;
     }
+    messageBytes = message.length;
     try {
       receive(connection, ResponseJson.decode(message, 0, message.length));
     } catch (ProtocolViolation e) {

@@ -102,6 +102,9 @@ final class Watch extends Subscription {
       mark(staleReason());
     } else if (response instanceof Response.Refused refused && !modifies.isEmpty()) {
       markAnswered();
+      if (refused.failure().code() == ErrorCode.OVERLOADED) {
+        session.link.report(refused.failure());
+      }
       modifies.remove().done().completeExceptionally(new AbreastException(refused.failure()));
       sendModify();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -16,10 +17,12 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,42 @@ class ClientTest {
       assertThat(client.node()).contains(URI.create("http://balancer:1"));
       assertThat(world.socket()).isSameAs(first);
     }
+  }
+
+  @Test
+  void aRevisionIsNotHandedOverWithoutAPartThatCouldNotBeRead() {
+    var world = new FakeEnvironment(1);
+    var fed = new ArrayList<Response.Revision>();
+    Client.builder(List.of("a:1")).environment(world).connect().changes(3, fed::add);
+    var socket = world.accept();
+    greet(socket, List.of());
+    world.advance(1);
+    byte[] request = socket.sent.getLast();
+    long id = RequestJson.decode(request, 0, request.length, null).id();
+    var part = new Response.Revision(4, 1, List.of(new Change.Delete(TRUCK)));
+
+    // No message stands for one that the heap had no room to decode.
+    assertThatThrownBy(() -> socket.listener.onMessage(null));
+    socket.listener.onMessage(ResponseJson.encode(new Response.Changed(id, List.of(part))));
+    assertThat(fed).isEmpty();
+    assertThat(socket.closed).isTrue();
+  }
+
+  @Test
+  void aCommitThatHasEndedIsNotKeptBehindAnOpenOne() {
+    var world = new FakeEnvironment(1);
+    Client client = Client.builder(List.of("a:1")).environment(world).connect();
+    var first = client.commit(Commit.of());
+    var ended = new ArrayList<WeakReference<Throwable>>();
+    for (int i = 0; i < 100_010; i++) {
+      Futures.whenDone(
+          client.commit(Commit.of()), (answer, e) -> ended.add(new WeakReference<>(e.getCause())));
+    }
+    world.advance(1);
+    System.gc();
+    assertThat(ended).isNotEmpty().allMatch(refusal -> refusal.get() == null);
+    assertThat(first).isNotDone();
+    client.close();
   }
 
   @Test

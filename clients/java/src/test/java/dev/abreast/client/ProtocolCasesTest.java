@@ -171,7 +171,8 @@ class ProtocolCasesTest {
         case "resume" -> groups.get(subject).resume();
         case "close" -> client.close();
         case "bulk" -> {
-          Change put = new Change.Put(new VertexId("T", 1), Update.NONE);
+          String id = "x".repeat(step.get("length") instanceof Long n ? n.intValue() : 1);
+          Change put = new Change.Put(new VertexId("T", id), Update.NONE);
           var changes = Collections.nCopies(((Long) step.get("changes")).intValue(), put);
           var revision = new Response.Revision((Long) step.get("revision"), 1, changes);
           var changed = new Response.Changed((Long) bound(subject), List.of(revision));
