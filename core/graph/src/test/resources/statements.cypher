@@ -72,3 +72,5 @@ MERGE p = (t:Tug {id: 1})-[:TOWS]->(:Tug {id: 2}) ON CREATE SET t.n = length(p) 
 MATCH (t:Tug)-[r]->(o) DELETE t DELETE o
 MATCH (t:Tug)-[r]->(o) DELETE t DELETE r RETURN count(*)
 MATCH (t:Tug) SET t.note = reduce(s = 'x', i IN range(1, 16) | s + s) WITH t WHERE t.note IS NOT NULL RETURN count(*)
+MATCH p = (:Tug {id: 1})-->(b) WHERE EXISTS { MATCH (d:Tug) WITH p, count(d) AS n WHERE n > length(p) } RETURN b.id
+MATCH p = (:Tug {id: 1})-->(b) WHERE EXISTS { CALL { WITH * WITH DISTINCT * RETURN length(p) AS n } WITH n WHERE n = 1 } RETURN b.id

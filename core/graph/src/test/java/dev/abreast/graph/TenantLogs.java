@@ -29,6 +29,9 @@ final class TenantLogs {
           "(l:Load {carrier: $auth.carrier}), (d:Depot {owner: $auth.carrier}) WHERE FILTER",
           "(u:User {id: $auth.sub}), (l:Load) WHERE l.id <> u.id MATCH (u)-->()<-[:AT]-(l) WHERE FILTER",
           MAY_SEE + "(l:Load)<-[:OWNS]-(c:Carrier {name: 'bolt'}) WHERE FILTER",
+          "(l:Load) WHERE any(c IN [$auth.carrier] WHERE FILTER AND c = l.carrier)",
+          "(:User {id: $auth.sub})-->(d)<-[:AT]-(l:Load)<-[:OWNS]-(:Carrier {name: d.owner}) WHERE FILTER",
+          "(d:Depot {owner: $auth.carrier})<-[:AT]-(l:Load)<-[:OWNS]-(:Carrier {name: $auth.carrier}) WHERE FILTER",
           "(l:Load) WHERE NOT (NOT (FILTER) OR l.carrier <> $auth.carrier)",
           "(k:Load) WITH collect(k) AS ks UNWIND [l IN ks WHERE FILTER AND l.carrier = $auth.carrier] AS l");
 

@@ -47,6 +47,9 @@ final class Expressions {
   /** A MATCH binds its named paths after its conditions, which therefore compute them in place. */
   private final Map<Variable, Expr> unboundPaths = new HashMap<>();
 
+  /** The value of each variable in which a subquery's WITH holds such a path. */
+  private final Map<Variable, Expr> heldPaths = new HashMap<>();
+
   private int depth;
   private int operands;
   private int repeatedChars;
@@ -77,8 +80,22 @@ final class Expressions {
   }
 
   Expr variable(VariableContext syntax, Scope scope) {
-    Variable variable = scope.resolve(syntax);
+    return valueOf(scope.resolve(syntax));
+  }
+
+  Expr valueOf(Variable variable) {
     return unboundPaths.getOrDefault(variable, variable);
+  }
+
+  void noteHeld(Variable variable, Expr value) {
+    if (unboundPaths.containsValue(value)) {
+      heldPaths.put(variable, value);
+    }
+  }
+
+  /** Whether one variable only holds the path that another has yet to be bound to. */
+  boolean holdsPath(Variable holder, Variable path) {
+    return valueOf(path).equals(heldPaths.get(holder));
   }
 
   List<Expr> conditions(@Nullable WhereContext syntax, Scope scope) {

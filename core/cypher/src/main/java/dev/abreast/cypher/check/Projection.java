@@ -91,7 +91,8 @@ final class Projection {
   Scope with(@Nullable WhereContext where) {
     Scope visible = project(true);
     columns.forEach((name, column) -> {
-      if (!column.equals(before.globals().getOrDefault(name, column))) {
+      Variable outer = before.globals().getOrDefault(name, column);
+      if (!column.equals(outer) && !checker.expressions.holdsPath(column, outer)) {
         throw Position.of(syntax).bad(Literals.quote(name) + " is already defined outside");
       }
     });
@@ -113,7 +114,11 @@ final class Projection {
   /** Computes the columns, and returns what ORDER BY and WHERE can see. */
   private Scope project(boolean needsNames) {
     Map<String, Variable> starred =
-        syntax.STAR() == null ? Map.of() : new TreeMap<>(before.locals());
+        new TreeMap<>(syntax.STAR() == null ? Map.of() : before.locals());
+    if (checker.edition.atLeast(Edition.FOURTH)) {
+      starred.replaceAll(
+          (name, variable) -> hold(checker.expressions.valueOf(variable), name, syntax));
+    }
     Map<String, ItemContext> items = namedItems(starred.keySet(), needsNames);
     Map<String, Variable> values = new HashMap<>(starred);
     Map<String, Variable> keyNames = new HashMap<>(starred);
@@ -303,6 +308,9 @@ final class Projection {
     }
     Variable variable = checker.variable(name, checker.typing.of(value), at);
     checker.trust.derive(variable, value);
+    if (checker.edition.atLeast(Edition.FOURTH)) {
+      checker.expressions.noteHeld(variable, value);
+    }
     pending.add(new Binding(variable, value));
     return variable;
   }
