@@ -15,9 +15,8 @@ It looks again on its own thread, and closes only if it has not moved since, so 
 
 Limiting connections by the heap was rejected, since at their worst case 8 GiB would allow far fewer than the 40,000 that it serves. Counting these bytes with the large answers was rejected too: a few slow large readers would then close consoles that hold little.
 
-Two things of at most 16 KiB a connection are still not counted: part of a TLS record, and the start of a request that came in the same read as the end of the one before.
-Each used up the direct buffers of a node with a heap of 128 MiB, at 7,600 and 11,700 connections: `staying-up/uncounted-bytes-of-stalled-connections.js` in the known issues shows both.
-Only the decoders know how much they keep. Counting the whole last read instead was rejected without a trial, since idle connections that hold nothing would then be closed.
+Part of a TLS record, and the start of a request that came in the same read as the end of the one before, [were counted only later](uncounted-bytes-of-stalled-connections.md).
+Counting the whole last read instead was rejected without a trial, since idle connections that hold nothing would then be closed.
 
 ## Test
 `HttpConnectionTest.unsentShortAnswersHaveATotalAndThoseThatAreBeingReadGoLast` and `stalledShortRequestsHaveATotalAndWholeOnesLeaveIt`.

@@ -1,6 +1,6 @@
 // Depends on timing.
 // Thousands of connections stall while they hold bytes that the node's total for stalled connections misses. PART=tail: 13 KB of a request that came in
-// the same read as the end of the one before. PART=record: most of a TLS record.
+// the same read as the end of the one before. PART=record: most of a TLS record. PART=frame: 20 bytes of a WebSocket message behind one of 60 KB.
 // A node with a small heap runs out of direct buffers, and drops other clients or leaves them unanswered.
 // Good: a bystander is served throughout, and the node never runs out. CONTROL=1 has 200 connections.
 const net = require("node:net");
@@ -17,6 +17,13 @@ const stalls = {
   tail(socket, token) {
     const [whole, next] = [2200, 13000].map((n) => post(token, read("RETURN 1").padEnd(n)));
     socket.write(whole + next.slice(0, -100));
+  },
+  async frame(socket, token) {
+    socket.write(`GET /v1/ws HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer ${token}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n`);
+    await new Promise((r) => socket.once("data", r).once("close", r));
+    const text = JSON.stringify({ op: "query", id: 1, members: { m: { query: "RETURN 1" } } }).padEnd(60000);
+    const whole = Buffer.concat([Buffer.from([0x81, 0xfe, 60000 >> 8, 60000 & 255, 0, 0, 0, 0]), Buffer.from(text)]);
+    socket.write(Buffer.concat([whole, whole.subarray(0, 20)]));
   },
   async record(socket, token) {
     const link = new Duplex({

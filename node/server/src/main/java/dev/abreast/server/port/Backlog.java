@@ -6,12 +6,13 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one connection among the node's {@link Backlogs}: what its socket has not taken, and what
- * has been read of short requests. It stands first in the pipeline, so it sees every read and
- * flush. A connection that keeps up holds nothing after those, and takes no lock. Its socket thread
- * owns it.
+ * has been read of short requests and of a TLS record. It stands first in the pipeline, so it sees
+ * every read and flush. A connection that keeps up holds nothing after those, and takes no lock.
+ * Its socket thread owns it.
  */
 final class Backlog extends ChannelDuplexHandler {
   /** Whatever is unsent beyond this is a large answer, which has a share of its own. */
@@ -20,12 +21,15 @@ final class Backlog extends ChannelDuplexHandler {
   private final Channel channel;
   private final Backlogs all;
   private final ReadControl readControl;
+  private final @Nullable Tls tls;
   private final Executor thread;
   private long countedBytes;
   private long seenUnsentBytes;
   private boolean awaitsDrain;
 
-  Backlog(Channel channel, Backlogs all, ReadControl readControl, Executor thread) {
+  Backlog(
+      Channel channel, Backlogs all, ReadControl readControl, @Nullable Tls tls, Executor thread) {
+    this.tls = tls;
     this.channel = channel;
     this.all = all;
     this.readControl = readControl;
@@ -99,6 +103,8 @@ final class Backlog extends ChannelDuplexHandler {
     // A buffer is kept whole until all of it has been sent.
     return held == null
         ? 0
-        : Math.min(held.totalPendingWriteBytes(), MOST_UNSENT_BYTES) + readControl.shortBytes();
+        : Math.min(held.totalPendingWriteBytes(), MOST_UNSENT_BYTES)
+            + readControl.shortBytes()
+            + (tls == null ? 0 : tls.heldBytes());
   }
 }

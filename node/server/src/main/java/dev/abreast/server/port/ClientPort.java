@@ -122,17 +122,19 @@ public final class ClientPort implements AutoCloseable {
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
     ReadControl readControl =
         new ReadControl(channel, backend.traffic().requests, backend.traffic().beginnings, thread);
+    Tls records = tls == null ? null : new Tls(tls.get().newEngine(channel.alloc()));
     channel
         .pipeline()
-        .addLast(new Backlog(channel, backend.traffic().backlogs, readControl, thread));
-    if (tls != null) {
-      channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
+        .addLast(new Backlog(channel, backend.traffic().backlogs, readControl, records, thread));
+    if (records != null) {
+      channel.pipeline().addLast(records);
     }
     channel
         .pipeline()
         .addLast(
             readControl,
             new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
+            new HttpReads(readControl),
             new HttpServerCodec(
                 new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
             new BodyAggregator(backend.gate()),

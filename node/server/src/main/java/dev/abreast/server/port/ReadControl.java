@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.RecvByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +50,12 @@ final class ReadControl extends ChannelDuplexHandler {
   private final List<MessageMemory.Share> ofWholeRequests = new ArrayList<>(0);
   private MessageMemory.@Nullable Share ofPartialRequest;
   private @Nullable Runnable refuseStranger;
+  private IntSupplier undecodedBytes = () -> 0;
   private long partialBytes;
   private int lastReadBytes;
+
+  /** The most room that the partial request keeps in a read's buffer, besides its own bytes. */
+  private long spareBytes;
 
   /** What it has among the beginnings: of the partial request, and of the whole ones. */
   private long countedPartialBytes;
@@ -89,7 +94,10 @@ final class ReadControl extends ChannelDuplexHandler {
     if (ofPartialRequest != null) {
       ofPartialRequest.noteProgress();
     }
+    int room = bytes.capacity();
     context.fireChannelRead(bytes);
+    spareBytes =
+        partialBytes == 0 ? 0 : Math.max(spareBytes, room - Math.min(partialBytes, lastReadBytes));
     if (refuseStranger != null && partialBytes > STRANGER_BYTES) {
       refuseStranger.run();
     } else if (partialBytes > SHORT_BYTES && ofPartialRequest == null) {
@@ -122,9 +130,15 @@ final class ReadControl extends ChannelDuplexHandler {
     refuseStranger = refusal;
   }
 
+  /** Says how to learn what the decoder has yet to consume, as it hands on a request. */
+  void decodesWith(IntSupplier undecodedBytes) {
+    this.undecodedBytes = undecodedBytes;
+  }
+
   /** The decoders have handed on a whole request, which keeps its share until {@link #release}. */
   void requestRead() {
-    partialBytes = 0;
+    partialBytes = discarding ? 0 : undecodedBytes.getAsInt();
+    spareBytes = 0;
     gaveUpShare = false;
     countedWholeBytes += countedPartialBytes;
     countedPartialBytes = 0;
@@ -154,7 +168,8 @@ final class ReadControl extends ChannelDuplexHandler {
 
   /** What it holds of short requests: of one that is arriving, or of those that wait their turn. */
   long shortBytes() {
-    return partialBytes > SHORT_BYTES ? 0 : Math.max(partialBytes, paused ? lastReadBytes : 0);
+    long arriving = partialBytes == 0 ? 0 : spareBytes + partialBytes;
+    return partialBytes > SHORT_BYTES ? 0 : Math.max(arriving, paused ? lastReadBytes : 0);
   }
 
   /** Says whether this changed anything. */

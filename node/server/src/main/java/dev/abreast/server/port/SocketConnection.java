@@ -27,9 +27,9 @@ import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
@@ -45,12 +45,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One WebSocket: its frames, when to read them, and how it ends. Its socket thread owns it. */
 final class SocketConnection extends ChannelInboundHandlerAdapter implements Session.Socket {
-  private static final WebSocketDecoderConfig FRAMES =
-      WebSocketDecoderConfig.newBuilder()
-          .maxFramePayloadLength(Limits.REQUEST_BYTES)
-          .closeOnProtocolViolation(false)
-          .build();
-
   static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
 
   /** A client's control frame has two bytes of header and four of mask. */
@@ -90,12 +84,20 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
       throw new AbreastException(backend.notReady(isTrusted(request, backend)));
     }
     boolean inParts = wantsParts(request);
-    var _ = new WebSocketServerHandshaker13(null, null, FRAMES).handshake(http.channel(), request);
+    var handshaker =
+        new WebSocketServerHandshaker13(null, null, FrameDecoder.FRAMES) {
+          @Override
+          protected WebSocketFrameDecoder newWebsocketDecoder() {
+            return new FrameDecoder(readControl);
+          }
+        };
+    var _ = handshaker.handshake(http.channel(), request);
     if (!http.channel().isActive()) {
       return;
     }
     ChannelPipeline pipeline = http.pipeline();
     pipeline.remove(IdleStateHandler.class);
+    pipeline.remove(HttpReads.class);
     pipeline.remove(http.handler());
     var connection =
         new SocketConnection(

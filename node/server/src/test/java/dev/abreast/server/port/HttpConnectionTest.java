@@ -257,8 +257,9 @@ class HttpConnectionTest extends WithBackend {
               @Override
               public void flush(ChannelHandlerContext context) {}
             },
-            new Backlog(channel, backlogs, control, thread),
+            new Backlog(channel, backlogs, control, null, thread),
             control,
+            new HttpReads(control),
             new HttpServerCodec(),
             new BodyAggregator(backend.gate()),
             new HttpConnection(
