@@ -14,7 +14,7 @@ In part. An only voter that has led before listens for 1.5 s before it leads aga
 it then sets its data aside without having served anybody.
 Behind a partition no fix is possible. Take two runs. In one the cluster never grew, and the voter restarts. In the other it grew, the disk
 was put back, and no packet passes. The voter reads the same files and hears the same silence in both. It must lead in the first, or a
-cluster of one could never restart, so it leads in the second. The script has the partition, and still fails.
+cluster of one could never restart, so it leads in the second. `testing/known-issues/recovery/old-lone-voter-leads-alone.js` has the partition, and still fails.
 
 ## Test
 `LoneVoterTest.itListensBeforeItLeads` and `itGivesWayToAVoterThatOnlyAsksForItsStatus`.
