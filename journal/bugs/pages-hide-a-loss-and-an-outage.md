@@ -17,7 +17,7 @@ Only the page remembered replicas. The badge was set only by a push, and a faile
 ## Fix
 The node remembers the replicas that it has heard of, for a day, and `/v1/status` lists those that are gone as `lost_replicas`. The page sets the badge from the group's state, keeps its notices and asks again, and quotes strings that look like another type.
 
-Left as they are: a node that has restarted, or has over 16 replicas, can't tell which are gone. `2.0` shows as `2`, since the JavaScript client gives both as one number. A notice may stay for 5 s after its name has come, and titles overlap at 320 px.
+A node that has over 16 replicas can't tell which are gone. [A restart](restart-forgets-lost-replica.md), [whole doubles](whole-double-looks-like-integer.md) and [the small faults](small-faults-of-the-pages.md) were fixed later.
 
 ## Test
 `LostReplicasTest`, and `NodePageTest` in a browser: `aReplicaThatDiesIsShown` and two new parts of `node-page.js`. The count of consoles, the advice to reload and the map have no test.

@@ -193,6 +193,27 @@ async function anOutageMisleadsNobody(open) {
   await page.close();
 }
 
+async function aSmallPhoneShowsAllAndKeepsItsDesk(open) {
+  const page = await open({ ...PHONE, viewport: { width: 320, height: 640 } });
+  await shows(page, "#live", "live");
+  await assertFits(page, "#pulse .figure");
+  const [covers, colour] = await page.evaluate(() => {
+    const [live, notice] = ["live", "notice"].map((id) => document.getElementById(id));
+    document.getElementById("revision").textContent = "12,345,678";
+    const [a, b] = [live, document.getElementById("desk")].map((e) => e.getBoundingClientRect());
+    notice.toggleAttribute("data-flash", true);
+    return [a.right > b.left && a.bottom > b.top, getComputedStyle(notice).backgroundColor];
+  });
+  assert.equal(covers, false);
+  assert.match(colour, /^rgb\(/, "the page must not show through the notice");
+
+  await page.selectOption("#desk", { label: "5" });
+  await page.reload();
+  await shows(page, "#live", "live");
+  assert.equal(await page.locator("#desk option:checked").textContent(), "5");
+  await page.close();
+}
+
 async function theNodeThatServesThePageCanBeKilled(page) {
   await page.locator("#nodes li", { hasText: "serves you" }).locator("button").click();
   await shows(page, "#notice", "Killed voter-");
@@ -226,6 +247,7 @@ await withPage(pageUrl, async (page, open) => {
   await phone.close();
   await theHeaderTellsTheTruthInBothTabs(page);
   await anOutageMisleadsNobody(open);
+  await aSmallPhoneShowsAllAndKeepsItsDesk(open);
   await theNodeThatServesThePageCanBeKilled(page);
   assert.match(await page.textContent("#torn"), /^0 of \d[\d,]+$/);
 }).finally(() => client.close());

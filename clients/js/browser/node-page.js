@@ -125,6 +125,46 @@ async function aStringDoesNotPassForAnotherType(page) {
   await shows(page, "#results tbody tr", /^2"2"null"null"two$/);
 }
 
+async function aWholeDoubleDoesNotPassForAnInteger(page) {
+  await signIn(page, tokens.read);
+  await watch(page, `RETURN 2, 2.0, -0.0, 2.5, 1e10, 1e300, [1, 1.0], {a: 3.0}, 'a\\\\" 2.0'`);
+  await page.locator("#results td").first().waitFor();
+  assert.deepEqual(await page.locator("#results td").allTextContents(), [
+    ...["2", "2.0", "-0.0", "2.5", "10000000000.0", "1e+300"],
+    ...["[1, 1.0]", "{a: 3.0}", 'a\\" 2.0'],
+  ]);
+
+  // So long a push comes in parts.
+  await watch(page, "RETURN [i IN range(100000, 140000) | toFloat(i)]");
+  await shows(page, "#results td", "[100000.0, 100001.0");
+
+  await client.commit({ do: [{ put: ["Gauge", 1], set: { level: 7n } }] });
+  await watch(page, "MATCH (g:Gauge) RETURN g");
+  await shows(page, "#results td", "(:Gauge {id: 1, level: 7})");
+  await client.commit({ do: [{ put: ["Gauge", 1], set: { level: 7 } }] });
+  await shows(page, "#results td", "(:Gauge {id: 1, level: 7.0})");
+}
+
+async function aNoticeGoesWithTheRowThatBeliesIt(open) {
+  // With a status that never changes, only the row can make the page ask again.
+  const page = await open(LAPTOP, freezeStatus);
+  await signIn(page, tokens.read);
+  await watch(page, "MATCH (l:Lode) RETURN l.id");
+  await shows(page, ".notices", "No vertex has the label `Lode`");
+  await client.commit({ do: [{ put: ["Lode", 1] }] });
+  await page.locator(".notices li").waitFor({ state: "detached" });
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+async function freezeStatus(page) {
+  let status;
+  await page.route(/v1\/status/, async (route) => {
+    const response = await route.fetch();
+    if (response.ok()) status ??= await response.text();
+    await route.fulfill({ response, ...(status && { body: status }) });
+  });
+}
+
 async function anOutageHidesNoNoticeAndEndsAPause(open) {
   let isDown = false;
   let hasRefusedNotices = false;
@@ -138,12 +178,7 @@ async function anOutageHidesNoNoticeAndEndsAPause(open) {
       return route.abort();
     });
     // With a status that never changes, only the failure can make the page ask again.
-    let status;
-    await fresh.route(/v1\/status/, async (route) => {
-      const response = await route.fetch();
-      if (response.ok()) status ??= await response.text();
-      await route.fulfill({ response, ...(status && { body: status }) });
-    });
+    await freezeStatus(fresh);
   });
   await signIn(page, tokens.read);
   await shows(page, "#names button", ":Load");
@@ -174,6 +209,12 @@ async function asReaderOnAPhone(page) {
   await assertFits(page, "#cards li");
 }
 
+async function asMetrics(page) {
+  await signIn(page, tokens.metrics);
+  await watch(page, "RETURN 1");
+  await shows(page, "#problem", /the role .*read.*yours has metrics/);
+}
+
 async function asConsole(page) {
   await signIn(page, tokens.console);
   await shows(page, "#names", "the role read");
@@ -198,10 +239,13 @@ await withPage(url, async (page, open) => {
   await asAdmin(page);
   await asReaderOnAPhone(await open(PHONE));
   await asConsole(await open());
+  await asMetrics(await open());
   await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open());
   await aSearchAdmitsThatNamesAreSampled(await open());
   await aStringDoesNotPassForAnotherType(await open());
+  await aWholeDoubleDoesNotPassForAnInteger(await open());
   await anOutageHidesNoNoticeAndEndsAPause(open);
+  await aNoticeGoesWithTheRowThatBeliesIt(open);
   await aNodeThatHangsIsNotShownAsWell(await open());
   await shows(expiring, "#refusal", "expired");
   assert.doesNotMatch(await expiring.content(), /Load/);

@@ -1,4 +1,5 @@
 import { AbreastError, connect } from "./abreast/index.js";
+import { openSocket } from "./doubles.js";
 import { parseExactly } from "./script.js";
 
 const TIMEOUT_MS = 10_000;
@@ -16,7 +17,7 @@ export function nodeApi(token) {
   return {
     /** It connects on first use, since a token that only shows health may not. */
     get client() {
-      client ??= connect("./", { followHints: false, ...(token && { token }) });
+      client ??= connect("./", { followHints: false, openSocket, ...(token && { token }) });
       return client;
     },
 

@@ -78,6 +78,8 @@ export function startNodes() {
   /** @type {Card[]} */
   let cards = [];
   let ownName = "";
+  /** @type {Map<string, string>} the voters that were heard of, by their addresses */
+  const voterNames = new Map();
 
   return (/** @type {Status | undefined} */ status) => {
     byId("figures").inert = !status;
@@ -100,7 +102,11 @@ export function startNodes() {
       ["Cluster", status.cluster ?? "none yet"],
     ]);
     ownName = status.node;
-    cards = cardsOf(status);
+    for (const address of status.voters) {
+      const voter = summary.voters.find(({ url }) => url?.endsWith(`//${address}`));
+      if (voter) voterNames.set(address, voter.node);
+    }
+    cards = cardsOf(status, voterNames);
     showCards(cards);
     const unlisted = summary.replicas - summary.worst_replicas.length;
     byId("nodes-note").textContent =
@@ -121,9 +127,10 @@ function withoutNews(card, isOwn) {
 
 /**
  * @param {Status} status
+ * @param {Map<string, string>} voterNames
  * @returns {Card[]}
  */
-function cardsOf(status) {
+function cardsOf(status, voterNames) {
   const { voters, worst_replicas } = status.summary;
   const listed = [...voters, ...worst_replicas];
   // What a node says of itself is newer than what it has heard of itself.
@@ -140,10 +147,10 @@ function cardsOf(status) {
       `${several(peer.consoles, "console")}, ${several(peer.groups, "group")}`,
     ],
   }));
-  const silent = silentVoters(status).map((name) => ({
-    name,
+  const silent = silentVoters(status).map((address) => ({
+    name: voterNames.get(address) ?? address,
     health: "down",
-    lines: ["voter, not heard from"],
+    lines: ["voter, not heard from", ...(voterNames.has(address) ? [address] : [])],
   }));
   const lost = status.lost_replicas.map(({ node, url }) => ({
     name: node,

@@ -1,4 +1,4 @@
-/** @import { Group, Member, Members } from "./abreast/index.js" */
+/** @import { Group, Member, MemberResult, Members } from "./abreast/index.js" */
 /** @import { Api } from "./api.js" */
 import { byId, element, showStatus } from "./dom.js";
 import { resultPanel } from "./results.js";
@@ -22,7 +22,7 @@ export function startQueries(api) {
   let group;
   let isPaused = false;
   let renewNotices = async () => {};
-  let lacksNotices = false;
+  let needsNotices = false;
 
   /** @param {string} problem */
   function stop(problem) {
@@ -60,10 +60,17 @@ export function startQueries(api) {
     }
   }
 
+  function doubtNotices() {
+    needsNotices = true;
+  }
+
   /** @param {Members} members */
   function start(members) {
     const panels = new Map(
-      Object.entries(members).map(([name, member]) => [name, queryPanel(api, name, member)]),
+      Object.entries(members).map(([name, member]) => [
+        name,
+        queryPanel(api, name, member, doubtNotices),
+      ]),
     );
     pause.disabled = byId("pulse").hidden = false;
     byId("revision").textContent = "–";
@@ -71,7 +78,7 @@ export function startQueries(api) {
     renewNotices = async () => {
       const notices = await noticesOf(api, members);
       if (!notices) {
-        lacksNotices = true;
+        needsNotices = true;
         return;
       }
       for (const [name, panel] of panels) panel.advise(notices.filter((n) => n.member === name));
@@ -109,10 +116,10 @@ export function startQueries(api) {
     /** Looks again for names that the graph doesn't have. */
     renewNotices: () => renewNotices(),
 
-    /** The same, if the node could not answer the last time. */
+    /** The same, if the node could not answer the last time, or rows with a notice have changed. */
     retryNotices() {
-      if (!lacksNotices) return;
-      lacksNotices = false;
+      if (!needsNotices) return;
+      needsNotices = false;
       void renewNotices();
     },
 
@@ -164,8 +171,9 @@ async function noticesOf(api, members) {
  * @param {Api} api
  * @param {string} name
  * @param {Member} member
+ * @param {() => void} onDoubt hears when rows change under a notice, whose name may have come
  */
-function queryPanel(api, name, member) {
+function queryPanel(api, name, member, onDoubt) {
   const { heading, body, show } = resultPanel(byId("results"), name);
   const toggle = heading.appendChild(element("button", "Plan"));
   const advice = element("ul", "", "notices");
@@ -185,5 +193,13 @@ function queryPanel(api, name, member) {
   function advise(notices) {
     advice.replaceChildren(...notices.map(({ message }) => element("li", sentence(message))));
   }
-  return { show, advise };
+  /** @type {MemberResult | undefined} */
+  let shown;
+  /** @param {MemberResult} result */
+  function showRows(result) {
+    if (result !== shown && advice.hasChildNodes()) onDoubt();
+    shown = result;
+    show(result);
+  }
+  return { show: showRows, advise };
 }

@@ -1,4 +1,5 @@
 /** @import { Value } from "./abreast/index.js" */
+import { WHOLE_DOUBLE } from "./doubles.js";
 
 const PLAIN_NAME = /^[\p{ID_Start}_]\p{ID_Continue}*$/u;
 
@@ -55,6 +56,7 @@ export function literal(value) {
     const detail = Object.keys(properties ?? {}).length > 0 ? ` ${literal(properties)}` : "";
     return `${end(map.from)}-[:${quoted(String(map.type))}${detail}]->${end(map.to)}`;
   }
+  if (keys === WHOLE_DOUBLE) return String(map[keys]);
   if (keys === "$point") return `point(${literal(map.$point)})`;
   if (/^\$(date|(local)?(date)?time|duration)$/.test(keys)) return String(map[keys]);
   const entries = Object.entries(map).map(([key, part]) => `${quoted(key)}: ${literal(part)}`);

@@ -22,6 +22,7 @@ import { deskGroup } from "./queries.js";
  */
 
 const DESKS = 12;
+const LAST_DESK = "abreast.desk";
 
 /** @type {<Item extends { id: number }>(item: Item) => number} */
 const idOf = ({ id }) => id;
@@ -92,7 +93,11 @@ export function startRoom(client, onState) {
   }
 
   desks.append(...Array.from({ length: DESKS }, (_, id) => new Option(`${id + 1}`, `${id}`)));
-  desks.onchange = watch;
+  desks.selectedIndex = Number(sessionStorage.getItem(LAST_DESK));
+  desks.onchange = () => {
+    sessionStorage.setItem(LAST_DESK, desks.value);
+    watch();
+  };
   watch();
   return (revision) => group?.sync(revision);
 }

@@ -119,10 +119,13 @@ public final class Node implements AutoCloseable {
             traffic,
             threads.background(engine.context.work));
     port = new ClientPort(backend, threads.socketThreads());
-    var lost = new LostReplicas();
+    var lost = new LostReplicas(config.data(), replication.clusterId());
     threads.every(
         LostReplicas.WATCH_MILLIS,
-        () -> lost.watch(replication.summary(), config.name(), System.nanoTime()));
+        () -> {
+          lost.watch(replication.summary(), config.name(), System.currentTimeMillis());
+          lost.save(replication.clusterId());
+        });
     var endpoints = new Endpoints(backend, new Metrics(backend, registry), lost);
     var routes = new ArrayList<>(endpoints.routes());
     if (clockMillis instanceof SettableClock clock) {

@@ -113,7 +113,7 @@ public record Status(
         replication.hasGraph() ? graph.edges() : null,
         graph.ownEmptyCommits(),
         replication.voters().stream().map(Address::toString).toList(),
-        lost.watch(all, self.node(), System.nanoTime()),
+        lost.watch(all, self.node(), System.currentTimeMillis()),
         new Fleet(
             all.nodes(),
             all.ready(),

@@ -21,7 +21,7 @@ class NodePageTest extends WithTenants {
     InstalledTest.requireJavaScriptTools();
     start(1);
     Map<String, String> tokens = new TreeMap<>(Map.of("admin", admin));
-    for (String role : List.of("read", "console")) {
+    for (String role : List.of("read", "console", "metrics")) {
       tokens.put(role, token(role, "ann", "carrier=bolt"));
     }
     var brief = shell.abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 8);
@@ -34,8 +34,12 @@ class NodePageTest extends WithTenants {
   void aVoterThatIsDownIsShown() throws Exception {
     InstalledTest.requireJavaScriptTools();
     shell.cluster(port);
-    shell.killClusterNode(2);
     String page = "http://127.0.0.1:" + port + "/#nodes";
+    var opened =
+        shell.start("node", BROWSER.resolve("shows.js"), page, "voter-3", "not heard", "voter-3");
+    opened.awaitOutput("done: voter-3");
+    shell.killClusterNode(2);
+    opened.result();
     shell.start("node", BROWSER.resolve("shows.js"), page, "leader, ready", "not heard").result();
   }
 
@@ -50,6 +54,21 @@ class NodePageTest extends WithTenants {
     shell.killClusterNode(1);
     browser.result();
     // A page that is opened only now has never seen it alive.
+    shell.start("node", BROWSER.resolve("shows.js"), page, "no longer heard").result();
+  }
+
+  @Test
+  void aReplicaThatDiedIsStillShownAfterARestart() throws Exception {
+    InstalledTest.requireJavaScriptTools();
+    var voter = shell.loneVoter("voter", port);
+    var replica = shell.node("replica", port + 3, List.of(port));
+    Shell.await(() -> Files.exists(shell.folder.resolve("voter/replicas.json")));
+    replica.process().destroyForcibly().waitFor();
+    voter.process().destroyForcibly().waitFor();
+
+    shell.loneVoter("voter", port);
+    shell.abreast("query", url, "--timeout", Shell.TIMEOUT_SECONDS, "RETURN 1").result();
+    String page = "http://127.0.0.1:" + port + "/#nodes";
     shell.start("node", BROWSER.resolve("shows.js"), page, "no longer heard").result();
   }
 

@@ -46,9 +46,14 @@ public record Grant(Role role, String subject, Caller caller, long expiresMillis
   /** Throws {@code forbidden} unless this grant includes {@code needed}. */
   public void require(Role needed) {
     if (!allows(needed)) {
+      // Whether a console's token would do depends on what is asked next.
+      String roles =
+          needed == Role.CONSOLE
+              ? "console (for named queries and writes), read, write or admin"
+              : needed.claim();
       throw new AbreastException(
           ErrorCode.FORBIDDEN,
-          "this needs a token with the role " + needed.claim() + ", and yours has " + role.claim());
+          "this needs a token with the role " + roles + ", and yours has " + role.claim());
     }
   }
 }
