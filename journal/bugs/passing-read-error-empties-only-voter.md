@@ -18,7 +18,7 @@ A failed read is an error of its own. Only checkpoints, the log and blocks turn 
 
 ## Test
 
-`BadSectorTest.aFolderWhoseIdentityCannotBeReadIsNotTakenForAnEmptyOne` and `ReplicaFilesTest`. The page after the last entry has no test of its own.
+`BadSectorTest.aFolderWhoseIdentityCannotBeReadIsNotTakenForAnEmptyOne` and `ReplicaFilesTest`. `SegmentLogTest.aPageThatCannotBeReadAfterTheLastEntryMayHaveHeldMore` has the page after the last entry.
 
 ## Cost
 

@@ -38,11 +38,16 @@ public final class Block {
    * @throws IllegalArgumentException if they are damaged, or of a level that this node can't follow
    */
   public static Block of(byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    if (bytes.length < HEADER_BYTES || buffer.getInt(CHECKSUM_AT) != checksum(bytes)) {
+    if (!isIntact(bytes)) {
       throw new IllegalArgumentException("a block of " + bytes.length + " bytes is damaged");
     }
     return new Block(bytes);
+  }
+
+  /** Whether these are a whole block's bytes, of whatever level. */
+  public static boolean isIntact(byte[] bytes) {
+    return bytes.length >= HEADER_BYTES
+        && ByteBuffer.wrap(bytes).getInt(CHECKSUM_AT) == checksum(bytes);
   }
 
   /** Fills in the header of {@code bytes}, which lead from one head to the other. */

@@ -25,10 +25,18 @@ record LogScan(
     boolean isPastEnd) {
   /** Reads and checks every record, and changes nothing. */
   static LogScan of(Path folder, LogPosition checkpoint) throws IOException {
+    return of(folder, checkpoint, file -> Segment.open(file, checkpoint.index()));
+  }
+
+  interface Opener {
+    Segment open(Path file) throws IOException;
+  }
+
+  static LogScan of(Path folder, LogPosition checkpoint, Opener opener) throws IOException {
     List<Path> files = Disk.list(folder, Segment.NAMES);
     List<Segment> all = new ArrayList<>();
     for (Path file : files) {
-      all.add(Segment.open(file, checkpoint.index()));
+      all.add(opener.open(file));
     }
     List<Segment> kept = runAfter(checkpoint.index(), all);
     long next = kept.isEmpty() ? checkpoint.index() + 1 : kept.getLast().nextIndex();

@@ -249,6 +249,10 @@ public final class RaftNode implements AutoCloseable {
   /** The keeper thread: takes the voter through its stages, and closes what they opened. */
   private void run() {
     try {
+      new UnreadableFiles(config, transport).clear(stopped);
+      if (ended.get()) {
+        return;
+      }
       setAside.start();
       while (!setAside.tryToSettle(machine)) {
         if (stopped.await(TICK_MILLIS, MILLISECONDS)) {

@@ -68,7 +68,11 @@ final class Segment implements Closeable {
    * @param coveredIndex a bad record up to this one is passed over, along with all before it
    */
   static Segment open(Path file, long coveredIndex) throws IOException {
-    Segment segment = new Segment(file, FileChannel.open(file, READ, WRITE));
+    return open(file, FileChannel.open(file, READ, WRITE), coveredIndex);
+  }
+
+  static Segment open(Path file, FileChannel channel, long coveredIndex) throws IOException {
+    Segment segment = new Segment(file, channel);
     try {
       FORMAT.readHeader(file, segment.channel, 0);
     } catch (DamagedFileException | UnreadableFileException e) {

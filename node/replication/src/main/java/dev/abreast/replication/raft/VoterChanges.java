@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class VoterChanges {
   private final Transport transport;
   private final Executor workers;
   private final Supplier<CompletableFuture<Void>> handOver;
+  private final LongSupplier leadingTerm;
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private final AtomicInteger adding = new AtomicInteger();
   private volatile int margin;
@@ -52,7 +54,8 @@ final class VoterChanges {
       RunningRaft.Parts parts,
       NodeImpl node,
       JraftOverrides overrides,
-      Supplier<CompletableFuture<Void>> handOver) {
+      Supplier<CompletableFuture<Void>> handOver,
+      LongSupplier leadingTerm) {
     self = parts.config().self();
     disk = parts.disk();
     checks = new ChangeChecks(parts);
@@ -61,6 +64,7 @@ final class VoterChanges {
     this.node = node;
     this.overrides = overrides;
     this.handOver = handOver;
+    this.leadingTerm = leadingTerm;
   }
 
   /** To be called a few times a second, by one thread. */
@@ -143,6 +147,7 @@ final class VoterChanges {
   private CompletableFuture<Void> addPeer(
       Address voter, @Nullable Supplier<CompletableFuture<Void>> retry) {
     CompletableFuture<Status> ended = new CompletableFuture<>();
+    long term = leadingTerm.getAsLong();
     node.addPeer(Peers.id(voter), ended::complete);
     adding.incrementAndGet();
     return ended
@@ -151,6 +156,12 @@ final class VoterChanges {
             status -> {
               if (status.getRaftError() != RaftError.ECATCHUP) {
                 return outcome(status);
+              }
+              // JRaft says the same of a newcomer that this voter has stopped sending to.
+              if (!node.isLeader() || leadingTerm.getAsLong() != term) {
+                throw new AbreastException(
+                    ErrorCode.UNAVAILABLE,
+                    "this voter lost the lead before %s had caught up: try again".formatted(voter));
               }
               if (retry == null) {
                 throw ChangeChecks.absence(voter, status.getErrorMsg());

@@ -207,16 +207,23 @@ public final class BlockLog {
         if (length < 0 || at > size) {
           throw new EOFException();
         }
-        Block block = Block.of(next(file, in, length));
+        Block block = blockOf(file, next(file, in, length));
         action.accept(block);
         revision = block.lastRevision();
       }
       return new End(file, revision, true);
-    } catch (EOFException
-        | DamagedFileException
-        | UnreadableFileException
-        | IllegalArgumentException e) {
+    } catch (EOFException | DamagedFileException | UnreadableFileException e) {
       return new End(file, revision, false);
+    }
+  }
+
+  private static Block blockOf(Path file, byte[] bytes) throws IOException {
+    try {
+      return Block.of(bytes);
+    } catch (IllegalArgumentException e) {
+      throw Block.isIntact(bytes)
+          ? new IOException(file + " was written by a later release: " + e.getMessage(), e)
+          : new DamagedFileException(file, "a block fails its checksum");
     }
   }
 

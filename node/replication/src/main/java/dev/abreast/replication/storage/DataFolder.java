@@ -54,11 +54,7 @@ public final class DataFolder implements Closeable {
     this.lock = lock;
     ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
     clusterId = identity == null ? null : UTF_8.decode(identity).toString();
-    long highest = 0;
-    for (String name : EPOCH_FILES) {
-      highest = Math.max(highest, readEpoch(name));
-    }
-    epoch = highest;
+    epoch = readHighestEpoch();
     pauses = new Pauses(path.resolve(PAUSES));
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
@@ -196,10 +192,34 @@ public final class DataFolder implements Closeable {
   private void writeEpoch(long value) throws IOException {
     byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
     for (String name : EPOCH_FILES) {
-      if (readEpoch(name) < value) {
+      long stored;
+      try {
+        stored = readEpoch(name);
+      } catch (UnreadableFileException e) {
+        LOG.warn("{}. It is written again.", e.getMessage());
+        stored = 0;
+      }
+      if (stored < value) {
         Disk.replace(path.resolve(name), EPOCH.header(fields));
       }
     }
+  }
+
+  /** An epoch is used only once both files hold it, so either will do without the other. */
+  private long readHighestEpoch() throws IOException {
+    long highest = 0;
+    UnreadableFileException failure = null;
+    for (String name : EPOCH_FILES) {
+      try {
+        highest = Math.max(highest, readEpoch(name));
+      } catch (UnreadableFileException e) {
+        failure = e;
+      }
+    }
+    if (failure != null && highest == 0) {
+      throw failure;
+    }
+    return highest;
   }
 
   private long readEpoch(String name) throws IOException {

@@ -63,6 +63,29 @@ class SegmentLogTest {
     assertThat(failures).isEmpty();
   }
 
+  /** After a power cut, the recorded end may be as old as this. */
+  @Test
+  void aPageThatCannotBeReadAfterTheLastEntryMayHaveHeldMore() throws IOException {
+    reopen(LogPosition.NONE);
+    append(1, 1, 100);
+    append(1, 1, 5_000);
+    log.close();
+    new LogEnd(folder, 2).close();
+    Path first = Disk.list(folder, Segment.NAMES).getFirst();
+
+    LogScan scan =
+        LogScan.of(
+            folder,
+            LogPosition.NONE,
+            file ->
+                file.equals(first)
+                    ? Segment.open(file, new BadPageChannel(file, 4_096), 0)
+                    : Segment.open(file, 0));
+    log = new SegmentLog(folder, scan, failures::add);
+
+    assertThat(scan.damage()).contains("what follows entry 1 can't be read");
+  }
+
   @Test
   void aFileThatCouldNotBeMadeAheadOfTimeIsMadeWhenNeeded() throws IOException {
     long first = LogScan.of(folder, LogPosition.NONE).nextNumber();

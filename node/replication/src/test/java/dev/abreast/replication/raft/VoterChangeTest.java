@@ -230,7 +230,7 @@ class VoterChangeTest extends PlayedVotersTestBase {
       stall.completeExceptionally(new IOException("no spare"));
     }
 
-    assertThat(added).isCompletedExceptionally();
+    assertThatThrownBy(added::join).hasMessageContaining("lost the lead");
     first.await(request -> isVote(request, true));
   }
 

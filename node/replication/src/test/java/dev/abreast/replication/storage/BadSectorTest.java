@@ -3,7 +3,10 @@ package dev.abreast.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Head;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -57,6 +60,49 @@ class BadSectorTest {
 
       assertThatThrownBy(() -> log.replayInto(graph)).hasMessageContaining("format 99");
     }
+  }
+
+  @Test
+  void anIntactBlockThatCannotBeAppliedIsNoGap() throws IOException {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph graph = new Graph()) {
+      var log = new BlockLog(folder);
+      byte[] bytes = new byte[Block.HEADER_BYTES];
+      Block block = Block.seal(bytes, FeatureLevel.NEWEST, Head.EMPTY, new Head(1, 1, 1));
+      log.append(List.of(block));
+      log.endSegment();
+
+      assertThatThrownBy(() ->
+              log.replayInto(
+                  graph,
+                  _ -> {
+                    throw new IllegalArgumentException("a bug");
+                  }))
+          .hasMessage("a bug");
+
+      ByteBuffer later = ByteBuffer.wrap(bytes).putInt(4, FeatureLevel.NEWEST.number() + 1);
+      later.putInt(0, Disk.checksum(later.slice(4, bytes.length - 4)));
+      log.append(List.of(block));
+      log.endSegment();
+
+      assertThatThrownBy(() -> log.replayInto(graph)).hasMessageContaining("a later release");
+    }
+  }
+
+  @Test
+  void oneFileOfTheEpochDoesWithoutTheOtherButNotWithoutBoth() throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.raiseEpoch(3);
+    }
+    Files.delete(path.resolve("epoch"));
+    Files.createDirectory(path.resolve("epoch"));
+
+    try (DataFolder folder = DataFolder.open(path)) {
+      assertThat(folder.epoch()).isEqualTo(3);
+    }
+
+    Files.delete(path.resolve("epoch-copy"));
+    assertThatThrownBy(() -> DataFolder.open(path).close()).hasMessageContaining("can't be read");
   }
 
   @Test

@@ -1,7 +1,7 @@
-// The sector that holds one of a stopped voter's small files has gone bad. The voter can't tell that from an error that will pass,
+// The sector that holds a stopped voter's file `identity` has gone bad. The voter can't tell that from an error that will pass,
 // so it names the file and exits at every start, though the other voters could make up for it.
 // Needs gcc, for a preloaded library that fails reads of that page, and writes of a part of it. A whole page mends it, as on a real disk.
-// Good: it replaces the file and gets ready. FILE is vote (default), end or witness. CONTROL=1 overwrites the sector with zeros instead.
+// Good: it replaces the file and gets ready. CONTROL=1 overwrites the sector with zeros instead.
 const { run, log, E, ready, connect, fs, cp } = require("../lib/harness");
 const { dir, node } = require("../lib/operator");
 const SHIM = `#define _GNU_SOURCE
@@ -37,7 +37,7 @@ run(async () => {
   const [victim] = all;
   await (await connect(victim.port)).must([{ put: ["Truck", 1] }]);
   await victim.stop("SIGTERM");
-  const file = `${victim.data}/raft/${E("FILE", "vote")}`;
+  const file = `${victim.data}/identity`;
   const { ino, size } = fs.statSync(file);
   // The link keeps a new file from getting the same inode.
   if (E("CONTROL", 0)) fs.writeSync(fs.openSync(file, "r+"), Buffer.alloc(Math.min(512, size)));
