@@ -14,11 +14,11 @@ The provider changed nothing before the first state.
 
 ## Fix
 
-A group with no state starts over if it has a member that nobody wants. It is looked at after a second, and after twice as long each time that it starts over, so a page that keeps changing still gets a state.
+A group that a node has refused for want of room starts over if it has a member that nobody wants. Our first form started over any group that had no state yet. A tester of the fix, a model, showed that this freed a query that was held back for killing a node, and slowed the first state of a page that keeps changing.
 
 ## Test
 
-Two tests in `react.test.js`. The second holds the doubling, and passes without the fix too.
+Three tests in `react.test.js`.
 
 ## Cost
 

@@ -6,7 +6,7 @@ import { copy } from "./json.js";
 import { OpenCommits } from "./open-commits.js";
 import { Session } from "./session.js";
 import { noteQueries } from "./unchanged.js";
-import { Watch } from "./watch.js";
+import { WATCHES, Watch } from "./watch.js";
 import { Writer } from "./writer.js";
 
 /**
@@ -139,7 +139,8 @@ export class Client {
     refuseOthers("watch", others);
     const watch = new Watch(this.#session, members, onState, onError, everyMs);
     this.#session.add(watch);
-    return {
+    /** @type {Group<Name>} */
+    const group = {
       get state() {
         return watch.toldState;
       },
@@ -158,6 +159,8 @@ export class Client {
       resume: () => this.#session.resume(watch),
       close: () => watch.close(),
     };
+    WATCHES.set(group, watch);
+    return group;
   }
 
   /**

@@ -22,6 +22,11 @@ export class QueryQuarantine {
   #failedNodes = new Map();
   #heldUntil = 0;
 
+  /** Whether a node has been lost with the queries, and none has answered them since. */
+  get isSuspect() {
+    return this.#lostNode !== undefined;
+  }
+
   /** A node has been given queries to evaluate. */
   started() {
     this.#workingSince = performance.now();

@@ -3,6 +3,7 @@
 /** @import { GroupState, Member, MemberResult } from "./types.js" */
 import { AbreastError, isTransient } from "./error.js";
 import { CLOSED } from "./session.js";
+import { WATCHES } from "./watch.js";
 
 const RETRY_MS = 1000;
 
@@ -59,8 +60,6 @@ export class SharedGroup {
   #mostAdded = Infinity;
   /** Whether the node had no room for the last change, so that the next only drops, if it can. */
   #needsRoom = false;
-  /** How long a group with no state may keep members that nobody wants. */
-  #patienceMs = RETRY_MS;
   #isChanging = false;
   #isScheduled = false;
   /** @type {Timer} */
@@ -176,6 +175,7 @@ export class SharedGroup {
       return [name, JSON.parse(key)];
     });
     this.#isChanging = true;
+    this.#awaitChange();
     const keys = added.map(([key]) => key);
     if (this.#group) void this.#modify(this.#group, Object.fromEntries(set), keys, new Map(drop));
     else this.#open(Object.fromEntries(set), keys);
@@ -216,11 +216,11 @@ export class SharedGroup {
     /** @param {GroupState} state */
     const onState = (state) => {
       this.#show(state);
-      if (hasState) return;
+      if (!hasState) {
+        clearTimeout(this.#retry);
+        this.#changed();
+      }
       hasState = true;
-      clearTimeout(this.#retry);
-      this.#patienceMs = RETRY_MS;
-      this.#changed();
     };
     /** @type {Group | undefined} */
     let group;
@@ -234,7 +234,6 @@ export class SharedGroup {
       else if (hasState) this.#changeLater();
       else this.#refused(keys, error);
     };
-    this.#awaitFirstState(keys);
     try {
       group = this.#group = this.client.watch(members, onState, onError);
     } catch (error) {
@@ -243,18 +242,20 @@ export class SharedGroup {
   }
 
   /**
-   * A group takes no change before its first state, which members that have gone may hold up for
-   * good. It then starts over, each time later, so that a page that keeps changing gets a state too.
-   * @param {string[]} keys
+   * A group that finds no room takes no change, so members that have gone could keep it out for
+   * good. It then starts over without them.
    */
-  #awaitFirstState(keys) {
+  #awaitChange() {
     this.#retry = setTimeout(() => {
       const wanted = new Set([...this.#wants].flatMap((want) => [...want.values()]));
-      if (keys.every((key) => wanted.has(key))) return this.#awaitFirstState(keys);
-      this.#patienceMs *= 2;
+      const lacksRoom = this.#group && WATCHES.get(this.#group)?.lacksRoom;
+      if (!lacksRoom || [...this.#names.keys()].every((key) => wanted.has(key))) {
+        return this.#awaitChange();
+      }
       this.#forgetGroup();
+      this.#awaited = [...this.#snapshot.results.keys()];
       this.#schedule();
-    }, this.#patienceMs);
+    }, RETRY_MS);
   }
 
   /** @param {GroupState} state */
@@ -278,6 +279,7 @@ export class SharedGroup {
       (/** @type {AbreastError} */ refusal) => refusal,
     );
     if (group !== this.#group || group.error) return;
+    clearTimeout(this.#retry);
     for (const key of error ? keys : drop.keys()) this.#names.delete(key);
     this.#needsRoom = error?.code === "overloaded";
     if (!error) this.#changed();

@@ -11,6 +11,12 @@ import { noteQueries } from "./unchanged.js";
 /** A lagging group is told so each second, and never that it has caught up. */
 const LAG_OVER_MS = 1500;
 
+/**
+ * The watch behind each group, for the library's own use.
+ * @type {WeakMap<object, Watch>}
+ */
+export const WATCHES = new WeakMap();
+
 /** @typedef {{ resolve(state: GroupState): void, reject(error: AbreastError): void }} Waiter */
 
 /**
@@ -52,6 +58,7 @@ export class Watch {
   /** The modifies that have taken effect in the current attempt. */
   #version = 0;
   #caughtUp = false;
+  #wasOverloaded = false;
   /** @type {{ reason: string, heardAt: number } | undefined} */
   #lag;
   /** At least what the members take as JSON, with the modify that is on its way. */
@@ -119,12 +126,18 @@ export class Watch {
     if (this.#caughtUp) this.#mark(this.#staleReason);
   }
 
+  /** Whether it waits because a node had no room for it, and not because its queries are held back. */
+  get lacksRoom() {
+    return this.#wasOverloaded && !this.quarantine.isSuspect;
+  }
+
   get #staleReason() {
     return this.#lag?.reason ?? this.#session.delay.reason;
   }
 
   /** @param {Failure} failure */
-  refused({ message }) {
+  refused({ code, message }) {
+    this.#wasOverloaded = code === "overloaded";
     this.disconnected(message);
     return true;
   }
@@ -199,6 +212,7 @@ export class Watch {
     const isNewest = this.state && this.state.revision >= newestRevision;
     this.#caughtUp = Boolean(this.#fingerprint && isNewest);
     if (this.#caughtUp) this.quarantine.answered();
+    if (this.#caughtUp) this.#wasOverloaded = false;
     this.#sendModify();
     for (const { min } of this.#syncs) this.#session.tell(this, { op: "sync", min });
     this.review();
@@ -221,6 +235,7 @@ export class Watch {
     const turnsLate = this.#session.delay.onPush(time, isNews, this.#everyMs);
     if (modify || !this.#modifies[0]) this.quarantine.answered();
     this.#caughtUp = true;
+    this.#wasOverloaded = false;
     const staleReason = this.#staleReason;
     const live = staleReason === null;
     const state = Object.freeze({ revision, time, members, live, staleReason });

@@ -184,27 +184,52 @@ test("a push renders only the components whose rows changed, or that read the re
   expect(shown()).toEqual(["1 stale", "new stale", "3@3 stale"]);
 });
 
-test("panels that have gone are not asked for while the first state is awaited", async () => {
-  const asked = () => socket.sent.splice(0).flatMap(({ members }) => Object.values(members ?? {}));
+/** Answers every subscribe with `overloaded` for some seconds, and returns the last one's size. */
+async function refuseRoom(seconds) {
+  let size;
+  for (let tenths = 0; tenths < 10 * seconds; tenths++) {
+    for (const { op, id, members } of socket.sent.splice(0)) {
+      if (op !== "subscribe" || id === other.id) continue;
+      size = Object.keys(members).length;
+      await receive({ op: "error", id, code: "overloaded", message: "" });
+    }
+    await receive({ op: "alive" });
+    await act(() => vi.advanceTimersByTimeAsync(100));
+  }
+  return size;
+}
+
+/** Another group, for whose sake the client stays with a node that has no room. */
+let other;
+
+async function openOther() {
+  client.watch({ m: { query: "Q", params: { x: 0 } } }, () => {});
+  await serve();
+  other = group;
+}
+
+test("panels that have gone are not asked for by a group that finds no room", async () => {
+  await openOther();
   await show(provided(panel(1), panel(2)));
-  expect(asked()).toHaveLength(2);
-  await act(() => vi.advanceTimersByTimeAsync(1000));
-  await receive({ op: "alive" });
-  expect(asked()).toEqual([]);
+  expect(await refuseRoom(3)).toBe(2);
   await show(provided(panel(1)));
-  await act(() => vi.advanceTimersByTimeAsync(1000));
-  expect([await serve(), shown()]).toEqual([["unsubscribe", "subscribe"], ["1@2"]]);
+  expect(await refuseRoom(3)).toBe(1);
 });
 
-test("a page that keeps changing waits ever longer for its first state", async () => {
-  let subscribes = 0;
-  for (let second = 0; second < 20; second++) {
-    await show(provided(panel(second)));
-    await receive({ op: "alive" });
-    await act(() => vi.advanceTimersByTimeAsync(1000));
-    subscribes += socket.sent.splice(0).filter(({ op }) => op === "subscribe").length;
-  }
-  expect(subscribes).toBeLessThanOrEqual(6);
+test("nor by one that had a state, and finds no room to resume", async () => {
+  await openOther();
+  await show(provided(panel(1), panel(2)));
+  await serve();
+  await receive({ op: "error", id: group.id, code: "overloaded", message: "" });
+  await show(provided(panel(1)));
+  expect([await refuseRoom(3), shown()]).toEqual([1, ["1@3 stale"]]);
+});
+
+test("a group that is only slow does not start over", async () => {
+  await show(provided(panel(1), panel(2)));
+  await show(provided(panel(1)));
+  await act(() => vi.advanceTimersByTimeAsync(1500));
+  expect(await serve()).toEqual(["subscribe", "modify"]);
 });
 
 test("panels that have gone give up their room if there is none for the new ones", async () => {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -77,6 +78,28 @@ class ImportRerunTest extends InShell {
       assertThat(rerun.join().awaitOutput("has ended since").exitCode()).isEqualTo(2);
     }
     assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void norIfTheEarlierRunIsRefusedAtALineWhileItsClaimIsOnTheWay() throws Exception {
+    String refused = "{'if':[{'exists':['Go',1]}],'do':[]}";
+    String name = "x".repeat(240) + ".jsonl";
+    write(name, 2, i -> i == 0 ? PAY.formatted(1) : refused);
+    var hasEnded = new AtomicBoolean();
+    var sentBytes = new AtomicLong();
+    // Only the claim, which names the file, is this long.
+    HoldingLink.Moment claiming =
+        bytes -> {
+          if (bytes - sentBytes.getAndSet(bytes) > 600 && !hasEnded.getAndSet(true)) {
+            assertThat(load(name).exitCode()).isEqualTo(3);
+          }
+          return false;
+        };
+    try (var link = new HoldingLink(port, claiming)) {
+      var late = loadThrough(link.url(), name, "--timeout=300");
+      assertThat(late.awaitOutput("has ended since").exitCode()).isEqualTo(2);
+    }
+    assertThat(rows(BALANCES)).startsWith("[[10,1]");
   }
 
   @Test

@@ -164,16 +164,20 @@ final class Claim {
 
   /** Commits {@code last} in place of the batch with this number, and gives up the bookmark. */
   void stopAt(long number, List<Change> last) {
-    commit(client, after(number - 1, List.of(), with(last, bookmark.delete()), Commit.NO_DEADLINE));
+    end(after(number - 1, List.of(), with(last, bookmark.delete()), Commit.NO_DEADLINE));
   }
 
   /** Returns a revision that holds every batch. */
   long finish(long batches) {
     Change mark = bookmark.set(Map.of("finished", true));
-    RetryKey lastKey = fence == null ? null : fence.lastKey();
-    return commit(
-            client, new Commit(List.of(isAt(batches)), List.of(mark), lastKey, Commit.NO_DEADLINE))
-        .revision();
+    return end(new Commit(List.of(isAt(batches)), List.of(mark))).revision();
+  }
+
+  /** A commit that has a key already is made in place of the first batch, so nothing is loaded. */
+  private Committed end(Commit last) {
+    return fence == null || last.retryKey() != null
+        ? commit(client, last)
+        : fence.close(key -> commit(client, key == null ? last : last.withRetryKey(key)));
   }
 
   /** Tells the user, and then deletes the bookmark along with the refusal. */

@@ -6,6 +6,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.RetryKey;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,16 @@ record Fence(Client client, String input, long firstRevision) {
     first.accept(null);
   }
 
-  RetryKey lastKey() {
-    return key(SEQS_A_REVISION * FirstLook.revisionOf(client));
+  /** Has a run's last commit made with a key that overtakes all runs so far, if none has yet. */
+  <T> T close(Function<@Nullable RetryKey, T> last) {
+    try {
+      return last.apply(key(SEQS_A_REVISION * FirstLook.revisionOf(client)));
+    } catch (AbreastException e) {
+      if (!REFUSALS.contains(e.code())) {
+        throw e;
+      }
+      return last.apply(null);
+    }
   }
 
   private RetryKey key(long seq) {
