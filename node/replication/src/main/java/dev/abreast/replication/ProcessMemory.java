@@ -21,7 +21,7 @@ public final class ProcessMemory {
   }
 
   /** What it may still take, less a margin for all that is not the graph. It can be negative. */
-  static long spareBytes() {
+  public static long spareBytes() {
     try {
       String status = Files.readString(Path.of("/proc/self/status"));
       long resident = kibibytes(status, "RssAnon") + kibibytes(status, "RssShmem");

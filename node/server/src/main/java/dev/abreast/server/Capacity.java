@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Stamp;
 import dev.abreast.replication.ProcessMemory;
 import java.io.IOException;
@@ -20,6 +21,9 @@ public final class Capacity {
 
   /** Each core brings threads, with their stacks, buffers and compiler's scratch space. */
   private static final long RESERVED_BYTES_PER_CORE = 8L << 20;
+
+  /** The graph and its history each get this fraction of even the smallest memory. */
+  private static final int LEAST_SHARE = 16;
 
   private Pressure logged = Pressure.NONE;
 
@@ -60,11 +64,25 @@ public final class Capacity {
    */
   public static long defaultBytes(long historyBytes) throws IOException {
     long memory = ProcessMemory.limitBytes();
-    long heap = Runtime.getRuntime().maxMemory();
-    long reserved =
-        RESERVED_BYTES + RESERVED_BYTES_PER_CORE * Runtime.getRuntime().availableProcessors();
-    long spare = memory - heap - heap / 8 - historyBytes - reserved;
-    return Math.max(spare / 5 * 4, memory / 16);
+    return Math.max((memory - takenBytes() - historyBytes) / 5 * 4, memory / LEAST_SHARE);
+  }
+
+  /** The usual figure, or less if the memory doesn't hold that beside the smallest graph. */
+  public static long defaultHistoryBytes() throws IOException {
+    return historyBytesIn(ProcessMemory.limitBytes(), takenBytes());
+  }
+
+  static long historyBytesIn(long memory, long takenBytes) {
+    long least = memory / LEAST_SHARE;
+    long left = memory - takenBytes - least / 4 * 5;
+    return Math.min(GraphOptions.DEFAULT.historyBytes(), Math.max(left, least));
+  }
+
+  /** What is neither the graph's nor its history's. */
+  private static long takenBytes() {
+    Runtime runtime = Runtime.getRuntime();
+    long reserved = RESERVED_BYTES + RESERVED_BYTES_PER_CORE * runtime.availableProcessors();
+    return runtime.maxMemory() + runtime.maxMemory() / 8 + reserved;
   }
 
   /** What the operator should know about the graph's size, or null if there is ample room. */

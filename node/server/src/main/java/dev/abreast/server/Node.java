@@ -3,6 +3,7 @@ package dev.abreast.server;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.LiveOptions;
+import dev.abreast.replication.ProcessMemory;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.ReplicationConfig;
 import dev.abreast.replication.clock.SettableClock;
@@ -99,7 +100,13 @@ public final class Node implements AutoCloseable {
     threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
     WarmUp warmUp =
         new WarmUp(
-            replication, engine, traffic, WarmUp.LARGE_GRAPH, WarmUp.ROUNDS, System::nanoTime);
+            replication,
+            engine,
+            traffic,
+            WarmUp.LARGE_GRAPH,
+            WarmUp.ROUNDS,
+            System::nanoTime,
+            ProcessMemory::spareBytes);
     traffic.warmsUpWhile(warmUp::holdsNodeBack);
     if (!config.voters().equals(List.of(config.advertise()))) {
       Thread.ofPlatform().name("warm-up").daemon().start(warmUp::loadCode);

@@ -46,6 +46,9 @@ final class WarmUp {
   /** No round starts after this, and the node is ready even if one has not ended. */
   static final Duration LONGEST = Duration.ofSeconds(15);
 
+  /** A rehearsal maps two graphs, and its threads and compiled code take more. */
+  static final long LEAST_SPARE_BYTES = 512L << 20;
+
   private static final int SCRATCH_CONNECTIONS = 1000;
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -55,6 +58,7 @@ final class WarmUp {
   private final long largeGraph;
   private final int rounds;
   private final LongSupplier nanoTime;
+  private final LongSupplier spareBytes;
   private volatile @Nullable Long startNanos;
   private volatile boolean hasBeenReady;
   private volatile boolean isDone;
@@ -66,7 +70,9 @@ final class WarmUp {
       PortCounters traffic,
       long largeGraph,
       int rounds,
-      LongSupplier nanoTime) {
+      LongSupplier nanoTime,
+      LongSupplier spareBytes) {
+    this.spareBytes = spareBytes;
     this.nanoTime = nanoTime;
     this.largeGraph = largeGraph;
     this.rounds = rounds;
@@ -98,7 +104,7 @@ final class WarmUp {
     startNanos = start;
     IntPredicate goesOn = played -> played < rounds && !isOverdue() && !isNeeded();
     try {
-      if (goesOn.test(0)) {
+      if (goesOn.test(0) && hasRoom()) {
         int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);
         LOG.info(
             "Warmed up in {} ms, with {} rounds of {}",
@@ -119,10 +125,16 @@ final class WarmUp {
    */
   void loadCode() {
     try {
-      rehearse(engine.context.options, Rehearsal.Size.HANDFUL, played -> played == 0);
+      if (hasRoom()) {
+        rehearse(engine.context.options, Rehearsal.Size.HANDFUL, played -> played == 0);
+      }
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Could not warm up, so the first consoles may be late: {}", e.toString());
     }
+  }
+
+  private boolean hasRoom() {
+    return spareBytes.getAsLong() >= LEAST_SPARE_BYTES;
   }
 
   private boolean isOverdue() {

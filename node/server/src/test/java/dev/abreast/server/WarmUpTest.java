@@ -10,6 +10,7 @@ import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,7 +28,8 @@ class WarmUpTest {
   private final ScratchCluster node = new ScratchCluster(bridge, Runnable::run);
   private final LiveEngine engine =
       bridge.startEngine(node, threads.host(() -> 0), threads.guardThread());
-  private final WarmUp warmUp = new WarmUp(node, engine, traffic, 2, 1, () -> 0);
+  private final WarmUp warmUp =
+      new WarmUp(node, engine, traffic, 2, 1, () -> 0, () -> Long.MAX_VALUE);
 
   @AfterEach
   void stop() {
@@ -78,7 +80,7 @@ class WarmUpTest {
           }
           return nanos.get();
         };
-    var slow = new WarmUp(node, engine, traffic, 1, 1, clock);
+    var slow = new WarmUp(node, engine, traffic, 1, 1, clock, () -> Long.MAX_VALUE);
     addVertex(1);
     Thread rehearsal = Thread.ofPlatform().start(slow::runIfDue);
     stuck.acquire();
@@ -87,6 +89,21 @@ class WarmUpTest {
     assertThat(slow.holdsNodeBack()).isFalse();
     freed.release();
     rehearsal.join();
+  }
+
+  @Test
+  void aNodeWithLittleMemoryToSpareIsReadyWithoutARehearsal() {
+    var tight = new WarmUp(node, engine, traffic, 1, 1, () -> 0, () -> 150 << 20);
+    addVertex(1);
+    var threadsSoFar = ManagementFactory.getThreadMXBean();
+    long before = threadsSoFar.getTotalStartedThreadCount();
+
+    tight.loadCode();
+    tight.runIfDue();
+
+    // A rehearsal starts threads for sockets, views, timers and commits.
+    assertThat(threadsSoFar.getTotalStartedThreadCount() - before).isLessThan(8);
+    assertThat(tight.holdsNodeBack()).isFalse();
   }
 
   private void addVertex(int id) {

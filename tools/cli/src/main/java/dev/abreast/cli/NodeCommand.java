@@ -94,8 +94,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--history-mib",
       paramLabel = "N",
-      description = "How much memory they may take (default: ${DEFAULT-VALUE}).")
-  private int historyMib = (int) (GraphOptions.DEFAULT.historyBytes() >> 20);
+      description = "How much memory they may take (default: 512, or less on a small node).")
+  private @Nullable Integer historyMib;
 
   @Option(
       names = "--graph-mib",
@@ -159,12 +159,13 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (maxGroups < 0
         || historySeconds < 1
-        || historyMib < 1
+        || (historyMib != null && historyMib < 1)
         || (graphMib != null && graphMib < 1)) {
       throw new IllegalArgumentException(
           "--max-groups must be 0 or more, and --history-seconds, --history-mib and --graph-mib 1 or more");
     }
-    long historyBytes = (long) historyMib << 20;
+    long historyBytes =
+        historyMib != null ? (long) historyMib << 20 : Capacity.defaultHistoryBytes();
     long capacityBytes =
         graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
     Address self = self();

@@ -77,8 +77,8 @@ final class SandboxCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
     Path folder = Files.createTempDirectory("abreast-sandbox");
     Foreground.closeOnExit(() -> stop(folder));
-    GraphOptions usual = GraphOptions.DEFAULT;
-    long capacityBytes = Capacity.defaultBytes(usual.historyBytes());
+    long historyBytes = Capacity.defaultHistoryBytes();
+    long capacityBytes = Capacity.defaultBytes(historyBytes);
     var config =
         new NodeConfig(
             "sandbox",
@@ -90,7 +90,7 @@ final class SandboxCommand implements Callable<Integer> {
             List.of(),
             NodeConfig.Security.open(allowedOrigins),
             MOST_GROUPS,
-            new GraphOptions(usual.historyMillis(), usual.historyBytes(), capacityBytes));
+            new GraphOptions(GraphOptions.DEFAULT.historyMillis(), historyBytes, capacityBytes));
     node = new Node(config, new SettableClock(time.toEpochMilli()));
     return config;
   }
