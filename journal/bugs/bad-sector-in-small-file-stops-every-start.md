@@ -16,13 +16,18 @@ One start can't tell a bad sector from an error that will pass. Taking the file 
 
 The voter asks the others first. If a majority of the voters is whole without it, it renames the file and starts as if that had been deleted. The restart rules
 then keep it from voting twice, as they do for an empty disk. It answers nobody before this step, so an error on all disks at once renames nothing, and an only voter exits as before.
-A question for a status spends the stop token, so another question first finds out whether enough voters are up.
+A question for a status spends the stop token, so it asks one of its own, which older releases don't answer.
 
-The epoch has two files, and one that can't be read is now written again from the other. `identity` [stays open](../open-recovery-bugs.md).
+A tester of the fix, a model, showed two ways in which its first form stopped a cluster. It had asked for a status once enough voters were up, which spent the token
+beside a voter whose disk hung. And it renamed the vote beside a voter that was whole but waiting, and then could not rejoin. It now also needs a leader, or an answer from every voter.
+With an outdated `--voters` list it asks too few, and still exits.
+
+The epoch has two files, and one that can't be read is now written again from the other. `identity` [stays open](bad-sector-in-identity-stops-every-start.md).
 
 ## Test
 
 `UnreadableFilesTest.theOthersMakeUpForEachSmallFile` and `BadSectorTest.oneFileOfTheEpochDoesWithoutTheOtherButNotWithoutBoth` failed without the fix.
+So did `evenIfAWholeMajorityIsUpAndHasNoLeader` with the first form. The hung disk was shown only by the tester's script.
 The other tests of `UnreadableFilesTest` hold what must not change.
 
 ## Cost

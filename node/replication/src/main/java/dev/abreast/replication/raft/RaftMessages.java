@@ -102,6 +102,12 @@ final class RaftMessages {
     STATUS("STANDING"),
     BARRIER("BARRIER"),
 
+    /**
+     * A status that admits nobody, and so spends no stop token. Releases before 0.6.0 close the
+     * link on it.
+     */
+    GLANCE("GLANCE"),
+
     /** That the sender, which has just handed over, lose its vote. */
     REMOVAL("REMOVAL");
 

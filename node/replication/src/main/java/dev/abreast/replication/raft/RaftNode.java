@@ -415,7 +415,8 @@ public final class RaftNode implements AutoCloseable {
       if (opened != null) {
         growthCheck.onRequest(from);
       }
-      if (opened != null && request == RaftMessages.Ask.STATUS) {
+      if (opened != null
+          && (request == RaftMessages.Ask.STATUS || request == RaftMessages.Ask.GLANCE)) {
         workers.execute(() -> reply.accept(flushedStatus(opened, running)));
       } else if (opened != null && request instanceof VoterStatus other) {
         growthCheck.hear(other);

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.abreast.replication.peer.Address;
-import dev.abreast.replication.raft.RaftMessages.SettingAside;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.UnreadableFileException;
 import java.io.IOException;
@@ -95,36 +94,43 @@ final class UnreadableFiles {
   }
 
   private boolean areOthersWhole() {
-    // Asking for a status spends the stop token, which the next start needs if a voter is down.
-    if (ask(new SettingAside(0), SettingAside.class).size() < Peers.majorityOf(config.voters())) {
-      return false;
-    }
-    Map<Address, VoterStatus> heard = ask(RaftMessages.Ask.STATUS, VoterStatus.class);
+    Map<Address, VoterStatus> heard = askOthers();
     heard.values().removeIf(said -> !said.clusterId().equals(config.folder().clusterId()));
     Comparator<VoterStatus> byLog =
         Comparator.<VoterStatus>comparingLong(said -> said.position().term())
             .thenComparingLong(said -> said.position().index());
     List<Address> voters =
         heard.values().stream().max(byLog).map(VoterStatus::voters).orElse(List.of());
+    // Without the file it has no stop token, and these are the only other ways back in.
+    boolean canRejoin =
+        heard.values().stream().anyMatch(VoterStatus::leads)
+            || voters.stream()
+                .allMatch(voter -> voter.equals(config.self()) || heard.containsKey(voter));
     heard.values().removeIf(said -> !said.whole());
-    return voters.size() > 1
+    return canRejoin
+        && voters.size() > 1
         && voters.stream().filter(heard::containsKey).count() >= Peers.majorityOf(voters);
   }
 
-  private <T> Map<Address, T> ask(Object question, Class<T> kind) {
+  private Map<Address, VoterStatus> askOthers() {
     Map<Address, CompletableFuture<Object>> asked = new HashMap<>();
     for (Address voter : others) {
       CompletableFuture<Object> answer = new CompletableFuture<>();
-      transport.call(voter, Transport.Channel.CONTROL, question, ANSWER_MILLIS, answer::complete);
+      transport.call(
+          voter,
+          Transport.Channel.CONTROL,
+          RaftMessages.Ask.GLANCE,
+          ANSWER_MILLIS,
+          answer::complete);
       // A transport that has closed answers nothing.
       asked.put(
           voter,
           answer.completeOnTimeout(RaftMessages.refusal("no answer"), ANSWER_MILLIS, MILLISECONDS));
     }
-    Map<Address, T> heard = new HashMap<>();
+    Map<Address, VoterStatus> heard = new HashMap<>();
     asked.forEach((voter, answer) -> {
-      if (kind.isInstance(answer.join())) {
-        heard.put(voter, kind.cast(answer.join()));
+      if (answer.join() instanceof VoterStatus status) {
+        heard.put(voter, status);
       }
     });
     return heard;

@@ -6,6 +6,7 @@ import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,28 @@ class UnreadableFilesTest extends VotersTestBase {
     Node node = voters.followers().getFirst();
     voters.followers().getLast().stop();
     node.stop();
+    spoil(node, "vote");
+
+    awaitExitAndMend(node.start());
+
+    node.start();
+    assertThat(voters.commit(1, 10)).isEqualTo(3);
+  }
+
+  @Test
+  void evenIfAWholeMajorityIsUpAndHasNoLeader() throws IOException {
+    voters.start(5);
+    voters.awaitAll(voters.commit(2, 10));
+    List<Node> followers = voters.followers();
+    for (Node crashed : followers.subList(0, 2)) {
+      crashed.stop();
+      Files.deleteIfExists(file(crashed, "stopped"));
+    }
+    Node node = followers.getLast();
+    Node leader = voters.leader();
+    node.stop();
+    voters.await("the leader to resign", () -> !leader.leads());
+    followers.getFirst().start();
     spoil(node, "vote");
 
     awaitExitAndMend(node.start());
