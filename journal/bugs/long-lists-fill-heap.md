@@ -10,16 +10,16 @@ On 512 MiB, a node died at about 300 groups that each held 144,000 booleans.
 
 ## Cause
 
-An element counts 4 bytes, takes 8 under ZGC, and a list's array is not rounded to pages.
+An element counted 4 bytes. It takes 8 under ZGC, a list has up to half as much again to spare, and its array was not rounded to pages.
 
 ## Fix
 
-**None; it is still a known issue.** To try: count 8 bytes an element, and round the array.
+A boolean or null in a list counts 8 bytes, and a list counts what the collector may add to its array. `Sizes` is in `core/view`, which the log doesn't depend on.
 
 ## Test
 
-`testing/known-issues/staying-up/long-lists-fill-heap.js` shows it.
+The scenes `LONG_LISTS_UNDER_G1` and `LISTS_WITH_WIDE_REFERENCES` of `HeapAccountTest`. A first version of the second had equal rows, which are stored once, so it opened thousands of views and took minutes.
 
 ## Cost
 
-None.
+Lists of booleans or nulls count twice the memory, and twice the steps in reads and views. The script's node admits 155 groups, and died at 303 before. Speed was not measured.

@@ -10,16 +10,16 @@ With the views' memory 60% full, 3 to 10 of 20 small groups got `overloaded`. Re
 
 ## Cause
 
-By reading: the view is admitted in the turn in which its part failed, and the part's memory is released only later, on the slow lane.
+The view is admitted in the turn in which its part failed, and the part's memory was released only later, on the slow lane.
 
 ## Fix
 
-**None; it is still a known issue.** To try: close the runner of a failed advance where it fails.
+An advance that fails gives back at once the room of the state that it has dropped. Its runner stays open, since it may be asked for its missed indexes, and run again.
 
 ## Test
 
-`testing/known-issues/staying-up/lost-part-fills-the-node-for-its-views.js` shows it.
+`SharingTest.aViewIsNotRefusedForTheMemoryOfThePartThatItHasLost`.
 
 ## Cost
 
-None.
+None known.

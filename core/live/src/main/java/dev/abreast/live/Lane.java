@@ -43,6 +43,7 @@ public final class Lane {
   private final List<Set<Subscription>> groups =
       Stream.<Set<Subscription>>generate(ObjectLinkedOpenHashSet::new).limit(SWEEP_PARTS).toList();
   private final AtomicBoolean sweepAsked = new AtomicBoolean();
+  private final AtomicBoolean arrearsAsked = new AtomicBoolean();
   private final long[] sweptMillis = new long[SWEEP_PARTS];
 
   /** A mailbox is posted again only once it has been emptied, or has failed. */
@@ -182,6 +183,16 @@ public final class Lane {
   void tick() {
     if (hasGroups && sweepAsked.compareAndSet(false, true)) {
       execute(this::sweep);
+    }
+  }
+
+  /** Has its groups tell what they keep, ahead of their sweeps. Any thread may call it. */
+  void askForArrears() {
+    if (hasGroups && arrearsAsked.compareAndSet(false, true)) {
+      execute(() -> {
+        arrearsAsked.set(false);
+        groups.forEach(part -> part.forEach(Subscription::noteArrearsIfWaiting));
+      });
     }
   }
 

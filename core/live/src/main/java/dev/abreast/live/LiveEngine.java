@@ -38,7 +38,8 @@ public final class LiveEngine {
     var waits = new Waits(context);
     var indexes = new IndexBuilder(context);
     arrears = new Arrears(context);
-    coordinator = new Coordinator(context, waits, indexes, arrears);
+    coordinator =
+        new Coordinator(context, waits, indexes, arrears, () -> lanes.forEach(Lane::askForArrears));
     reads = new Reads(context, waits, indexes);
   }
 

@@ -26,6 +26,9 @@ final class HeapAccountTest {
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx" + HeapGauge.JVM_HEAP_BYTES,
             "-XX:+Use" + scene.collector,
+            scene == HeapScenes.Scene.LISTS_WITH_WIDE_REFERENCES
+                ? "-XX:-UseCompressedOops"
+                : "-XX:+UseCompressedOops",
             "-XX:MarkSweepDeadRatio=0",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+ExitOnOutOfMemoryError",

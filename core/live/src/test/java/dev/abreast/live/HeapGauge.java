@@ -39,6 +39,13 @@ final class HeapGauge {
     check(false, FACTOR_FOR_VALUES);
   }
 
+  /** For a full node, whose views may have half of its budget. The rest is not theirs alone. */
+  void checkWithinBudget() {
+    assertThat(liveBytes() - baseBytes)
+        .as("the heap, with %d bytes in views", engine.stats().memoryBytes())
+        .isLessThan(OPTIONS.memoryBytes() / 4 * 7);
+  }
+
   private void check(boolean anyStalled, double factor) {
     long viewBytes = engine.stats().memoryBytes();
     long limitBytes = OPTIONS.memoryBytes();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -16,6 +17,7 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -44,6 +46,12 @@ final class HeapScenes {
     LARGE_VALUES_UNDER_G1(HeapScenes::largeValuesUnderG1, "G1GC"),
     LARGE_VALUES_UNDER_ZGC(HeapScenes::largeValuesUnderZgc, "ZGC"),
     LARGE_TABLES(HeapScenes::largeTables, "ZGC"),
+    LONG_LISTS_UNDER_G1(scenes -> scenes.listsOfBooleans(1, 132_000), "G1GC"),
+    LISTS_WITH_WIDE_REFERENCES(scenes -> scenes.listsOfBooleans(100, 1240)),
+    REWRITTEN_VALUES(scenes -> scenes.rewrite(1, 400_000, true)),
+    REWRITTEN_ROWS(scenes -> scenes.rewrite(400, 1000, true)),
+    REWRITTEN_FOR_STALLED_CONSOLES(scenes -> scenes.rewrite(400, 1000, false)),
+    STARTING_OVER(HeapScenes::startingOver),
     GENERATED(HeapScenes::generated);
 
     final String collector;
@@ -231,6 +239,50 @@ final class HeapScenes {
     load(25_000, i -> put("Item", i, "price", (long) i));
     fillWith("MATCH (i:Item) RETURN count(DISTINCT i.price)");
     gauge.check(false);
+  }
+
+  private void listsOfBooleans(int count, int length) {
+    load(count, i -> put("Room", i, "free", Collections.nCopies(length, true)));
+    fillWith("MATCH (r:Room) RETURN r.id, r.free");
+    gauge.checkWithinBudget();
+  }
+
+  /** One commit changes every row of a full node. */
+  private void rewrite(int rows, int length, boolean areRead) {
+    load(rows, i -> put("Doc", i, "text", i + "x".repeat(length)));
+    fillWith("MATCH (d:Doc) RETURN d.text");
+    clients.removeLast();
+    clients.forEach(client -> client.isWritable = areRead);
+    commit(
+        IntStream.range(0, rows)
+            .mapToObj(i -> put("Doc", i, "text", i + "y".repeat(length)))
+            .toArray(Change[]::new));
+    for (int steps = 1; node.threads.step(); steps++) {
+      if (steps % 100 == 0) {
+        gauge.checkWithinBudget();
+      }
+    }
+    gauge.checkWithinBudget();
+    clients.forEach(Client::resume);
+    node.settle();
+    assertThat(clients.stream().flatMap(client -> client.refusals.stream())).isEmpty();
+    assertThat(clients).allMatch(client -> client.pushes == 2);
+  }
+
+  /** Every view of a full node is evaluated again, and comes to the rows that it had. */
+  private void startingOver() {
+    IntFunction<Change> doc = i -> put("Doc", i, "text", i + "x".repeat(1000));
+    load(400, doc);
+    fillWith("MATCH (d:Doc) RETURN d.text");
+    clients.removeLast();
+    var copy = new Graph();
+    var all = Commit.of(IntStream.range(0, 400).mapToObj(doc).toArray(Change[]::new));
+    assertThat(copy.apply(node.wallMillis, all)).isInstanceOf(Committed.class);
+    node.engine.replaceGraph(copy);
+    node.settle();
+    gauge.checkWithinBudget();
+    assertThat(node.engine.stats().resyncs()).isEqualTo(clients.size());
+    assertThat(clients).allMatch(client -> client.refusals.isEmpty());
   }
 
   /** Opens views that differ in a last column, until one is refused. */

@@ -143,6 +143,20 @@ final class SharingTest {
   }
 
   @Test
+  void aViewIsNotRefusedForTheMemoryOfThePartThatItHasLost() {
+    try (var node = new TestNode(LiveOptions.forHeap(8 << 20))) {
+      writeNotes(node, 2000);
+      node.engine.context.memory.charge(0, node.engine.context.options.memoryBytes() / 16 * 11);
+
+      Screen screen = watchNote(node, "l.kg = $kg", 7);
+      node.settle();
+
+      assertThat(screen.isWatching(1)).isTrue();
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(7 + "x".repeat(2000)));
+    }
+  }
+
+  @Test
   void onlyAFewOfThemTryIfTheyAreTooLargeToo() {
     try (var node = smallNode()) {
       writeNotes(node, 1);

@@ -154,6 +154,8 @@ final class PlannedView implements View {
       SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
       if (result == null || !next.isSameAs(result)) {
         result = next;
+      } else {
+        result.shareRowsOf(next);
       }
     }
     return true;

@@ -100,6 +100,16 @@ final class SortedResult extends Output implements Result {
     return !differsFrom(other) || (mayHideChanges(other) && diffFrom(other).isEmpty());
   }
 
+  /**
+   * Lets go of its rows for those of a later result that {@linkplain #isSameAs is the same}. The
+   * view counts only those, and after it has started over the two share nothing.
+   */
+  void shareRowsOf(SortedResult same) {
+    if ((failure != null && !columns.isEmpty()) || !same.differsFrom(this)) {
+      shareTreeOf(same);
+    }
+  }
+
   private boolean differsFrom(SortedResult other) {
     return TreeDiff.any(other.tree(), tree(), order());
   }

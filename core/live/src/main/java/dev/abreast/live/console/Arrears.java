@@ -2,6 +2,7 @@ package dev.abreast.live.console;
 
 import dev.abreast.live.Context;
 import dev.abreast.live.cut.Version;
+import dev.abreast.view.eval.Sizes;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,12 +40,15 @@ public final class Arrears {
       this.giveUp = giveUp;
       mostBytes =
           old.stream().mapToLong(version -> version.result.bytes()).sum()
-              + bodies.stream().mapToLong(body -> body.length).sum();
+              + bodies.stream().mapToLong(body -> Sizes.ofBytes(body.length)).sum();
     }
 
     private long bytesBesides(Set<Object> counted) {
       return old.stream().mapToLong(version -> version.result.bytesBesides(counted)).sum()
-          + bodies.stream().filter(counted::add).mapToLong(body -> body.length).sum();
+          + bodies.stream()
+              .filter(counted::add)
+              .mapToLong(body -> Sizes.ofBytes(body.length))
+              .sum();
     }
   }
 

@@ -269,6 +269,14 @@ public final class Subscription {
     }
   }
 
+  public void noteArrearsIfWaiting() {
+    if (cursor != null
+        && mailbox != null
+        && (blocked || (throttle != null && throttle.hasHeldBack()))) {
+      noteArrears(cursor, mailbox);
+    }
+  }
+
   /** Tells the node what it keeps while its next push waits. */
   private void noteArrears(Cursor at, Mailbox from) {
     Cut waiting = from.peek();
@@ -397,11 +405,7 @@ public final class Subscription {
   public void sweep(long nodeRevision) {
     checkLag();
     console.endLagIfDue();
-    if (cursor != null
-        && mailbox != null
-        && (blocked || (throttle != null && throttle.hasHeldBack()))) {
-      noteArrears(cursor, mailbox);
-    }
+    noteArrearsIfWaiting();
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
       return;
     }

@@ -13,6 +13,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.ViewKey;
+import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Events;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -74,6 +75,12 @@ public final class Advance {
   long work;
   long memoryBytes;
 
+  /** What the {@link Overlap} has counted for it. */
+  long overlapBytes;
+
+  /** {@link #mostReplacedBytes}, if it has ended with other rows. */
+  long replacedBytes;
+
   /** Changes after {@link #to} that a new watch came too late for. See {@link Reconciler}. */
   @Nullable Inbox missed;
 
@@ -119,6 +126,16 @@ public final class Advance {
 
   long workSinceStart() {
     return earlierWork + work;
+  }
+
+  /** The size of the result that it replaces. */
+  long oldBytes() {
+    return before == null ? 0 : before.result.bytes();
+  }
+
+  /** At most how much of that result it has built anew. */
+  long mostReplacedBytes() {
+    return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
   }
 
   public int touchCount() {
@@ -179,10 +196,12 @@ public final class Advance {
       }
       work += view.work() - workBefore;
       memoryBytes = runner.account(view, step == Step.ENDED);
+      replacedBytes = version == null || version.equals(before) ? 0 : mostReplacedBytes();
       return step == Step.ENDED;
     } catch (RuntimeException e) {
       failure = Refusals.of(e);
       version = null;
+      runner.releaseFreed();
       return true;
     } finally {
       runner.indexNewWatches();

@@ -45,6 +45,7 @@ public final class Coordinator {
   private final Scheduler scheduler;
   private final Housekeeper housekeeper;
   private final OpenCuts openCuts;
+  private final Runnable askForArrears;
   private final Runnable turn = this::turn;
   private long groupsOpened;
 
@@ -57,7 +58,9 @@ public final class Coordinator {
   private volatile long finishedRevision;
   private volatile long finishedMillis;
 
-  public Coordinator(Context context, Waits waits, IndexBuilder indexes, Arrears arrears) {
+  public Coordinator(
+      Context context, Waits waits, IndexBuilder indexes, Arrears arrears, Runnable askForArrears) {
+    this.askForArrears = askForArrears;
     this.context = context;
     this.waits = waits;
     frontier = new Frontier(context.graph);
@@ -137,6 +140,9 @@ public final class Coordinator {
       scheduler.alarms.ringIfDue();
       scheduler.work();
       scheduler.cutter.wakeLanes();
+      if (scheduler.takeSurge()) {
+        askForArrears.run();
+      }
       waits.release(frontier.revision());
       finishedRevision = frontier.revision();
       finishedMillis = frontier.turnMillis;

@@ -6,6 +6,7 @@ import dev.abreast.live.LiveOptions;
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.IndexBuilder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,11 +29,12 @@ final class Offloader {
   /** Later advances may pass those of a batch until they are this many times its size, less one. */
   private static final int MOST_PASSING = 4;
 
-  private record Chunk(long rank, long serial, List<Advance> advances) {}
+  private record Chunk(long rank, long serial, Queue<Advance> advances) {}
 
   private final Context context;
   private final LiveOptions.Pacing pacing;
   private final IndexBuilder indexes;
+  private final Overlap overlap;
   private final Executor pool;
   private final Consumer<List<Advance>> handBack;
   private final AtomicInteger chunksOut = new AtomicInteger();
@@ -41,16 +43,21 @@ final class Offloader {
           16, Comparator.comparingLong(Chunk::rank).thenComparingLong(Chunk::serial));
   private long added;
   private long rank;
-  private List<Advance> chunk = new ArrayList<>();
+  private Queue<Advance> chunk = new ArrayDeque<>();
 
   /**
    * Makes an offloader that calls {@code handBack} from any thread, at least once for each chunk.
    */
   Offloader(
-      Context context, IndexBuilder indexes, Executor pool, Consumer<List<Advance>> handBack) {
+      Context context,
+      IndexBuilder indexes,
+      Overlap overlap,
+      Executor pool,
+      Consumer<List<Advance>> handBack) {
     this.context = context;
     this.indexes = indexes;
     this.pacing = context.options.pacing();
+    this.overlap = overlap;
     this.pool = pool;
     this.handBack = handBack;
   }
@@ -73,7 +80,7 @@ final class Offloader {
   void flush() {
     if (!chunk.isEmpty()) {
       waiting.add(new Chunk(rank, added, chunk));
-      chunk = new ArrayList<>();
+      chunk = new ArrayDeque<>();
       chunksOut.incrementAndGet();
       pool.execute(() -> run(waiting.remove().advances));
     }
@@ -84,11 +91,12 @@ final class Offloader {
     return chunksOut.get();
   }
 
-  private void run(List<Advance> advances) {
+  /** It empties the chunk as it goes, since an advance keeps its view's old result alive. */
+  private void run(Queue<Advance> advances) {
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;
     boolean isSlow = false;
-    for (Advance advance : advances) {
+    for (Advance advance; (advance = advances.poll()) != null; ) {
       if (work >= pacing.sliceWork() && !ended.isEmpty()) {
         finish(ended);
         ended = new ArrayList<>();
@@ -97,24 +105,32 @@ final class Offloader {
       // Planning counts no units of work. Once it has taken long, the rest of the chunk takes
       // turns.
       long startMillis = advance.from == null ? context.nowMillis() : 0;
-      boolean done = !isSlow && advance.run(pacing.sliceWork());
+      boolean done = !isSlow && overlap.mayBegin(advance) && advance.run(pacing.sliceWork());
       isSlow |= advance.from == null && context.nowMillis() - startMillis > SlowLane.SLICE_MILLIS;
       work += advance.work;
       if (done) {
         ended.add(advance);
       } else {
         context.counters.slowAdvances.increment();
-        context.slowLane.grind(() -> slice(advance));
+        overlap.count(advance);
+        grind(advance);
       }
     }
     chunksOut.decrementAndGet();
     finish(ended);
   }
 
+  private void grind(Advance advance) {
+    context.slowLane.grind(() -> !overlap.mayGoOn(advance, () -> grind(advance)) || slice(advance));
+  }
+
   private boolean slice(Advance advance) {
     boolean done = advance.run(pacing.sliceWork());
     if (done) {
+      overlap.end(advance);
       finishWithIndexes(advance);
+    } else {
+      overlap.count(advance);
     }
     return done;
   }

@@ -29,6 +29,7 @@ final class Publisher {
   private final Alarms alarms;
   private final BiConsumer<SharedView, Failure> fail;
   private final Consumer<SharedView> release;
+  private long replacedBytes;
 
   Publisher(
       Context context,
@@ -62,6 +63,7 @@ final class Publisher {
     }
     view.memoryBytes = advance.memoryBytes;
     view.advances++;
+    replacedBytes += advance.replacedBytes;
     context.counters.advances.increment();
     Fallback fallback = advance.stopsSharing ? view.fallback : null;
     if (advance.failure == null) {
@@ -79,6 +81,19 @@ final class Publisher {
       }
       fail.accept(view, advance.failure);
     }
+  }
+
+  /**
+   * Whether views may have left so many rows behind, since it was last so, that those which stalled
+   * consoles keep must be counted at once. A node that is half empty has room for all of them.
+   */
+  boolean takeSurge() {
+    long limitBytes = context.options.memoryBytes();
+    if (replacedBytes < limitBytes / 16) {
+      return false;
+    }
+    replacedBytes = 0;
+    return context.memory.bytes() > limitBytes / 2;
   }
 
   /** Has the views that take a part start over, each with the plan that shares nothing. */

@@ -181,6 +181,18 @@ final class Runner implements Watches {
     return bytes;
   }
 
+  /**
+   * Gives back the room of a view that has failed and dropped its state. The views that do without
+   * it are admitted before it is closed.
+   */
+  void releaseFreed() {
+    View known = view;
+    if (known != null) {
+      long bytes = Math.min(chargedBytes, known.memoryBytes() + memberBytes);
+      chargedBytes = context.memory.charge(client, chargedBytes, bytes);
+    }
+  }
+
   Version firstVersion(Result result) {
     return new Version(result, context.encoded);
   }

@@ -103,9 +103,10 @@ final class Scheduler implements Dispatcher.Listener {
     backlog = new Backlog(context.options, frontier);
     reconciler = new Reconciler(context, frontier, returns::add);
     dispatcher = new Dispatcher(context, views, reconciler.recent, this);
-    toWorkers = new Offloader(context, indexes, context.host.workers(), returns::add);
-    toBulk = new Offloader(context, indexes, context.host.bulk(), returns::add);
-    toSlowLane = new Offloader(context, indexes, context.slowLane, returns::add);
+    var overlap = new Overlap(context);
+    toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns::add);
+    toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns::add);
+    toSlowLane = new Offloader(context, indexes, overlap, context.slowLane, returns::add);
     cutter = new Cutter(context, frontier, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
@@ -234,6 +235,11 @@ final class Scheduler implements Dispatcher.Listener {
       dispatch(view, toBulk);
     }
     toBulk.flush();
+  }
+
+  /** As {@link Publisher#takeSurge}. */
+  boolean takeSurge() {
+    return publisher.takeSurge();
   }
 
   /** Takes back the views that other threads have advanced. */

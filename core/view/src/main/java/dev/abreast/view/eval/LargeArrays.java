@@ -17,8 +17,11 @@ final class LargeArrays {
 
   private static final long PAGE_BYTES;
 
+  static final long REFERENCE_BYTES;
+
   static {
     var vm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    REFERENCE_BYTES = Boolean.parseBoolean(vm.getVMOption("UseCompressedOops").getValue()) ? 4 : 8;
     if (Boolean.parseBoolean(vm.getVMOption("UseZGC").getValue())) {
       long sharedPage = Long.highestOneBit(Runtime.getRuntime().maxMemory() / 32);
       PAGE_BYTES = ZGC_PAGE_BYTES;

@@ -32,7 +32,7 @@ public final class PlainList extends AbstractList<Object> implements RandomAcces
 
   /** As {@link Sizes#of}. */
   public long bytes() {
-    return bytes;
+    return bytes + Sizes.roundingOfList(elements.length);
   }
 
   /** Makes another list from this one, by changes in ascending order of position. */

@@ -8,7 +8,6 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.Path;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,18 @@ public final class Sizes {
 
   private Sizes() {}
 
-  /** What a value adds to a list. */
+  /**
+   * What a value adds to a list. One that takes nothing itself must pay for the list's spare room,
+   * and for references that may be wider.
+   */
   static long ofElement(@Nullable Object value) {
-    return REFERENCE + of(value);
+    return REFERENCE + Math.max(REFERENCE, of(value));
+  }
+
+  /** What the collector may add to the array of a list, which has up to half as much to spare. */
+  static long roundingOfList(int size) {
+    long bytes = LargeArrays.REFERENCE_BYTES * size * 3 / 2;
+    return ofBytes(bytes) - bytes;
   }
 
   /** A list of so many strings, with so many characters in all. */
@@ -57,7 +65,7 @@ public final class Sizes {
       case EdgeRef edge -> ofId(edge.id());
       case QueryError error -> COMPOUND + of(error.getMessage());
       case PlainList list -> list.bytes();
-      case List<?> list -> ofAll(list, REFERENCE);
+      case List<?> list -> ofList(list);
       case Map<?, ?> map -> ofMap(map);
       case PathValue path -> of(path.vertices()) + of(path.edges());
       case Vertex vertex ->
@@ -103,17 +111,17 @@ public final class Sizes {
   }
 
   private static long ofMap(Map<?, ?> map) {
-    long bytes = ofAll(map.values(), MAP_ENTRY);
-    for (Object key : map.keySet()) {
-      bytes += ofChars((String) key);
+    long bytes = OF_EMPTY_LIST;
+    for (Map.Entry<?, ?> entry : map.entrySet()) {
+      bytes += MAP_ENTRY + ofChars((String) entry.getKey()) + of(entry.getValue());
     }
     return bytes;
   }
 
-  private static long ofAll(Collection<?> values, int overhead) {
-    long bytes = OF_EMPTY_LIST;
-    for (Object value : values) {
-      bytes += overhead + of(value);
+  private static long ofList(List<?> list) {
+    long bytes = OF_EMPTY_LIST + roundingOfList(list.size());
+    for (Object value : list) {
+      bytes += ofElement(value);
     }
     return bytes;
   }

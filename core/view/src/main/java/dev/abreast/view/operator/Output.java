@@ -14,7 +14,7 @@ public class Output {
   private static final int FEW_CHANGES = 1024;
 
   private final @Nullable QueryError error;
-  private final RowTree rows;
+  private volatile RowTree rows;
   private final SortStep step;
 
   /** The last that were asked for, since all that take a shared part ask for the same. */
@@ -39,6 +39,11 @@ public class Output {
 
   public final RowTree tree() {
     return rows;
+  }
+
+  /** Takes another's tree in place of its own, where no reader can tell one from the other. */
+  protected final void shareTreeOf(Output same) {
+    rows = same.rows;
   }
 
   public final RowOrder order() {

@@ -1,0 +1,81 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.Context;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the old rows that views keep beside their new ones until their advances end. Long advances
+ * take turns, so after a commit that rewrites every row all would be half done at once, and the
+ * node would hold its results twice. Past the room for that, they run one after the other. Any
+ * thread may call it.
+ */
+final class Overlap {
+  /** An advance of a result under this share of the limit never waits for its first slice. */
+  private static final int SMALL_SHARE = 1024;
+
+  private record Waiter(Advance advance, Runnable resume) {}
+
+  private final Context context;
+  private final Queue<Waiter> waiting = new ArrayDeque<>();
+  private volatile long totalBytes;
+
+  /** The advance that goes on though there is no room. While any waits, there is one. */
+  private @Nullable Advance leader;
+
+  Overlap(Context context) {
+    this.context = context;
+  }
+
+  /** If not, the advance must ask {@link #mayGoOn} before its first slice. */
+  boolean mayBegin(Advance advance) {
+    return hasRoom() || advance.oldBytes() <= context.options.memoryBytes() / SMALL_SHARE;
+  }
+
+  /**
+   * Whether the advance may have a slice now. If not, {@code resume} runs once it may ask again.
+   */
+  synchronized boolean mayGoOn(Advance advance, Runnable resume) {
+    if (hasRoom() || advance.overlapBytes >= advance.oldBytes()) {
+      return true;
+    }
+    leader = leader == null ? advance : leader;
+    boolean leads = advance.equals(leader);
+    if (!leads) {
+      waiting.add(new Waiter(advance, resume));
+    }
+    return leads;
+  }
+
+  /** The advance has had a slice, and needs more. */
+  synchronized void count(Advance advance) {
+    long bytes = advance.mostReplacedBytes();
+    totalBytes += bytes - advance.overlapBytes;
+    advance.overlapBytes = bytes;
+  }
+
+  /** Must follow the last slice of an advance that was counted, or has asked {@link #mayGoOn}. */
+  void end(Advance advance) {
+    Queue<Waiter> woken = new ArrayDeque<>(0);
+    synchronized (this) {
+      totalBytes -= advance.overlapBytes;
+      leader = advance.equals(leader) ? null : leader;
+      if (hasRoom()) {
+        woken.addAll(waiting);
+        waiting.clear();
+      } else if (leader == null && !waiting.isEmpty()) {
+        leader = waiting.element().advance;
+        woken.add(waiting.remove());
+      }
+    }
+    woken.forEach(waiter -> waiter.resume.run());
+  }
+
+  /** It ends well before the meter stops views, which count the rows that they are working on. */
+  private boolean hasRoom() {
+    long limitBytes = context.options.memoryBytes();
+    long bytes = totalBytes;
+    return bytes <= limitBytes / 64 || bytes + context.memory.bytes() <= limitBytes / 16 * 17;
+  }
+}
