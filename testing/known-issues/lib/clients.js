@@ -1,24 +1,12 @@
 // Loads the shipped clients for a case: JavaScript from its folder (after `npm ci` there), and Java from the launcher's lib folder.
 const { sleep, now, cleanups, LAUNCHER, fs, os, path, cp } = require("./harness");
 const { pathToFileURL } = require("node:url");
-const { createRequire } = require("node:module");
 const net = require("node:net");
 const home = () => {
   if (!process.argv[4]) throw Error("usage: node SCRIPT LAUNCHER PORT JS_CLIENT_FOLDER");
   return path.resolve(process.argv[4]);
 };
 const js = () => import(pathToFileURL(path.join(home(), "src/node.js")));
-async function react() {
-  const need = createRequire(path.join(home(), "package.json"));
-  const error = console.error;
-  console.error = (...a) => /react-test-renderer is deprecated/.test(a[0]) || error(...a);
-  return {
-    ...(await import(pathToFileURL(path.join(home(), "src/react.js")))),
-    React: need("react"),
-    h: need("react").createElement,
-    create: need("react-test-renderer").create,
-  };
-}
 // Runs one source file with the Java client. next() gives its next line of output.
 function java(program, args = [], options = ["-Xmx1g"]) {
   const dir = fs.mkdtempSync(path.join(os.tmpdir(), "abreast-java-"));
@@ -97,4 +85,4 @@ function proxy(port, to) {
   cleanups.push(() => server.close());
   return x;
 }
-module.exports = { js, react, java, until, proxy };
+module.exports = { js, java, until, proxy };

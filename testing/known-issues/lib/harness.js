@@ -25,7 +25,6 @@ function rnd() {
   seed = (seed * 48271) % 2147483647;
   return seed / 2147483647;
 }
-const ri = (n) => Math.floor(rnd() * n);
 const nodes = [];
 const cleanups = [];
 let DIR;
@@ -212,44 +211,6 @@ async function connect(port = PORT) {
   };
   return c;
 }
-// Whether a group's last push equals a fresh read at the same revision.
-async function exact(c, g) {
-  const [mine, at] = [JSON.stringify(Object.keys(g.members).map((k) => g.rows[k])), g.revision];
-  const r = await c.ask({ op: "query", members: g.members, at });
-  return r.members
-    ? JSON.stringify(Object.keys(g.members).map((k) => r.members[k].rows ?? r.members[k])) === mine
-    : r.code;
-}
-// Commits f() at a fixed rate, with at most 2,000 in flight.
-async function pump(c, rate, seconds, f) {
-  const acks = [];
-  const codes = {};
-  const t0 = now();
-  let sent = 0;
-  let out = 0;
-  let skipped = 0;
-  for (; now() - t0 < seconds * 1000; await sleep(2))
-    for (; sent < ((now() - t0) * rate) / 1000; sent++) {
-      if (out >= 2000) {
-        skipped++;
-        continue;
-      }
-      const t = now();
-      out++;
-      c.commit(f(sent)).then((r) => {
-        out--;
-        if (r.op === "committed") acks.push(now() - t);
-        else codes[r.code] = (codes[r.code] ?? 0) + 1;
-      });
-    }
-  while (out) await sleep(5);
-  return {
-    perSecond: Math.round((acks.length * 1000) / (now() - t0)),
-    ack: dist(acks),
-    skipped,
-    codes,
-  };
-}
 // A bystander on its own thread: 50 commits/s to one vertex that it watches, and 10 new one-vertex views and reads a second.
 function bystander(port = PORT) {
   const w = new Worker(__filename, { workerData: { port } });
@@ -360,12 +321,9 @@ module.exports = {
   dist,
   log,
   rnd,
-  ri,
   ready,
   cluster,
   connect,
-  exact,
-  pump,
   bystander,
   run,
   nodes,

@@ -140,14 +140,6 @@ async function leader(ns, ms = 20000) {
   for (const end = now() + ms; now() < end; await sleep(100))
     for (const n of ns) if (n.up && (await n.status())?.role === "leader") return n;
 }
-function smallDisk(name, mib) {
-  // needs root
-  const d = `${dir()}/${name}`;
-  fs.mkdirSync(d);
-  cp.execFileSync("mount", ["-t", "tmpfs", "-o", `size=${mib}m`, "tmpfs", d]);
-  cleanups.unshift(() => cp.execFileSync("umount", ["-l", d]));
-  return d;
-}
 // Commits through whichever of ns() is up, retrying with writer and seq. check() compares every acknowledged commit with a node.
 function writer(ns, { lanes = 8, gap = 20, extra = () => [] } = {}) {
   const w = {
@@ -250,6 +242,5 @@ module.exports = {
   halfUpgraded,
   cli,
   leader,
-  smallDisk,
   writer,
 };

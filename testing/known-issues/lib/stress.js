@@ -13,21 +13,6 @@ const within = (seconds, p) => Promise.race([p, H.sleep(seconds * 1000).then(() 
 const java = (heap) => `-Xmx${H.E("HEAP", heap)} -XX:ActiveProcessorCount=${H.E("CORES", 4)}`;
 const start = (heap, more = {}) =>
   H.cluster({ java: java(heap), args: ["--graph-mib", "4000"], ...more });
-// Whether the node still runs, and answers a new client.
-async function alive(n) {
-  await H.sleep(2000);
-  try {
-    return (
-      n.up &&
-      `${await within(
-        20,
-        H.connect(n.port).then((c) => c.read("RETURN 1")),
-      )}` === "1"
-    );
-  } catch {
-    return false;
-  }
-}
 const fate = (n) => (n.up ? "runs" : `exited with ${n.exit}: ${n.tail(1)}`);
 async function define(n, definitions, headers) {
   const r = await fetch(`${n.url}/v1/definitions`, {
@@ -99,7 +84,6 @@ module.exports = {
   within,
   java,
   start,
-  alive,
   fate,
   define,
 };
