@@ -58,7 +58,7 @@ export class SharedGroup {
    */
   #awaited = [];
   #mostAdded = Infinity;
-  /** Whether the node had no room for the last change, so that the next only drops, if it can. */
+  /** Whether the node had no room for the last change, so the next adds nothing new, if it can do else. */
   #needsRoom = false;
   #isChanging = false;
   #isScheduled = false;
@@ -153,7 +153,9 @@ export class SharedGroup {
     const drop = [...this.#names].filter(([key]) => !wanted.has(key));
     const missing = [...wanted].filter(([key]) => !this.#names.has(key));
     if (missing.length === 0) this.#mostAdded = Infinity;
-    const added = this.#needsRoom && drop.length > 0 ? [] : missing.slice(0, this.#mostAdded);
+    const shown = missing.filter(([key]) => this.#snapshot.results.has(key));
+    const isSparing = this.#needsRoom && drop.length + shown.length > 0;
+    const added = isSparing ? shown : missing.slice(0, this.#mostAdded);
     this.#needsRoom = false;
     const isEmptyWanted = [...this.#wants].some(({ size }) => size === 0);
     if (added.length + drop.length === 0 && (this.#group || !isEmptyWanted)) return;
@@ -253,7 +255,7 @@ export class SharedGroup {
         return this.#awaitChange();
       }
       this.#forgetGroup();
-      this.#awaited = [...this.#snapshot.results.keys()];
+      this.#needsRoom = true;
       this.#schedule();
     }, RETRY_MS);
   }

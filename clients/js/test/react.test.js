@@ -225,6 +225,19 @@ test("nor by one that had a state, and finds no room to resume", async () => {
   expect([await refuseRoom(3), shown()]).toEqual([1, ["1@3 stale"]]);
 });
 
+test("a group that starts over first takes back what it showed, without a panel that waits", async () => {
+  await openOther();
+  await show(provided(panel(1), panel(2)));
+  await serve();
+  await receive({ op: "error", id: group.id, code: "overloaded", message: "" });
+  await show(provided(panel(1), panel(3)));
+  expect(await refuseRoom(3)).toBe(1);
+  await act(() => vi.advanceTimersByTimeAsync(500));
+  await serve(1);
+  expect(shown()).toEqual(["1@4", "loading"]);
+  expect([await serve(), shown()]).toEqual([["modify"], ["1@5", "3@5"]]);
+});
+
 test("a group that is only slow does not start over", async () => {
   await show(provided(panel(1), panel(2)));
   await show(provided(panel(1)));
