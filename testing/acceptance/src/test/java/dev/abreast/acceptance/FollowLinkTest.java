@@ -7,6 +7,8 @@ import java.sql.Connection;
 import java.sql.Statement;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The follower gets past connections that are slow, cancelled or silently dead. */
 class FollowLinkTest extends WithDatabase {
@@ -55,8 +57,10 @@ class FollowLinkTest extends WithDatabase {
     }
   }
 
-  @Test
-  void aCancelAndALockAreWaitedOut() throws Exception {
+  /** An audit waits for the table, and a look at the catalog for the partition. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ONLY trips", "rest"})
+  void aCancelAndALockAreWaitedOut(String locked) throws Exception {
     database.execute(
         """
         CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
@@ -66,8 +70,10 @@ class FollowLinkTest extends WithDatabase {
     try (Connection locking = database.connect();
         Statement statement = locking.createStatement()) {
       statement.execute("ALTER ROLE app SET lock_timeout = '10ms'");
-      statement.execute("BEGIN; LOCK ONLY trips");
+      signal("STOP", follower);
       database.execute("VACUUM FULL rest"); // So that it must read the table.
+      statement.execute("BEGIN; LOCK " + locked);
+      signal("CONT", follower);
       database.execute("SELECT pg_cancel_backend(active_pid) FROM pg_replication_slots");
       // It must still be waiting, or be waiting again, a second after it first did.
       String waiting = "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted";
