@@ -177,6 +177,10 @@ export class Watch {
   /** @returns {Promise<GroupState>} */
   sync(min = this.#session.writtenRevision) {
     return new Promise((resolve, reject) => {
+      if (!Number.isSafeInteger(typeof min === "bigint" ? Number(min) : min)) {
+        const message = "sync takes a revision, which is a whole number";
+        throw new AbreastError({ code: "bad_request", message });
+      }
       // The listener hears of the state before the caller does.
       queueMicrotask(() => this.#tellUntold());
       if (this.state && this.state.revision >= min) return resolve(this.state);

@@ -39,6 +39,16 @@ test("a sync makes few promises, however many commits are open", () => {
   expect(made).toBeLessThan(10);
 });
 
+test.each([Number.NaN, null, "soon", 1.5, 2 ** 63, { revision: 5 }])(
+  "a sync at %s is refused, and asks the node nothing",
+  async (notARevision) => {
+    const outcome = group.sync(notARevision).catch((error) => error.code);
+    push(0, "m");
+    expect(await outcome).toBe("bad_request");
+    expect(socket.sent).toEqual([]);
+  },
+);
+
 test("a timeout that no timer can hold does not end at once", async () => {
   const openSocket = (url) => new FakeSocket(url);
   const patient = connect("a:1", { timeoutMs: Number.POSITIVE_INFINITY, openSocket });

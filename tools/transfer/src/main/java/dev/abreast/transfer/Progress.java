@@ -8,7 +8,7 @@ final class Progress {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Consumer<String> out;
-  private final long total;
+  private long total;
   private long done;
   private long reportedDone;
   private long reportedNanos = System.nanoTime();
@@ -24,6 +24,8 @@ final class Progress {
 
   void add(long changes) {
     done += changes;
+    // A vertex that is too large for one request goes as several changes.
+    total = Math.max(total, done);
     long now = System.nanoTime();
     if (now - reportedNanos >= PERIOD_NANOS) {
       out.accept(
