@@ -1,11 +1,13 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.Refusals;
+import dev.abreast.model.Failure;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
-import java.util.concurrent.Executor;
+import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +20,24 @@ final class Backlog extends ChannelDuplexHandler {
   /** Whatever is unsent beyond this is a large answer, which has a share of its own. */
   private static final long MOST_UNSENT_BYTES = 2L * Backend.LARGE_ANSWER_BYTES;
 
+  private static final Failure NO_ROOM =
+      Refusals.overloaded("too many requests are arriving at this node");
+
   private final Channel channel;
   private final Backlogs all;
   private final ReadControl readControl;
   private final @Nullable Tls tls;
-  private final Executor thread;
+  private final SocketThread thread;
   private long countedBytes;
   private long seenUnsentBytes;
   private boolean awaitsDrain;
 
   Backlog(
-      Channel channel, Backlogs all, ReadControl readControl, @Nullable Tls tls, Executor thread) {
+      Channel channel,
+      Backlogs all,
+      ReadControl readControl,
+      @Nullable Tls tls,
+      SocketThread thread) {
     this.tls = tls;
     this.channel = channel;
     this.all = all;
@@ -44,10 +53,22 @@ final class Backlog extends ChannelDuplexHandler {
         : held.totalPendingWriteBytes() - held.currentProgress();
   }
 
+  /** What will be discarded is not decrypted, so that no part of a record is kept for it. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (readControl.isDiscarding()) {
+      ReferenceCountUtil.release(message);
+    } else {
+      context.fireChannelRead(message);
+    }
+  }
+
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    dropNeedlessRecord(context);
     context.fireChannelReadComplete();
     count();
+    thread.runUrgentTasks();
   }
 
   @Override
@@ -78,15 +99,37 @@ final class Backlog extends ChannelDuplexHandler {
     count();
   }
 
-  /** Closes the connection, unless it has moved since it was counted. Any thread may call this. */
+  /** Ends the connection, unless it has moved since it was counted. Any thread may call this. */
   void giveWay(long bytesThen) {
-    thread.execute(() -> {
+    thread.executeUrgently(() -> {
       if (heldBytes() > 0 && heldBytes() == bytesThen && unsentBytes(channel) == seenUnsentBytes) {
-        // From here, since TLS would keep the bytes for seconds to say goodbye.
-        var _ = channel.pipeline().context(this).close();
+        end(channel.pipeline().context(this));
       }
       count();
     });
+  }
+
+  /** It may be the node that has not read on, so a client that can be told why is told. */
+  private void end(ChannelHandlerContext context) {
+    if (!readControl.isDiscarding()
+        && unsentBytes(channel) == 0
+        && (tls == null || tls.handshakeFuture().isSuccess())) {
+      readControl.refuse(NO_ROOM);
+      dropNeedlessRecord(context);
+    }
+    if (heldBytes() > 0) {
+      // From here, since TLS would keep the bytes for seconds to say goodbye.
+      var _ = context.close();
+    }
+  }
+
+  /** Only between reads, since TLS may otherwise be at work on those bytes. */
+  private void dropNeedlessRecord(ChannelHandlerContext context) {
+    if (tls != null && readControl.isDiscarding() && tls.heldBytes() > 0) {
+      tls.skipHeldBytes();
+      // A decoder frees its buffer when a read leaves that empty.
+      context.fireChannelRead(Unpooled.EMPTY_BUFFER);
+    }
   }
 
   private void count() {

@@ -29,8 +29,9 @@ final class ReadControl extends ChannelDuplexHandler {
   /** What a client may send of one request before it has shown a token. */
   static final int STRANGER_BYTES = 16 << 10;
 
-  /** The event that tells the handlers to refuse a request and close, since it cannot even wait. */
-  static final Failure NO_ROOM = Refusals.overloaded("too many large requests wait on this node");
+  /** The refusal of a long request that has no share and cannot wait for one. */
+  private static final Failure NO_ROOM =
+      Refusals.overloaded("too many large requests wait on this node");
 
   private static final int FREE_BYTES = 128 << 10;
 
@@ -106,7 +107,7 @@ final class ReadControl extends ChannelDuplexHandler {
       if (!awaitsShare) {
         askForShare();
         if (awaitsShare && beginnings.isFull()) {
-          context.fireUserEventTriggered(NO_ROOM);
+          refuse(NO_ROOM);
         }
       }
     }
@@ -182,6 +183,18 @@ final class ReadControl extends ChannelDuplexHandler {
     return true;
   }
 
+  /** Has the handlers send this as the last answer, and frees what has been read of a request. */
+  void refuse(Failure refusal) {
+    channel.pipeline().fireUserEventTriggered(refusal);
+    if (discarding && channel.isOpen()) {
+      Decoders.remove(channel.pipeline());
+    }
+  }
+
+  boolean isDiscarding() {
+    return discarding;
+  }
+
   /** Reads on, and drops what comes. */
   void discardTheRest() {
     discarding = true;
@@ -211,10 +224,13 @@ final class ReadControl extends ChannelDuplexHandler {
     }
   }
 
-  /** Says whether the request can go on without this share. */
+  /** Says whether the connection may stay open: to go on without this share, or to be refused. */
   private boolean giveUp(MessageMemory.Share share) {
-    if (!share.equals(ofPartialRequest) || !beginnings.isAmple(partialBytes)) {
+    if (!share.equals(ofPartialRequest)) {
       return false;
+    } else if (!beginnings.isAmple(partialBytes)) {
+      refuse(NO_ROOM);
+      return discarding && Backlog.unsentBytes(channel) == 0;
     }
     share.release();
     ofPartialRequest = null;

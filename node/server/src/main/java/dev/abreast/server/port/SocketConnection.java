@@ -214,6 +214,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Failure refusal) {
       session.fail(refusal, WebSocketCloseStatus.TRY_AGAIN_LATER);
+      resume();
     }
   }
 

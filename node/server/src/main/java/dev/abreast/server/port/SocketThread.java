@@ -12,7 +12,9 @@ import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -21,7 +23,7 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop, and what its connections share. Other threads may only {@link #execute}. */
+/** One event loop, and what its connections share. Other threads may only give it tasks. */
 final class SocketThread implements SessionThread {
   private static final Logger LOG = LoggerFactory.getLogger(SocketThread.class);
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -33,6 +35,7 @@ final class SocketThread implements SessionThread {
   private final NodeLagNotifier lagNotifier;
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
+  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
   private final byte[] scratch = new byte[Backend.LARGE_REQUEST_BYTES];
 
   SocketThread(EventLoop loop, Backend backend) {
@@ -81,6 +84,22 @@ final class SocketThread implements SessionThread {
       loop.execute(Fatal.guarded(task));
     } catch (RejectedExecutionException stopped) {
       LOG.trace("Dropped a task after closing", stopped);
+    }
+  }
+
+  /**
+   * For a task that frees memory. Others wait until the loop has read every socket that is ready,
+   * and thousands of reads may take all the buffers.
+   */
+  void executeUrgently(Runnable task) {
+    urgentTasks.add(Fatal.guarded(task));
+    execute(this::runUrgentTasks);
+  }
+
+  /** To be called between two reads, when no handler is at work. */
+  void runUrgentTasks() {
+    for (Runnable task; (task = urgentTasks.poll()) != null; ) {
+      task.run();
     }
   }
 

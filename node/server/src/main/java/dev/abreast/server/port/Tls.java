@@ -10,6 +10,11 @@ final class Tls extends SslHandler {
     super(engine);
   }
 
+  /** Nothing can be decrypted after this, but writing goes on. */
+  void skipHeldBytes() {
+    internalBuffer().skipBytes(actualReadableBytes());
+  }
+
   /** The memory that it holds for a record that has come in part. */
   int heldBytes() {
     ByteBuf kept = internalBuffer();

@@ -3,34 +3,45 @@ package dev.abreast.server.port;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a stalled connection counts of the bytes that its decoders keep. */
 class BacklogTest extends WithBackend {
   private static final String POST =
       "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 5\r\n\r\nhello";
   private static final String PONG = "\u008a\u0080\0\0\0\0";
+  private static final String RECORD = "\u0016\3\3\u001f\0";
   private static final int ROOM = 1000;
 
   private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<String> messages = new ArrayList<>();
+  private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
+  private final Beginnings beginnings = new Beginnings(1 << 20);
   private Backlogs backlogs = new Backlogs(ROOM);
 
   @AfterEach
@@ -88,14 +99,136 @@ class BacklogTest extends WithBackend {
   void partOfATlsRecordCounts() throws Exception {
     for (int sent : List.of(ROOM / 2, 2 * ROOM)) {
       backlogs = new Backlogs(ROOM);
-      SSLEngine server = SSLContext.getDefault().createSSLEngine();
-      server.setUseClientMode(false);
-      EmbeddedChannel channel = open(new Tls(server));
+      EmbeddedChannel channel = open(tls());
 
-      read(channel, "\u0016\3\3\u001f\0" + "x".repeat(sent), 0);
+      read(channel, RECORD + "x".repeat(sent), 0);
 
       assertThat(channel.isOpen()).isEqualTo(sent < ROOM);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 10_000})
+  void aRequestThatMustGiveWayIsRefusedAndFreed(int sent) {
+    EmbeddedChannel channel = http();
+    StringBuilder answer = answerOf(channel);
+    long before = memory.metric().usedDirectMemory();
+
+    read(channel, longPost().substring(0, sent), 2 * ROOM);
+    read(channel, longPost().substring(sent), 0);
+
+    assertThat(answer).startsWith("HTTP/1.1 429").containsOnlyOnce("overloaded");
+    assertThat(channel.isOpen()).as("so that no reset overtakes the refusal").isTrue();
+    assertThat(memory.metric().usedDirectMemory()).isLessThanOrEqualTo(before);
+  }
+
+  @Test
+  void aLongRequestThatCannotWaitIsFreedWithItsRefusal() {
+    backlogs = new Backlogs(1 << 20);
+    beginnings.add(2 << 20);
+    EmbeddedChannel channel = http();
+    assertThat(shares.tryTake(channel, Limits.REQUEST_BYTES)).isNotNull();
+    StringBuilder answer = answerOf(channel);
+    long before = memory.metric().usedDirectMemory();
+
+    read(channel, longPost().substring(0, 20_000), 0);
+
+    assertThat(answer).startsWith("HTTP/1.1 429");
+    assertThat(memory.metric().usedDirectMemory()).isLessThanOrEqualTo(before);
+  }
+
+  @Test
+  void aRequestThatLosesItsShareWhileItStillArrivesIsRefused() {
+    backlogs = new Backlogs(1 << 20);
+    beginnings.add(1 << 20);
+    EmbeddedChannel channel = http();
+    StringBuilder answer = answerOf(channel);
+    read(channel, longPost().substring(0, 20_000), 0);
+    channel.advanceTimeBy(11, TimeUnit.SECONDS);
+    read(channel, "x", 0);
+
+    assertThat(shares.tryTake(channel, Limits.REQUEST_BYTES)).isNull();
+    channel.runPendingTasks();
+
+    assertThat(answer).startsWith("HTTP/1.1 429");
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(shares.usedBytes()).isZero();
+  }
+
+  @Test
+  void aMessageThatMustGiveWayIsRefusedAndFreed() {
+    EmbeddedChannel channel = open(null);
+    ReadControl control = channel.pipeline().get(ReadControl.class);
+    channel
+        .pipeline()
+        .addLast(
+            new FrameDecoder(control),
+            new WebSocketFrameAggregator(Limits.REQUEST_BYTES),
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void userEventTriggered(ChannelHandlerContext context, Object event) {
+                messages.add(((Failure) event).code().name());
+                control.discardTheRest();
+              }
+            });
+    String firstFragment = "\u0001" + frame(200).substring(1);
+
+    read(channel, firstFragment + "\0" + frame(5000).substring(1, 2 * ROOM), 0);
+
+    assertThat(messages).containsExactly("OVERLOADED");
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(channel.inboundMessages()).isEmpty();
+    assertThat(memory.metric().usedDirectMemory()).isZero();
+  }
+
+  @Test
+  void aConnectionThatHasHadItsLastAnswerKeepsNoPartOfATlsRecord() throws Exception {
+    EmbeddedChannel channel = open(tls());
+    read(channel, RECORD + "x".repeat(ROOM / 2), 0);
+
+    channel.pipeline().get(ReadControl.class).discardTheRest();
+    read(channel, "x".repeat(2 * ROOM), 0);
+
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(memory.metric().usedDirectMemory()).isZero();
+  }
+
+  @Test
+  void theTotalHoldsWhileAThreadReadsManySocketsWithNoPauseForItsTasks() throws Exception {
+    var loop = new EmbeddedChannel();
+    var thread = new SocketThread(loop.eventLoop(), backend);
+    for (int i = 0; i < 20; i++) {
+      read(open(tls(), thread), RECORD + "x".repeat(ROOM / 3), 0);
+    }
+
+    assertThat(memory.metric().usedDirectMemory()).isLessThanOrEqualTo(ROOM);
+    assertThat(channels.getLast().isOpen()).isTrue();
+  }
+
+  private static Tls tls() throws Exception {
+    SSLEngine server = SSLContext.getDefault().createSSLEngine();
+    server.setUseClientMode(false);
+    return new Tls(server);
+  }
+
+  private static String longPost() {
+    return POST.replace(": 5", ": 60005") + "x".repeat(60_000);
+  }
+
+  /** Takes what the node writes. No write ends, since lingering needs a real socket. */
+  private static StringBuilder answerOf(EmbeddedChannel channel) {
+    var answer = new StringBuilder();
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void write(ChannelHandlerContext context, Object bytes, ChannelPromise done) {
+                answer.append(((ByteBuf) bytes).toString(ISO_8859_1));
+                ((ByteBuf) bytes).release();
+              }
+            });
+    return answer;
   }
 
   /** A text frame with a mask of zeros. */
@@ -144,13 +277,15 @@ class BacklogTest extends WithBackend {
   }
 
   private EmbeddedChannel open(@Nullable Tls tls) {
+    return open(tls, null);
+  }
+
+  private EmbeddedChannel open(@Nullable Tls tls, @Nullable SocketThread shared) {
     var channel = new EmbeddedChannel(DefaultChannelId.newInstance());
     channel.config().setAllocator(memory);
     channels.add(channel);
-    var thread = new SocketThread(channel.eventLoop(), backend);
-    var control =
-        new ReadControl(
-            channel, new MessageMemory(Limits.REQUEST_BYTES), new Beginnings(1 << 20), thread);
+    var thread = shared == null ? new SocketThread(channel.eventLoop(), backend) : shared;
+    var control = new ReadControl(channel, shares, beginnings, thread);
     channel.pipeline().addLast(new Backlog(channel, backlogs, control, tls, thread));
     if (tls != null) {
       channel.pipeline().addLast(tls);
