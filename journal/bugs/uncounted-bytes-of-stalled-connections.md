@@ -27,4 +27,4 @@ needed their own handling of `HEAD` and of the handshake.
 
 ## Cost
 One more handler for HTTP, and a small copy when a read ends early in a frame. Speed was not measured. Stalled connections count for more, so they are closed somewhat sooner.
-That includes an upload that waits for its turn with part of a TLS record.
+That included an upload that waits for its turn with part of a TLS record, which [now gets `overloaded`](waiting-tls-uploads-are-cut.md).
