@@ -14,12 +14,14 @@ Only the next publishing and `--drop` remove the draft, which came with [publish
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: drop it at each start, once the slot is taken.
+The draft publishes nothing until the transaction that renames it, so it makes PostgreSQL refuse no update even if no follower ever starts again.
+
+Each start also drops it. The killed follower's session waits on for its table, and keeps the draft locked meanwhile. Waiting for that would stall the new follower for as long as an index takes to build, so it follows, and tries again every two seconds.
 
 ## Test
 
-`testing/known-issues/connectors/killed-recopy-leaves-draft.js` shows it.
+`FollowLocksTest.theDraftOfAnInterruptedCopyRefusesNoUpdateAndGoes`
 
 ## Cost
 
-None.
+One query at each start. A draft that belongs to another role stays until that role runs the follower. One that release 0.6.0 left still publishes until it is dropped.

@@ -14,7 +14,13 @@ A partition had a `VACUUM FULL` and a `CLUSTER`. Later, with the follower down, 
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: raise the doubt only if the count can be new, or move the slot past a rewrite with heartbeats.
+**None; it is still a known issue.** These were thought through, and not built:
+
+| Idea | Why not |
+| --- | --- |
+| Subtract the count that the bookmark has passed | Old records can go just as new ones come, and nothing tells them apart. Two old vacuums would then hide an unlogged spell, and the graph would be wrong |
+| Move the slot past a rewrite with heartbeats | The slot lets go of records only some time after, so a follower that stops sooner gains nothing. Another slot or a long reader keeps them anyway |
+| Raise no doubt if the stream has a `TRUNCATE` | An unlogged spell may have come before it |
 
 ## Test
 

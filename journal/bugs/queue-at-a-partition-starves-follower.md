@@ -22,4 +22,4 @@ It takes its turn at each partition that it may name, and the read of the catalo
 
 ## Cost
 
-A queue of over half of `deadlock_timeout` can still keep it waiting: at a second table, at a partition that it may read only through its table, or where it looks up single rows or a new partition's size. `testing/known-issues/connectors/long-queues-at-two-tables-starve-follower.js` shows the first.
+A queue of over half of `deadlock_timeout` can still keep it waiting: at a second table, or at a partition that it may read only through its table. Its look-ups of single rows and of a new partition's size [have since been mended](one-queue-stalls-running-follower.md). `testing/known-issues/connectors/long-queues-at-two-tables-starve-follower.js` shows the first.

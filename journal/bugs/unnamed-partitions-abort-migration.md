@@ -14,12 +14,14 @@ One statement locks all partitions, and `lock_timeout` applies to each anew. The
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: bound such a statement with `statement_timeout`, and take its error for a busy table.
+A step that takes several locks also has a `statement_timeout`, whose error counts as a busy table. That covers the indexes of partitions too.
+
+The running follower made the same mistake when it looked for an old row of a rewritten partition, at a new partition's size, or for an edge's row. Those queries [now take their locks as a copy does](one-queue-stalls-running-follower.md).
 
 ## Test
 
-`testing/known-issues/connectors/unnamed-partitions-abort-migration.js` shows it.
+`FollowLocksTest`: `whileItLocksPartitionsThatItMayNotName` and `whileItLooksAtAPartitionThatItMayNotName`.
 
 ## Cost
 
-None.
+The queues at all such partitions of a table must together take under half of `deadlock_timeout`, or the follower tries again. Before, each could take that long.

@@ -14,12 +14,16 @@ Two tables had queues of 60 ms, and sessions of another database waited 1.2 s fo
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: count only the waiters that the follower blocks, by `pg_blocking_pids`.
+A waiter of another database counts only while some wait spans two databases, as one for a role's entry can. A deadlock through both it and the follower takes two such waits, one in each direction, and both would have to begin within the follower's half second.
+
+**Waiters of the follower's own database still count, and that is still a known issue.** Counting only those that the follower blocks was not chosen. While the follower waits, the session ahead of such a waiter can ask for a table that the follower holds, and the waiter's look then finds a deadlock.
 
 ## Test
 
-`testing/known-issues/connectors/unrelated-waits-starve-follower.js` shows it.
+`FollowLocksTest.waitsInAnotherDatabaseDoNotKeepItFromASecondLock`. No test has a wait that spans two databases.
+
+`testing/known-issues/connectors/waits-in-its-database-starve-follower.js` shows what is left.
 
 ## Cost
 
-None.
+Each wait for a further lock also reads the list of sessions.

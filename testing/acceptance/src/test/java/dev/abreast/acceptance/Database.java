@@ -97,8 +97,12 @@ final class Database {
   }
 
   Connection connect() throws SQLException {
+    return connect("postgres");
+  }
+
+  Connection connect(String name) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=app");
+        "jdbc:postgresql://127.0.0.1:" + port + "/" + name + "?user=app");
   }
 
   /** Runs statements as one transaction. */

@@ -57,9 +57,9 @@ class FollowLinkTest extends WithDatabase {
     }
   }
 
-  /** An audit waits for the table, and a look at the catalog for the partition. */
+  /** An audit waits for the table, and a look at the catalog for the partition or for itself. */
   @ParameterizedTest
-  @ValueSource(strings = {"ONLY trips", "rest"})
+  @ValueSource(strings = {"ONLY trips", "rest", "pg_enum"})
   void aCancelAndALockAreWaitedOut(String locked) throws Exception {
     database.execute(
         """

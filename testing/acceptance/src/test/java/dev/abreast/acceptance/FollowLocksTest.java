@@ -3,8 +3,15 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -15,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** A migration may take its locks in any order, and PostgreSQL never aborts it for the follower. */
 class FollowLocksTest extends WithDatabase {
   private static final String[] TABLES = {"trips", "visits"};
+  private static final String PUBLICATIONS = "SELECT string_agg(pubname, ',') FROM pg_publication";
 
   @BeforeEach
   void startNode() throws Exception {
@@ -86,29 +94,178 @@ class FollowLocksTest extends WithDatabase {
     startWhileWorkersLock("ONLY visits");
   }
 
-  private void startWhileWorkersLock(String table) throws Exception {
-    AtomicBoolean isDone = new AtomicBoolean();
-    try (ExecutorService workers = Executors.newCachedThreadPool()) {
-      try {
-        for (int i = 0; i < 4; i++) {
-          var _ =
-              workers.submit(() -> {
-                try (Connection open = database.connect();
-                    Statement statement = open.createStatement()) {
-                  while (!isDone.get()) {
-                    statement.execute(
-                        "BEGIN; LOCK %s; SELECT pg_sleep(0.3); COMMIT".formatted(table));
-                  }
-                }
-                return null;
-              });
-        }
-        awaitWaiters(1);
+  @Test
+  void itGetsItsTurnAtAPartitionThatWasVacuumed() throws Exception {
+    database.execute("INSERT INTO visits VALUES (1)");
+    goOnWhileWorkersLock("all_visits", "VACUUM FULL all_visits");
+  }
+
+  @Test
+  void itGetsItsTurnAtANewPartition() throws Exception {
+    goOnWhileWorkersLock("few", "CREATE TABLE few PARTITION OF visits FOR VALUES FROM (0) TO (9)");
+  }
+
+  private void goOnWhileWorkersLock(String table, String migration) throws Exception {
+    Program follower = follow().awaitOutput("Following");
+    signal("STOP", follower);
+    database.execute(migration);
+    try (Workers _ = workersThatLock(table)) {
+      database.execute("INSERT INTO trips VALUES (1)");
+      signal("CONT", follower);
+      awaitRows(follower, "MATCH (t:trips) RETURN t.id", "[[1]]");
+    }
+  }
+
+  @Test
+  void itGetsItsTurnToAskAboutAnEdge() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE stops (id int PRIMARY KEY); INSERT INTO stops VALUES (1), (2);
+        CREATE TABLE vans (id int PRIMARY KEY); INSERT INTO vans VALUES (1);
+        CREATE TABLE calls (van_id int REFERENCES vans, stop_id int REFERENCES stops,
+                            PRIMARY KEY (van_id, stop_id))\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    var own = new EdgeId(new VertexId("vans", 1L), "CALLS", new VertexId("stops", 1L));
+    client.commit(Commit.of(new Change.Link(own, Update.setting(Map.of())))).join();
+    signal("STOP", follower);
+    database.execute("DELETE FROM stops WHERE id = 1");
+    try (Workers _ = workersThatLock("calls")) {
+      signal("CONT", follower);
+      awaitRows(follower, "MATCH (s:stops) RETURN s.id", "[[2]]");
+    }
+  }
+
+  @Test
+  void waitsInAnotherDatabaseDoNotKeepItFromASecondLock() throws Exception {
+    database.execute("CREATE DATABASE other");
+    try (Workers _ = new Workers("other", 5, "SELECT pg_advisory_xact_lock(1), pg_sleep(0.3)")) {
+      Shell.await(() -> !database.value(waitersFor("1 s")).equals("0"));
+      try (Workers _ = new Workers("postgres", 4, locking("ONLY trips", 0.015));
+          Workers _ = new Workers("postgres", 4, locking("ONLY visits", 0.015))) {
         follow().awaitOutput("Following");
-      } finally {
-        isDone.set(true);
       }
     }
+  }
+
+  private void startWhileWorkersLock(String table) throws Exception {
+    try (Workers _ = workersThatLock(table)) {
+      follow().awaitOutput("Following");
+    }
+  }
+
+  private Workers workersThatLock(String table) throws Exception {
+    Workers workers = new Workers("postgres", 4, locking(table, 0.3));
+    awaitWaiters(1);
+    return workers;
+  }
+
+  private static String locking(String table, double seconds) {
+    return "BEGIN; LOCK %s; SELECT pg_sleep(%s); COMMIT".formatted(table, seconds);
+  }
+
+  /** Sessions that each repeat a transaction. */
+  private final class Workers implements AutoCloseable {
+    private final AtomicBoolean isDone = new AtomicBoolean();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    Workers(String databaseName, int count, String sql) {
+      for (int i = 0; i < count; i++) {
+        var _ =
+            threads.submit(() -> {
+              try (Connection open = database.connect(databaseName);
+                  Statement statement = open.createStatement()) {
+                while (!isDone.get()) {
+                  statement.execute(sql);
+                }
+              }
+              return null;
+            });
+      }
+    }
+
+    @Override
+    public void close() {
+      isDone.set(true);
+      threads.close();
+    }
+  }
+
+  @Test
+  void whileItLocksPartitionsThatItMayNotName() throws Exception {
+    database.execute("ALTER TABLE trips ADD fee numeric"); // The default mapping reads it.
+    String asOwner = urlOfOwnerOfNoPartition();
+    migrateBehindThreePartitions(() -> shell.abreast("follow", asOwner, url));
+  }
+
+  @Test
+  void whileItLooksAtAPartitionThatItMayNotName() throws Exception {
+    Program follower =
+        shell.abreast("follow", urlOfOwnerOfNoPartition(), url).awaitOutput("Following");
+    signal("STOP", follower);
+    database.execute("VACUUM FULL all_trips");
+    migrateBehindThreePartitions(() -> {
+      signal("CONT", follower);
+      return follower;
+    });
+  }
+
+  private String urlOfOwnerOfNoPartition() throws Exception {
+    database.execute(
+        """
+        DROP TABLE all_trips; ALTER DATABASE postgres SET deadlock_timeout = '2s';
+        CREATE TABLE one PARTITION OF trips FOR VALUES FROM (10) TO (20);
+        CREATE TABLE two PARTITION OF trips FOR VALUES FROM (20) TO (30);
+        CREATE TABLE all_trips PARTITION OF trips DEFAULT\
+        """);
+    return urlOfOwner();
+  }
+
+  /** Each wait for a partition is short, but together they last until the migration's look. */
+  private void migrateBehindThreePartitions(Callable<Program> start) throws Exception {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor();
+        Connection one = database.connect();
+        Connection two = database.connect();
+        Connection three = database.connect();
+        Statement first = one.createStatement();
+        Statement second = two.createStatement();
+        Statement migration = three.createStatement()) {
+      first.execute("BEGIN; LOCK one");
+      second.execute("BEGIN; LOCK two");
+      migration.execute("BEGIN; LOCK all_trips");
+      Program follower = start.call();
+      String hasJustBegunToWait =
+          """
+          SELECT FROM pg_locks WHERE relation = 'one'::regclass
+            AND clock_timestamp() - waitstart BETWEEN '10 ms' AND '150 ms'\
+          """;
+      Shell.await(() -> second.executeQuery(hasJustBegunToWait).next());
+      Future<?> outcome =
+          thread.submit(
+              () -> migration.execute("LOCK ONLY trips; INSERT INTO trips VALUES (1); COMMIT"));
+      first.execute("SELECT pg_sleep(0.7); COMMIT");
+      second.execute("SELECT pg_sleep(0.8); COMMIT");
+      outcome.get();
+      awaitRows(follower.awaitOutput("Following"), "MATCH (t:trips) RETURN t.id", "[[1]]");
+    }
+  }
+
+  /** The killed follower's session waits on for its table, and keeps the draft locked. */
+  @Test
+  void theDraftOfAnInterruptedCopyRefusesNoUpdateAndGoes() throws Exception {
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    database.execute("CREATE TABLE bills (id int PRIMARY KEY); INSERT INTO bills VALUES (1)");
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; LOCK ONLY visits IN SHARE MODE");
+      Program interrupted = follow("--recopy");
+      awaitWaiters(1);
+      interrupted.process().destroyForcibly().waitFor();
+      database.execute("ALTER TABLE bills DROP CONSTRAINT bills_pkey; UPDATE bills SET id = 2");
+      database.execute("INSERT INTO trips VALUES (1)");
+      awaitRows(follow(), "MATCH (t:trips) RETURN t.id", "[[1]]");
+    }
+    Shell.await(() -> database.value(PUBLICATIONS).equals("abreast"));
   }
 
   /** Each holder stands for an automatic vacuum, which is back as soon as the follower lets go. */
@@ -127,18 +284,21 @@ class FollowLocksTest extends WithDatabase {
       visits.execute("COMMIT");
       follower.awaitOutput("Following");
     }
-    assertThat(database.value("SELECT string_agg(pubname, ',') FROM pg_publication"))
-        .isEqualTo("abreast");
+    assertThat(database.value(PUBLICATIONS)).isEqualTo("abreast");
   }
 
-  @Test
-  void aPublicationThatCannotBeMadeLeavesTheOldOne() throws Exception {
+  private String urlOfOwner() throws Exception {
     database.execute(
         """
         CREATE ROLE owner LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO owner;
         ALTER TABLE trips OWNER TO owner; ALTER TABLE visits OWNER TO owner\
         """);
-    String asOwner = database.url.replace("app@", "owner@");
+    return database.url.replace("app@", "owner@");
+  }
+
+  @Test
+  void aPublicationThatCannotBeMadeLeavesTheOldOne() throws Exception {
+    String asOwner = urlOfOwner();
     shell
         .abreast("follow", asOwner, url)
         .awaitOutput("Following")
@@ -147,8 +307,7 @@ class FollowLocksTest extends WithDatabase {
         .waitFor();
     database.execute("CREATE TABLE wages (id int PRIMARY KEY); INSERT INTO trips VALUES (1)");
     expectStop(shell.abreast("follow", asOwner, url, "--recopy"), "must be owner");
-    assertThat(database.value("SELECT string_agg(pubname, ',') FROM pg_publication"))
-        .isEqualTo("abreast");
+    assertThat(database.value(PUBLICATIONS)).isEqualTo("abreast");
     awaitRows(shell.abreast("follow", asOwner, url), "MATCH (t:trips) RETURN t.id", "[[1]]");
   }
 
@@ -180,8 +339,11 @@ class FollowLocksTest extends WithDatabase {
   }
 
   private void awaitWaiters(int count) throws Exception {
-    String sql = "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '0.25 s'";
-    Shell.await(() -> Integer.parseInt(database.value(sql)) >= count);
+    Shell.await(() -> Integer.parseInt(database.value(waitersFor("0.25 s"))) >= count);
+  }
+
+  private static String waitersFor(String time) {
+    return "SELECT count(*) FROM pg_locks WHERE waitstart < now() - interval '%s'".formatted(time);
   }
 
   @Test

@@ -4,7 +4,6 @@ import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -149,7 +148,7 @@ final class Batch implements RowChanges {
     removing.clear();
   }
 
-  OldEdges.Outdated outdatedEdges(Connection database) throws SQLException {
+  OldEdges.Outdated outdatedEdges(Lookups database) throws SQLException {
     return new OldEdges(rows, deleted, truncated, before, database).outdated(tables);
   }
 

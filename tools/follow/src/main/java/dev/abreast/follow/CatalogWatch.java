@@ -85,6 +85,7 @@ final class CatalogWatch {
   private record EnumValue(String table, String column, String label) {}
 
   private final Connection connection;
+  private final Lookups lookups;
   private final String publication;
   private final Mapping mapping;
 
@@ -107,8 +108,9 @@ final class CatalogWatch {
   private String digest = "";
   private Snapshot lastSnapshot;
 
-  CatalogWatch(Connection connection, String publication, Bookmark bookmark) throws SQLException {
-    this.connection = connection;
+  CatalogWatch(Sessions sessions, String publication, Bookmark bookmark) throws SQLException {
+    connection = sessions.main;
+    lookups = new Lookups(sessions);
     this.publication = publication;
     mapping = bookmark.mapping();
     relied = bookmark.facts();
@@ -403,7 +405,9 @@ final class CatalogWatch {
         row ->
             new NewPartition(
                 row.getString(1), row.getBoolean(2), row.getBoolean(3), row.getBoolean(4));
-    for (NewPartition partition : Postgres.query(connection, NEW_PARTITION, reader, fact.oid())) {
+    long oid = fact.oid();
+    for (NewPartition partition :
+        lookups.inPartition(oid, open -> Postgres.queryOnce(open, NEW_PARTITION, reader, oid))) {
       if (partition.isUnlogged() || (partition.isAttached() && partition.hasHadRows())) {
         throw CannotFollow.unseenPartition(partition.name(), fact.table());
       }
@@ -427,13 +431,17 @@ final class CatalogWatch {
     if (added.stream().noneMatch(f -> f.kind() == Kind.FILE && f.oid() == partition.oid())) {
       return false;
     }
-    String oldRow =
+    return !lookups.inPartition(partition.oid(), open -> hasOldRow(open, partition.oid()));
+  }
+
+  private boolean hasOldRow(Connection open, long partition) throws SQLException {
+    String sql =
         """
         SELECT 1 FROM (SELECT xmin AS made FROM %s LIMIT 100000) sample, pg_replication_slots
         WHERE slot_name = ? AND age(made) > age(catalog_xmin) LIMIT 1\
         """
-            .formatted(Catalog.rowsOf(connection, partition.oid()));
-    return texts(connection, oldRow, publication).isEmpty();
+            .formatted(Catalog.rowsOf(open, partition));
+    return !Postgres.queryOnce(open, sql, row -> row.getInt(1), publication).isEmpty();
   }
 
   private void relyOn(List<CatalogAssumption> found) {

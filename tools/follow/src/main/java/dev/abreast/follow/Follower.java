@@ -22,6 +22,7 @@ import org.postgresql.replication.ReplicationSlotInfo;
 /** Copies a database if the graph has no copy, and then follows it through failures of either. */
 public final class Follower {
   private static final long RETRY_MILLIS = 500;
+  private static final long DRAFT_RETRY_MILLIS = 2000;
 
   /**
    * What the user has chosen.
@@ -141,6 +142,7 @@ public final class Follower {
     if (!isAlone) {
       return;
     }
+    slot.tryDropDraft();
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
       bookmark = copy(sessions, slot, bookmark);
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
@@ -151,7 +153,7 @@ public final class Follower {
     }
     requireOwnRows(bookmark.labels());
     Sender sender = new Sender(client, slot.name, bookmark.place(), false);
-    try {
+    try (Repeater _ = new Repeater(DRAFT_RETRY_MILLIS, slot::tryDropDraft)) {
       Runnable onReady = () -> lastTrouble = "";
       new Streams(sessions, slot, sender, graph, notes).follow(bookmark, onReady);
     } catch (CannotFollow stop) {
@@ -278,7 +280,7 @@ public final class Follower {
       sender.endDeletes();
       long rows = copy.write(sender);
       reading.commit();
-      requireUntorn(slot, bookmark);
+      requireUntorn(sessions, slot, bookmark);
       sender.finish(bookmark.write(slot.name), bookmark.place());
       sender.awaitAll();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
@@ -287,9 +289,10 @@ public final class Follower {
   }
 
   /** Even in a snapshot, PostgreSQL takes partitions and enums' names from its present catalog. */
-  private static void requireUntorn(Slot slot, Bookmark copy) throws SQLException {
+  private static void requireUntorn(Sessions sessions, Slot slot, Bookmark copy)
+      throws SQLException {
     try {
-      new CatalogWatch(slot.connection, slot.name, copy).check();
+      new CatalogWatch(sessions, slot.name, copy).check();
     } catch (CannotFollow stop) {
       throw new SQLException(
           "the schema changed during the copy, which starts again", "40001", stop);

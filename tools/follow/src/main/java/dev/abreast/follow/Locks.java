@@ -3,7 +3,6 @@ package dev.abreast.follow;
 import dev.abreast.follow.Catalog.Relation;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,13 +27,24 @@ final class Locks {
   /**
    * For how many milliseconds no session will look for a deadlock. One that begins to wait now has
    * its whole timeout left. On a busy server, a look may come late.
+   *
+   * <p>A session that the follower doesn't block yet may be behind it by the time of its look, so
+   * it counts. But one of another database counts only while some wait spans two databases, since a
+   * deadlock with the follower would take two such waits.
    */
   private static final String QUIET_MILLIS =
       """
+      WITH locks AS MATERIALIZED (
+        SELECT l.*, datid FROM pg_locks l LEFT JOIN pg_stat_get_activity(NULL) USING (pid)),
+      spanning AS (
+        SELECT FROM locks WHERE coalesce(database, 0) = 0
+        GROUP BY locktype, relation, page, tuple, virtualxid, transactionid::text, classid, objid
+        HAVING NOT bool_and(granted) AND count(DISTINCT datid) > 1)
       SELECT greatest(1, least(0.5 * timeout, (
         SELECT min(0.8 * timeout - waited)
-        FROM pg_locks, LATERAL (SELECT 1000 * extract(epoch FROM clock_timestamp() - waitstart)) w(waited)
-        WHERE NOT granted AND waited < 1.5 * timeout)))::int::text
+        FROM locks, LATERAL (SELECT 1000 * extract(epoch FROM clock_timestamp() - waitstart)) w(waited)
+        WHERE NOT granted AND waited < 1.5 * timeout AND (EXISTS (TABLE spanning) OR
+          (datid <> (SELECT oid FROM pg_database WHERE datname = current_database())) IS NOT TRUE))))::int::text
       FROM (SELECT setting::int FROM pg_settings WHERE name = 'deadlock_timeout') s(timeout)\
       """;
 
@@ -57,12 +67,25 @@ final class Locks {
       """;
 
   private static final String NOT_AVAILABLE = "55P03";
+  private static final String CANCELLED = "57014";
   private static final Set<String> NO_SUCH_TABLE = Set.of("42P01", "3F000");
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   /** A statement that is run. */
   interface Attempt<T> {
     T run() throws SQLException;
+  }
+
+  /** A table or a partition, which is locked with any partitions that it has. */
+  record Target(long oid, String name, boolean isPartitioned) {
+    static Target of(Relation table) {
+      return new Target(table.oid(), table.name(), table.isPartitioned());
+    }
+
+    /** Its name in a statement that leaves out the tables that inherit from it. */
+    String withPartitions() {
+      return (isPartitioned ? "" : "ONLY ") + name;
+    }
   }
 
   /** Steps go in this order. */
@@ -89,7 +112,10 @@ final class Locks {
 
   private Locks() {}
 
-  /** Repeats a statement that met a lock, unless that has ended a longer transaction. */
+  /**
+   * Repeats a statement that met a lock, unless that has ended a longer transaction. It is for the
+   * catalog. A query of a table might wait at each of its partitions, and is for {@link Lookups}.
+   */
   static <T> T retrying(Connection connection, Attempt<T> attempt) throws SQLException {
     boolean hasWaited = false;
     try {
@@ -117,8 +143,8 @@ final class Locks {
 
   /** Even this can meet a lock, on the catalog. */
   private static void trySetting(Connection connection, String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+    try {
+      Postgres.executeOnce(connection, sql);
     } catch (SQLException e) {
       if (!isBusy(e)) {
         throw e;
@@ -142,6 +168,17 @@ final class Locks {
   static void beginReading(
       Connection connection, Connection other, String snapshot, Collection<Relation> tables)
       throws SQLException {
+    begin(connection, other, snapshot, tables.stream().map(Target::of).toList());
+  }
+
+  static void beginReading(Connection connection, Connection other, Target target)
+      throws SQLException {
+    begin(connection, other, "", List.of(target));
+  }
+
+  private static void begin(
+      Connection connection, Connection other, String snapshot, List<Target> tables)
+      throws SQLException {
     String begin =
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;"
             + (snapshot.isEmpty() ? "" : "SET TRANSACTION SNAPSHOT '%s';".formatted(snapshot));
@@ -163,10 +200,9 @@ final class Locks {
     }
   }
 
-  private static List<Step> steps(Connection other, Collection<Relation> tables)
-      throws SQLException {
+  private static List<Step> steps(Connection other, List<Target> tables) throws SQLException {
     List<Step> steps = new ArrayList<>();
-    for (Relation relation : tables) {
+    for (Target relation : tables) {
       steps.add(new Step(Scope.TABLE, "ONLY " + relation.name()));
       if (relation.isPartitioned()) {
         for (String partition : Postgres.texts(other, PARTITIONS, relation.oid())) {
@@ -174,7 +210,7 @@ final class Locks {
         }
         steps.add(new Step(Scope.ALL_PARTITIONS, relation.name()));
       }
-      steps.add(new Step(Scope.INDEXES, Slot.only(relation)));
+      steps.add(new Step(Scope.INDEXES, relation.withPartitions()));
     }
     steps.sort(Comparator.comparing(Step::scope));
     return steps;
@@ -202,17 +238,21 @@ final class Locks {
    *     be
    */
   private static boolean tryStep(Connection connection, Step step, int millis) throws SQLException {
+    // The timeout for locks begins anew at each, so it doesn't bound a step that takes several.
+    int inAll = step.takesOneLock() || millis == 1 ? 0 : millis;
     try {
       Postgres.execute(
           connection,
-          "SAVEPOINT step; SET LOCAL lock_timeout = %d; %s; RELEASE step"
-              .formatted(millis, step.sql(millis != 1)));
+          """
+          SAVEPOINT step; SET LOCAL lock_timeout = %d; SET LOCAL statement_timeout = %d; %s;
+          SET LOCAL statement_timeout = 0; RELEASE step\
+          """
+              .formatted(millis, inAll, step.sql(millis != 1)));
       return true;
     } catch (SQLException e) {
-      boolean isGone =
-          step.scope() == Scope.PARTITION
-              && NO_SUCH_TABLE.contains(String.valueOf(e.getSQLState()));
-      if (!isGone && !isBusy(e)) {
+      boolean isGone = step.scope() == Scope.PARTITION && isGone(e);
+      boolean isLate = inAll > 0 && CANCELLED.equals(e.getSQLState());
+      if (!isGone && !isLate && !isBusy(e)) {
         throw e;
       }
       Postgres.execute(connection, "ROLLBACK TO step; RELEASE step");
@@ -220,7 +260,12 @@ final class Locks {
     }
   }
 
-  private static boolean isBusy(SQLException failure) {
+  /** Whether a statement named a table that has been dropped or renamed. */
+  static boolean isGone(SQLException failure) {
+    return NO_SUCH_TABLE.contains(String.valueOf(failure.getSQLState()));
+  }
+
+  static boolean isBusy(SQLException failure) {
     return NOT_AVAILABLE.equals(failure.getSQLState());
   }
 }

@@ -6,7 +6,6 @@ import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +38,7 @@ final class OldEdges {
   private final Set<Object> deleted;
   private final Set<Table> truncated;
   private final Supplier<GraphReader> before;
-  private final Connection database;
+  private final Lookups database;
 
   /** The keys of the rows that each table had before, of those in the batch. */
   private final Map<Table, List<Object>> oldKeys = new HashMap<>();
@@ -52,7 +51,7 @@ final class OldEdges {
       Set<Object> deleted,
       Set<Table> truncated,
       Supplier<GraphReader> before,
-      Connection database) {
+      Lookups database) {
     this.rows = rows;
     this.deleted = deleted;
     this.truncated = truncated;
@@ -170,25 +169,20 @@ final class OldEdges {
     hasAskedDatabase = true;
     Map<Integer, String> wanted = Table.texts(table.start, edge.from());
     wanted.putAll(Table.texts(reference.to(), edge.to()));
-    List<EdgeId> found = new ArrayList<>();
     try {
-      Rows.readMatching(
-          database,
-          table,
-          wanted,
-          row -> {
-            if (edge.from().equals(table.vertex(table.start, row))
-                && edge.to().equals(table.vertex(reference.to(), row))) {
-              found.add(edge);
-            }
-          });
+      for (var row : database.inTable(table.relation, open -> Rows.matching(open, table, wanted))) {
+        if (edge.from().equals(table.vertex(table.start, row))
+            && edge.to().equals(table.vertex(reference.to(), row))) {
+          return true;
+        }
+      }
     } catch (SQLException e) {
       // An id that is no value of the key's type names no row.
       if (!String.valueOf(e.getSQLState()).startsWith("22")) {
         throw e;
       }
     }
-    return !found.isEmpty();
+    return false;
   }
 
   private List<Object> oldKeysOf(Table table) {

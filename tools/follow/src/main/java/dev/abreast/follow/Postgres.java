@@ -98,12 +98,24 @@ public final class Postgres {
   }
 
   static void execute(Connection connection, String sql) throws SQLException {
+    Locks.retrying(connection, () -> executeOnce(connection, sql));
+  }
+
+  /** It fails if it meets a lock. */
+  static boolean executeOnce(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      Locks.retrying(connection, () -> statement.execute(sql));
+      return statement.execute(sql);
     }
   }
 
   static <T> List<T> query(
+      Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return Locks.retrying(connection, () -> queryOnce(connection, sql, reader, parameters));
+  }
+
+  /** It fails if it meets a lock. */
+  static <T> List<T> queryOnce(
       Connection connection, String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -111,7 +123,7 @@ public final class Postgres {
         statement.setObject(i + 1, parameters[i]);
       }
       List<T> rows = new ArrayList<>();
-      try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
+      try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
           rows.add(reader.read(result));
         }

@@ -7,6 +7,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,18 +44,16 @@ final class Rows {
     }
   }
 
-  /** Reads the rows that have these texts at these places. */
-  static void readMatching(
-      Connection connection,
-      Table table,
-      Map<Integer, String> texts,
-      Consumer<@Nullable Object[]> out)
-      throws SQLException {
+  /** The rows that have these texts at these places. */
+  static List<@Nullable Object[]> matching(
+      Connection connection, Table table, Map<Integer, String> texts) throws SQLException {
     List<String> conditions =
         texts.keySet().stream()
             .map(place -> Postgres.quoted(table.columns.get(place).name()) + " = ?")
             .toList();
-    read(connection, table, conditions, List.copyOf(texts.values()), out);
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    read(connection, table, conditions, List.copyOf(texts.values()), rows::add);
+    return rows;
   }
 
   private static void read(
@@ -73,7 +72,7 @@ final class Rows {
       for (int i = 0; i < parameters.size(); i++) {
         statement.setObject(i + 1, parameters.get(i), Types.OTHER);
       }
-      try (ResultSet result = Locks.retrying(connection, statement::executeQuery)) {
+      try (ResultSet result = statement.executeQuery()) {
         long widest = 1;
         int size = 1;
         int unread = size;

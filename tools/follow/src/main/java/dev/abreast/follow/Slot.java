@@ -31,8 +31,12 @@ final class Slot {
           WHERE relreplident = 'f' AND coalesce(pg_partition_root(c.oid), c.oid) = r.prrelid))\
       """;
 
+  private static final String DRAFT_THAT_MAY_BE_DROPPED =
+      "SELECT 1 FROM pg_publication WHERE quote_ident(pubname) = ? AND pg_has_role(pubowner, 'USAGE')";
+
   final String name;
   final Connection connection;
+  private volatile boolean mayHaveDraft = true;
 
   Slot(String name, Connection connection) {
     this.name = name;
@@ -98,12 +102,13 @@ final class Slot {
     if (!Set.copyOf(texts(connection, PUBLISHED, name)).equals(Set.copyOf(names))) {
       String with =
           connection.getMetaData().getDatabaseMajorVersion() >= PUBLISHES_GENERATED_VERSION
-              ? "WITH (publish_generated_columns = stored)"
+              ? ", publish_generated_columns = stored"
               : "";
       String draft = draft();
       Postgres.execute(
           connection,
-          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s %2$s".formatted(draft, with));
+          "DROP PUBLICATION IF EXISTS %1$s; CREATE PUBLICATION %1$s WITH (publish = ''%2$s)"
+              .formatted(draft, with));
       try {
         for (Table table : tables) {
           Locks.runInTurn(
@@ -112,7 +117,11 @@ final class Slot {
         }
         Postgres.execute(
             connection,
-            "DROP PUBLICATION IF EXISTS %1$s; ALTER PUBLICATION %2$s RENAME TO %1$s"
+            """
+            DROP PUBLICATION IF EXISTS %1$s;
+            ALTER PUBLICATION %2$s SET (publish = 'insert, update, delete, truncate');
+            ALTER PUBLICATION %2$s RENAME TO %1$s\
+            """
                 .formatted(name, draft));
       } catch (SQLException e) {
         if (!connection.isClosed()) {
@@ -125,15 +134,31 @@ final class Slot {
 
   /**
    * The name of a publication that is being made. It takes in one table at a time, so that no lock
-   * is held while another is awaited, and replaces the real one only once it is whole.
+   * is held while another is awaited, and replaces the real one only once it is whole. Until then
+   * it publishes nothing, so one that is left behind makes PostgreSQL refuse no update.
    */
   private String draft() {
     return Postgres.quoted("abreast draft " + UUID.nameUUIDFromBytes(name.getBytes(UTF_8)));
   }
 
+  /**
+   * Drops the draft that an interrupted {@link #publish} left, unless it is locked. The session
+   * that made it may outlive its follower for as long as it waits for a table.
+   */
+  void tryDropDraft() {
+    try {
+      if (mayHaveDraft && !texts(connection, DRAFT_THAT_MAY_BE_DROPPED, draft()).isEmpty()) {
+        Postgres.executeOnce(connection, "DROP PUBLICATION IF EXISTS " + draft());
+      }
+      mayHaveDraft = false;
+    } catch (SQLException e) {
+      mayHaveDraft = Postgres.isTransient(e); // Following needs no draft to be gone.
+    }
+  }
+
   /** A table with its partitions, but without the tables that inherit from it. */
   static String only(Relation table) {
-    return (table.isPartitioned() ? "" : "ONLY ") + table.name();
+    return Locks.Target.of(table).withPartitions();
   }
 
   void dropSlot() throws SQLException {

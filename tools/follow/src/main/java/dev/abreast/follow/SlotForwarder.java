@@ -37,6 +37,7 @@ final class SlotForwarder {
    */
   private record Reach(long lsn, String doubt, boolean mayPass) {}
 
+  private final Lookups lookups;
   private final Slot slot;
   private final SlotStream stream;
   private final Decoder decoder;
@@ -51,6 +52,7 @@ final class SlotForwarder {
   private @Nullable Reach reach;
 
   SlotForwarder(
+      Lookups lookups,
       Slot slot,
       SlotStream stream,
       Decoder decoder,
@@ -59,6 +61,7 @@ final class SlotForwarder {
       Pace pace,
       GraphReader graph,
       Collection<Table> tables) {
+    this.lookups = lookups;
     this.slot = slot;
     this.stream = stream;
     this.decoder = decoder;
@@ -146,7 +149,7 @@ final class SlotForwarder {
               left == Departures.Finding.DURING_MIGRATION);
           continue;
         }
-        OldEdges.Outdated outdated = batch.outdatedEdges(slot.connection);
+        OldEdges.Outdated outdated = batch.outdatedEdges(lookups);
         if (outdated.isForPresent() && reach == null) {
           reachPresent("a deleted row had an edge that a foreign key may have needed since", false);
           continue;

@@ -71,7 +71,7 @@ final class Streams {
   }
 
   private void read(Bookmark bookmark, Runnable onReady) throws SQLException, InterruptedException {
-    CatalogWatch watch = new CatalogWatch(sessions.main, slot.name, bookmark);
+    CatalogWatch watch = new CatalogWatch(sessions, slot.name, bookmark);
     MappingResolver schema =
         new MappingResolver(bookmark.mapping(), Catalog.read(sessions.main), notes);
     if (slot.confirmedLsn() == null) {
@@ -103,7 +103,15 @@ final class Streams {
       }
       var forwarder =
           new SlotForwarder(
-              slot, stream, decoder, watch, sender, pace, graph, schema.tables.values());
+              new Lookups(sessions),
+              slot,
+              stream,
+              decoder,
+              watch,
+              sender,
+              pace,
+              graph,
+              schema.tables.values());
       forwarder.verify();
       if (!isReady) {
         isReady = true;

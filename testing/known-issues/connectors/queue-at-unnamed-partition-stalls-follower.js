@@ -1,13 +1,15 @@
-// Four workers take turns with LOCK TABLE at one partition, for 300 ms each, and it is vacuumed in full once. The running follower holds no lock, but
-// asks for a row of it with waits of half of deadlock_timeout, so its turn never comes. It applies nothing more, of any table, and says nothing.
-// Good: it waits for its turn, as docs/postgres.md says. The control holds each lock for 15 ms.
+// Four workers take turns with LOCK TABLE at one partition, for 300 ms each, and it is vacuumed in full once. The follower's user may read it only through its table,
+// so the follower holds that table's lock as it waits, for half of deadlock_timeout, and its turn never comes. It applies nothing more, of any table, and says nothing.
+// Good: it gets its turn. The control holds each lock for 15 ms.
 // Depends on timing.
 const { run, setUp, follow, log, sleep, E, CONTROL } = require("../lib/postgres");
 run(async () => {
   const { pg, drain } =
     await setUp(`CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
-    CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1)`);
-  const f = await follow(pg.url).ready();
+    CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1);
+    CREATE ROLE app LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO app;
+    ALTER TABLE trips OWNER TO app; ALTER TABLE mark OWNER TO app`);
+  const f = await follow(pg.url.replace("postgres@", "app@")).ready();
   for (let i = 0; i < 4; i++)
     (async () => {
       const worker = await pg.session();
