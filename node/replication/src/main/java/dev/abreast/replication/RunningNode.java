@@ -13,6 +13,7 @@ import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.FormerVoterMark;
 import dev.abreast.replication.storage.Strikes;
@@ -378,6 +379,7 @@ final class RunningNode implements Replication {
         Math.min(machine.maxMemory() / 8, MAX_RING_BYTES),
         Math.max(machine.maxMemory() / 8, 2L * Limits.REQUEST_BYTES),
         Math.min(machine.availableProcessors(), 3),
-        machine.availableProcessors() == 1 ? ONE_CORE_BATCH_GAP_NANOS : 0);
+        machine.availableProcessors() == 1 ? ONE_CORE_BATCH_GAP_NANOS : 0,
+        CommitRoom.OF_THIS_PROCESS.pendingBytes());
   }
 }

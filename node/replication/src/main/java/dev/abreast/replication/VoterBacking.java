@@ -13,6 +13,7 @@ import dev.abreast.replication.feed.VoterFeed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Fatal;
 import dev.abreast.replication.peer.PeerNetwork;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.DivergedException;
 import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
@@ -53,7 +54,8 @@ final class VoterBacking implements Backing, Consensus {
             folder,
             config.security(),
             config.clockMillis(),
-            CheckpointSchedule.LEAST_LOG_BYTES);
+            CheckpointSchedule.LEAST_LOG_BYTES,
+            CommitRoom.OF_THIS_PROCESS);
     voter = Voter.start(raft, config.graphOptions(), new Events(host));
   }
 

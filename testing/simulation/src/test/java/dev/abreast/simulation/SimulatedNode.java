@@ -148,7 +148,8 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
             cluster.settings.ringBytes(),
             Long.MAX_VALUE,
             1,
-            batchGapNanos);
+            batchGapNanos,
+            64L << 20);
     return cluster.voters.contains(address)
         ? new VoterFeed(
             process,

@@ -16,6 +16,7 @@ import java.util.List;
  * @param copies the most checkpoints that the node streams at once
  * @param batchGapNanos the least time between batches of blocks that a replica asks of its parent.
  *     A block that comes after a longer pause is not held.
+ * @param pendingBytes with this much waiting for the leader, further commits are refused
  */
 public record FeedOptions(
     String name,
@@ -27,7 +28,8 @@ public record FeedOptions(
     long ringBytes,
     long blockBytes,
     int copies,
-    long batchGapNanos) {
+    long batchGapNanos,
+    long pendingBytes) {
   /** With three voters, 12 replicas fit at depth 1, 132 within depth 2, and 1,332 within 3. */
   public static final int VOTER_FAN_OUT = 4;
 

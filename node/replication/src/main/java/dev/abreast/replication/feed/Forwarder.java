@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * commit overtakes another that goes on to succeed.
  */
 final class Forwarder {
-  /** Past either bound, queued and in flight together, commits get {@code overloaded}. */
+  /**
+   * Past this or {@link #maxPendingBytes}, queued and in flight together, commits get {@code
+   * overloaded}.
+   */
   static final int MAX_PENDING_COMMITS = 1 << 16;
-
-  static final long MAX_PENDING_BYTES = 64L << 20;
 
   /** A flight stays whole in one log entry, and consoles see nothing of an entry until its end. */
   private static final long FLIGHT_BYTES = 128 << 10;
@@ -60,6 +61,7 @@ final class Forwarder {
   private record Flight(List<Batch> batches, long sentNanos) {}
 
   private final Environment environment;
+  private final long maxPendingBytes;
   private final RateLimitedAction pacer;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
@@ -72,14 +74,15 @@ final class Forwarder {
   private long refused;
   private long unknown;
 
-  Forwarder(Environment environment) {
+  Forwarder(Environment environment, long maxPendingBytes) {
+    this.maxPendingBytes = maxPendingBytes;
     this.environment = environment;
     pacer = new RateLimitedAction(environment, this::flush);
     routeChangedNanos = environment.nanoTime();
   }
 
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
-    if (pendingCommits >= MAX_PENDING_COMMITS || pendingBytes >= MAX_PENDING_BYTES) {
+    if (pendingCommits >= MAX_PENDING_COMMITS || pendingBytes >= maxPendingBytes) {
       refused += commits.size();
       answer.accept(Collections.nCopies(commits.size(), OVERLOADED));
       return;

@@ -46,6 +46,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private final Predicate<LogPosition> isOutdated;
   private final JraftOverrides overrides;
   private final ChangeGate gate;
+  private final AppendWindow window;
   private final ElectionTimeout timeout = new ElectionTimeout();
   private final Object heartbeatAnswers = new Object();
 
@@ -73,6 +74,7 @@ final class Exchange implements RpcPlugin.Outbox {
     this.overrides = overrides;
     this.applied = applied;
     gate = new ChangeGate(self, disk, transport, overrides::membership);
+    window = new AppendWindow(parts.config().room().appendBytes());
   }
 
   /** To be called before JRaft starts. */
@@ -82,6 +84,10 @@ final class Exchange implements RpcPlugin.Outbox {
 
   ElectionTimeout timeout() {
     return timeout;
+  }
+
+  AppendWindow window() {
+    return window;
   }
 
   /**
@@ -121,12 +127,7 @@ final class Exchange implements RpcPlugin.Outbox {
         return;
       }
       case AppendEntriesRequest append when append.hasData() || append.getEntriesCount() > 0 -> {
-        timeout.note(append);
-        if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {
-          // This answer may commit an entry, and what follows it is in memory: spare it a hop.
-          onAnswer = answer -> callback.complete(answer, null);
-        }
-        gate.send(to, append, timeoutMillis, onAnswer);
+        sendEntries(to, append, timeoutMillis, callback);
         return;
       }
       // A heartbeat. JRaft would discard a slow answer, though it proves the follower is there.
@@ -146,6 +147,18 @@ final class Exchange implements RpcPlugin.Outbox {
       default -> {}
     }
     transport.call(to, channel, request, timeoutMillis, onAnswer);
+  }
+
+  private void sendEntries(
+      Address to, AppendEntriesRequest append, long timeoutMillis, InvokeCallback callback) {
+    timeout.note(append);
+    InvokeCallback charged = window.charge(append.getData().size(), callback);
+    Consumer<Object> onAnswer = answer -> workers.execute(() -> charged.complete(answer, null));
+    if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {
+      // This answer may commit an entry, and what follows it is in memory: spare it a hop.
+      onAnswer = answer -> charged.complete(answer, null);
+    }
+    gate.send(to, append, timeoutMillis, onAnswer);
   }
 
   /** Serves a request on the transport's thread, which keeps appends in order. */

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>{@link TimerPlugin} and {@link RpcPlugin} use JRaft's own extension points, and forge nothing.
+ * {@link AppendWindow} varies one of its settings by who asks.
  */
 final class JraftOverrides {
   /**

@@ -20,7 +20,7 @@ final class JraftSettings {
 
   private JraftSettings() {}
 
-  static void apply(NodeOptions options, ExecutorService workers) {
+  static void apply(NodeOptions options, ExecutorService workers, CommitRoom room) {
     options.setDisableCli(true);
     options.setTimerPoolSize(1);
     options.setRpcProcessorThreadPoolSize(1);
@@ -37,9 +37,9 @@ final class JraftSettings {
     RaftOptions raft = options.getRaftOptions();
     raft.setMaxElectionDelayMs(300);
     raft.setDisruptorBufferSize(4096);
-    // Each may be one commit of the largest size, held in memory until the follower answers.
+    // Each is held in memory until the follower answers, so AppendWindow bounds their bytes too.
     raft.setMaxReplicatorInflightMsgs(8);
     // A follower with this much to flush or apply takes no more, except as JraftOverrides says.
-    raft.setMaxLogsInMemoryBytes(96 << 20);
+    raft.setMaxLogsInMemoryBytes(room.backlogBytes());
   }
 }

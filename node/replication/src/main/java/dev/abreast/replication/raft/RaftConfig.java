@@ -26,8 +26,9 @@ public record RaftConfig(
     DataFolder folder,
     PeerSecurity security,
     LongSupplier clockMillis,
-    long checkpointLogBytes) {
-  /** With the system's clock, and the usual distance between checkpoints. */
+    long checkpointLogBytes,
+    CommitRoom room) {
+  /** With the system's clock, this process's heap, and the usual distance between checkpoints. */
   public RaftConfig(
       Address self,
       Address listen,
@@ -42,7 +43,8 @@ public record RaftConfig(
         folder,
         security,
         System::currentTimeMillis,
-        CheckpointSchedule.LEAST_LOG_BYTES);
+        CheckpointSchedule.LEAST_LOG_BYTES,
+        CommitRoom.OF_THIS_PROCESS);
   }
 
   /** Each list that may name the present voters. */

@@ -12,7 +12,10 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.ZeroByteStringHelper;
 import dev.abreast.replication.peer.Address;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -33,6 +36,9 @@ final class RaftMessages {
   static final Object KEEP_ALIVE = LogPosition.NONE;
 
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
+
+  /** Longer entries are sent from JRaft's own buffer. It never uses one of that size again. */
+  private static final int SHARED_BYTES = 4 << 20;
 
   /** A kind is a place in this list, so add only at its end. */
   private static final List<Form<?>> FORMS =
@@ -192,12 +198,18 @@ final class RaftMessages {
         .build();
   }
 
+  /** Returns the parts that make up the message when they are joined. */
   static byte[][] encode(Frame frame) {
     for (int kind = 0; kind < FORMS.size(); kind++) {
       if (FORMS.get(kind).type().isInstance(frame.message())) {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         header.put((byte) kind).putLong(frame.call()).putLong(frame.clockMillis());
-        return new byte[][] {header.array(), FORMS.get(kind).encode(frame.message())};
+        return frame.message() instanceof AppendEntriesRequest append
+                && append.getData().size() > SHARED_BYTES
+            ? new byte[][] {
+              header.array(), upToData(append), ZeroByteStringHelper.getByteArray(append.getData())
+            }
+            : new byte[][] {header.array(), FORMS.get(kind).encode(frame.message())};
       }
     }
     throw new IllegalArgumentException("voters don't exchange a " + frame.message().getClass());
@@ -214,6 +226,21 @@ final class RaftMessages {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** An append's encoding without the bytes of its entries, which are its last field. */
+  private static byte[] upToData(AppendEntriesRequest append) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    CodedOutputStream out = CodedOutputStream.newInstance(bytes);
+    try {
+      append.toBuilder().clearData().build().writeTo(out);
+      out.writeTag(AppendEntriesRequest.DATA_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      out.writeUInt32NoTag(append.getData().size());
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   private static Form<Message> protobuf(Message prototype) {

@@ -45,6 +45,7 @@ final class RunningRaft {
   private final ExecutorService workers;
   private final Consumer<Throwable> onFatal;
   private final List<Address> firstVoters;
+  private final CommitRoom room;
   private final NodeImpl node;
   private final JraftOverrides overrides;
   private final Exchange exchange;
@@ -92,6 +93,7 @@ final class RunningRaft {
     onFatal = parts.onFatal();
     this.firstVoters = firstVoters;
     voters = firstVoters;
+    room = parts.config().room();
     node = new NodeImpl(Exchange.GROUP, Peers.id(self));
     snapshots = new Snapshots(self, disk, firstVoters, transport);
     schedule =
@@ -112,7 +114,8 @@ final class RunningRaft {
     exchange.start();
     NodeOptions options =
         new RpcPlugin.Options(exchange, exchange.timeout(), changes::catchUpMargin);
-    JraftSettings.apply(options, workers);
+    options.setRaftOptions(exchange.window());
+    JraftSettings.apply(options, workers, room);
     options.setFsm(applier);
     options.setInitialConf(new Configuration(Peers.ids(firstVoters)));
     options.setServiceFactory(new Stores(self, disk, snapshots, exchange::mayStand, onFatal));

@@ -86,7 +86,11 @@ final class Transport implements AutoCloseable {
     long number = calls.incrementAndGet();
     byte[][] message = encode(number, request);
     long deadlineNanos = System.nanoTime() + MILLISECONDS.toNanos(timeoutMillis);
-    Call call = new Call(deadlineNanos, message[1].length, onAnswer);
+    int bytes = 0;
+    for (int part = 1; part < message.length; part++) {
+      bytes += message[part].length;
+    }
+    Call call = new Call(deadlineNanos, bytes, onAnswer);
     dialler(to, channel).send(message, number, call, request instanceof RaftMessages.Deposit);
   }
 

@@ -7,6 +7,7 @@ import dev.abreast.graph.Verdicts;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -22,10 +23,8 @@ import java.util.function.Consumer;
  * waits for nothing. Any thread may call it.
  */
 final class Batcher {
-  /** Past either bound, commits are refused as {@code overloaded}. */
+  /** Past this or {@link CommitRoom#backlogBytes}, commits are refused as {@code overloaded}. */
   static final int MAX_QUEUED_COMMITS = 100_000;
-
-  static final int MAX_QUEUED_BYTES = 96 << 20;
 
   /** An entry is published whole, so a long one would hold up the revisions at its start. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
@@ -54,12 +53,14 @@ final class Batcher {
   private final StampRules rules;
   private final int maxEntriesInFlight;
   private final int maxDistantEntries;
+  private final CommitRoom room;
   private final Queue<Submission> queue = new ArrayDeque<>();
   private int queuedCommits;
   private long queuedBytes;
   private long overloadedCommits;
   private int entriesInFlight;
   private long bytesInFlight;
+  private long unappliedBytes;
   private long lastEntryNanos = System.nanoTime();
   private boolean lastEntryHadOne = true;
   private boolean timerSet;
@@ -98,18 +99,21 @@ final class Batcher {
         next += submission.commits().size();
         submission.done().accept(outcomes.subList(first, next));
       }
+      release(bytes);
     }
 
     @Override
     public void onFailed(Failure failure) {
       submissions.forEach(submission -> submission.fail(failure));
       leaveFlight(bytes);
+      release(bytes);
     }
   }
 
-  Batcher(RaftNode raft, StampRules rules, int maxEntriesInFlight) {
+  Batcher(RaftNode raft, StampRules rules, int maxEntriesInFlight, CommitRoom room) {
     this.raft = raft;
     this.rules = rules;
+    this.room = room;
     this.maxEntriesInFlight = maxEntriesInFlight;
     maxDistantEntries = DISTANT_FACTOR * maxEntriesInFlight;
   }
@@ -132,7 +136,7 @@ final class Batcher {
   }
 
   private synchronized boolean enqueue(Submission submission) {
-    if (queuedCommits >= MAX_QUEUED_COMMITS || queuedBytes >= MAX_QUEUED_BYTES) {
+    if (queuedCommits >= MAX_QUEUED_COMMITS || queuedBytes >= room.backlogBytes()) {
       overloadedCommits += submission.commits().size();
       return false;
     }
@@ -150,15 +154,33 @@ final class Batcher {
     flush();
   }
 
+  /** An entry has been applied, or has failed. */
+  private void release(long bytes) {
+    boolean wasFull;
+    synchronized (this) {
+      wasFull = isHeapFull();
+      unappliedBytes -= bytes;
+    }
+    if (wasFull) {
+      flush();
+    }
+  }
+
+  /** Sending an entry takes a copy for each follower, and applying it takes several more. */
+  private boolean isHeapFull() {
+    return unappliedBytes >= room.proposedBytes();
+  }
+
   /** Proposes under the lock, which keeps the order, and answers refusals outside it. */
   private void flush() {
     List<Submission> refused = new ArrayList<>();
     synchronized (this) {
-      while (!queue.isEmpty() && hasRoomInFlight() && isDue()) {
+      while (!queue.isEmpty() && hasRoomInFlight() && !isHeapFull() && isDue()) {
         Batch batch = takeBatch();
         if (raft.propose(batch.entry.encode(), batch)) {
           entriesInFlight++;
           bytesInFlight += batch.bytes;
+          unappliedBytes += batch.bytes;
         } else {
           refused.addAll(batch.submissions);
         }

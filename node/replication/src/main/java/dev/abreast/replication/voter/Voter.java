@@ -71,7 +71,8 @@ public final class Voter implements AutoCloseable {
     raft = new RaftNode(config, machine);
     rules = new StampRules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
-    batcher = new Batcher(raft, rules, Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1);
+    int entriesInFlight = Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1;
+    batcher = new Batcher(raft, rules, entriesInFlight, config.room());
     longGuards = new LongGuards(new OwnLog(listener));
   }
 

@@ -23,6 +23,7 @@ final class SimCluster implements AutoCloseable {
   long ringBytes = 1 << 20;
   int voterFanOut = FeedOptions.VOTER_FAN_OUT;
   long blockBytes = Long.MAX_VALUE;
+  long pendingBytes = 64L << 20;
   int replicaFanOut = FeedOptions.REPLICA_FAN_OUT;
 
   /** The voters that replicas are started with, or null for all of them. */
@@ -158,7 +159,8 @@ final class SimCluster implements AutoCloseable {
         ringBytes,
         blockBytes,
         1,
-        network.random.nextInt(2) * 4L * MILLISECOND);
+        network.random.nextInt(2) * 4L * MILLISECOND,
+        pendingBytes);
   }
 
   private static Address address(int number) {

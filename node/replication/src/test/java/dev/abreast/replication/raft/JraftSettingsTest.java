@@ -11,7 +11,7 @@ class JraftSettingsTest {
   @Test
   void theBufferOfALargeAppendIsNotKept() {
     try (var workers = Executors.newSingleThreadExecutor()) {
-      JraftSettings.apply(new NodeOptions(), workers);
+      JraftSettings.apply(new NodeOptions(), workers, CommitRoom.OF_THIS_PROCESS);
     }
     ByteBufferCollector.allocateByRecyclers(1 << 20).recycle();
     assertThat(ByteBufferCollector.allocateByRecyclers(100).capacity()).isEqualTo(100);

@@ -48,6 +48,7 @@ abstract class PlayedVotersTestBase {
   final List<Played> others = new ArrayList<>();
   DataFolder folder;
   final Machine machine = new Machine();
+  CommitRoom room = CommitRoom.OF_THIS_PROCESS;
   RaftNode node;
 
   record Asked(Object request, Consumer<Object> reply) {
@@ -286,7 +287,8 @@ abstract class PlayedVotersTestBase {
                 folder,
                 PeerSecurity.none(),
                 System::currentTimeMillis,
-                1L << 40),
+                1L << 40,
+                room),
             machine);
     node.start();
   }

@@ -19,6 +19,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
@@ -90,7 +91,8 @@ final class Voters implements AutoCloseable {
               folder,
               PeerSecurity.none(),
               () -> System.currentTimeMillis() + clockOffsetMillis,
-              checkpointLogBytes);
+              checkpointLogBytes,
+              CommitRoom.OF_THIS_PROCESS);
       voter = Voter.start(config, options, this);
       return this;
     }
