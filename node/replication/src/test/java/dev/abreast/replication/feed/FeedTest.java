@@ -6,6 +6,7 @@ import dev.abreast.graph.Head;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -184,6 +185,18 @@ class FeedTest {
     List<Outcome> answers = new ArrayList<>();
     replica.feed.submit(
         Collections.nCopies(Forwarder.MAX_PENDING_COMMITS, new byte[1]), answers::addAll);
+    assertThat(answers).isEmpty();
+    assertThat(cluster.clients.commit(replica).failedWith(ErrorCode.OVERLOADED)).isTrue();
+  }
+
+  @Test
+  void aSmallHeapHoldsFewerBytesOfCommitsButOneOfAnySize() {
+    cluster.pendingBytes = new CommitRoom(256 << 20).pendingBytes();
+    SimNode replica = settle(1).getFirst();
+    cluster.network.partition(Set.of(replica.address()), false);
+    List<Outcome> answers = new ArrayList<>();
+    replica.feed.submit(List.of(new byte[1]), answers::addAll);
+    replica.feed.submit(List.of(new byte[24 << 20]), answers::addAll);
     assertThat(answers).isEmpty();
     assertThat(cluster.clients.commit(replica).failedWith(ErrorCode.OVERLOADED)).isTrue();
   }

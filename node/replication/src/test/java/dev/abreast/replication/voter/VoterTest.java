@@ -7,13 +7,16 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +103,30 @@ class VoterTest extends VotersTestBase {
     voters.await("every answer", () -> accepted.get() + refused.get() == total);
     assertThat(leader.stats().overloadedCommits()).isEqualTo(refused.get());
     assertThat(voters.commit(1, 1)).isEqualTo(accepted.get() + 1);
+  }
+
+  @Test
+  void aSmallLeaderLogsLargeCommitsInTurnAndRefusesThoseThatDoNotFit() throws IOException {
+    voters.room = new CommitRoom(256 << 20);
+    voters.start(1);
+    Node leader = voters.leader();
+    long before = voters.commit(1, 1);
+    leader.holdApplying();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+
+    for (int i = 0; i < 10; i++) {
+      outcomes.add(Voters.submit(leader.voter, voters.nextCommit(8 << 20)));
+    }
+
+    // One is in the log, and the seventh in the queue fills its 52 MiB.
+    assertThat(leader.voter.stats().queuedCommits()).isEqualTo(7);
+    leader.resumeApplying();
+    for (int i = 0; i < 8; i++) {
+      assertThat(((Committed) outcomes.get(i).join()).revision()).isEqualTo(before + 1 + i);
+    }
+    assertThat(outcomes.subList(8, 10))
+        .allMatch(outcome -> ((Failure) outcome.join()).code() == ErrorCode.OVERLOADED);
+    assertThat(voters.commit(1, 1)).isEqualTo(before + 9);
   }
 
   @Test

@@ -52,6 +52,7 @@ final class Voters implements AutoCloseable {
 
   private final List<String> violations = new CopyOnWriteArrayList<>();
   long checkpointLogBytes = 64L << 20;
+  CommitRoom room = CommitRoom.OF_THIS_PROCESS;
   boolean keepsBlocks;
 
   /** One address and folder, which a voter may run on. */
@@ -92,7 +93,7 @@ final class Voters implements AutoCloseable {
               PeerSecurity.none(),
               () -> System.currentTimeMillis() + clockOffsetMillis,
               checkpointLogBytes,
-              CommitRoom.OF_THIS_PROCESS);
+              room);
       voter = Voter.start(config, options, this);
       return this;
     }
