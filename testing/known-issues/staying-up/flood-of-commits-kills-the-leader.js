@@ -1,7 +1,7 @@
 // Writers send large commits to every voter, faster than the cluster can log them, and the leader exits with OutOfMemoryError.
-// Its queues of commits and entries have fixed sizes, whatever its heap, and nothing counts the commits that other nodes pass on.
+// Its queues are bounded, but nothing counts the graph's buffers, or the commits that are still arriving from other nodes.
 // Good: commits wait or get `overloaded`, and every voter stays up. CONTROL=1 sends the same commits one at a time.
-// It also shows with VOTERS=3, with CORES=4 KB=8000 WRITERS=20, and with HEAP=256m KB=1000 WRITERS=100 VOTERS=3.
+// It sometimes shows with VOTERS=3. It has not shown with HEAP=640m or more.
 // Depends on timing.
 const { run, log, E, cluster, connect, sleep, now } = require("../lib/harness");
 
