@@ -57,6 +57,12 @@ export class SharedGroup {
    * @type {string[]}
    */
   #awaited = [];
+  /**
+   * The keys that had no rows when that group ended. They may never find room, so they come after
+   * the awaited ones.
+   * @type {Set<string>}
+   */
+  #postponed = new Set();
   #mostAdded = Infinity;
   /** Whether the node had no room for the last change, so the next adds nothing new, if it can do else. */
   #needsRoom = false;
@@ -147,11 +153,14 @@ export class SharedGroup {
     if (this.#snapshot.error) return;
     const wanted = this.#wanted();
     if (this.#awaited.length > 0) {
-      this.#awaited = [...wanted.keys()];
+      this.#awaited = [...wanted.keys()].filter((key) => !this.#postponed.has(key));
       if (this.#group?.state) this.#show(this.#group.state);
     }
+    if (this.#awaited.length === 0) this.#postponed.clear();
     const drop = [...this.#names].filter(([key]) => !wanted.has(key));
-    const missing = [...wanted].filter(([key]) => !this.#names.has(key));
+    const missing = [...wanted].filter(
+      ([key]) => !this.#names.has(key) && !this.#postponed.has(key),
+    );
     if (missing.length === 0) this.#mostAdded = Infinity;
     const shown = missing.filter(([key]) => this.#snapshot.results.has(key));
     const isSparing = this.#needsRoom && drop.length + shown.length > 0;
@@ -230,7 +239,11 @@ export class SharedGroup {
     const onError = (error) => {
       if (group !== this.#group) return;
       this.#forgetGroup();
-      this.#awaited = [...this.#snapshot.results.keys()];
+      const { results } = this.#snapshot;
+      if (hasState && this.#awaited.length === 0) {
+        this.#postponed = new Set([...this.#keysOfWants()].filter((key) => !results.has(key)));
+      }
+      this.#awaited = [...results.keys()];
       if (["closed", "refused"].includes(this.client.connection.status)) this.#update({ error });
       // An error that ends a working group doesn't say whose it is. Opening it again finds out.
       else if (hasState) this.#changeLater();
@@ -249,7 +262,7 @@ export class SharedGroup {
    */
   #awaitChange() {
     this.#retry = setTimeout(() => {
-      const wanted = new Set([...this.#wants].flatMap((want) => [...want.values()]));
+      const wanted = this.#keysOfWants();
       const lacksRoom = this.#group && WATCHES.get(this.#group)?.lacksRoom;
       if (!lacksRoom || [...this.#names.keys()].every((key) => wanted.has(key))) {
         return this.#awaitChange();
@@ -258,6 +271,10 @@ export class SharedGroup {
       this.#needsRoom = true;
       this.#schedule();
     }, RETRY_MS);
+  }
+
+  #keysOfWants() {
+    return new Set([...this.#wants].flatMap((want) => [...want.values()]));
   }
 
   /** @param {GroupState} state */

@@ -238,6 +238,20 @@ test("a group that starts over first takes back what it showed, without a panel 
   expect([await serve(), shown()]).toEqual([["modify"], ["1@5", "3@5"]]);
 });
 
+test("a group that ends first takes back what it showed, without a panel that waits", async () => {
+  await openOther();
+  await show(provided(panel(1)));
+  await serve();
+  await show(provided(panel(1), panel(3)));
+  socket.sent.length = 0;
+  await receive({ op: "error", id: group.id, request: "modify", code: "overloaded", message: "" });
+  await receive({ op: "error", id: group.id, code: "unsupported", message: "" });
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  await serve(1);
+  expect(shown()).toEqual(["1@4", "loading"]);
+  expect([await serve(), shown()]).toEqual([["modify"], ["1@5", "3@5"]]);
+});
+
 test("a group that is only slow does not start over", async () => {
   await show(provided(panel(1), panel(2)));
   await show(provided(panel(1)));

@@ -81,6 +81,11 @@ class FollowLinkTest extends WithDatabase {
         Thread.sleep(1000);
         Shell.await(() -> database.value(waiting).equals("t") || !follower.process().isAlive());
       }
+      if (locked.equals("ONLY trips")) {
+        // Here it holds no other lock, so it keeps its place in the queue.
+        String unbroken = waiting + " AND waitstart < now() - interval '1 second'";
+        Shell.await(() -> database.value(unbroken).equals("t") || !follower.process().isAlive());
+      }
     }
     expectFollowing(follower);
     assertThat(follower.err()).doesNotContain("lock timeout");
