@@ -1,4 +1,4 @@
-# A clock that was once ahead hides a lost history
+# A clock that was once ahead hid a lost history
 
 ## Who found it
 
@@ -14,12 +14,12 @@ Commit times never fall, so until the clock catches up all commits have one time
 
 ## Fix
 
-**None; it is still a known issue.** To try: keep the revision and digest at each start of a voter, or have a replica keep its files if its last commit's time is ahead of its source's clock.
+A replica [keeps its old files at every copy](clock-put-back-hides-a-lost-history.md), whatever the comparison says.
 
 ## Test
 
-`testing/known-issues/recovery/clock-once-ahead-hides-lost-commits.js` shows it.
+The tests of that fix. The script that showed the bug looked for `set-aside-1`. Changed to run `recover` on `before-copy-1`, it gets all 60 commits.
 
 ## Cost
 
-None.
+That of the same fix.

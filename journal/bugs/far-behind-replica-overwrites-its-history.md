@@ -25,7 +25,7 @@ Not built: a digest for every block grows by up to 1.4 GB a day. Keeping the old
 
 ## Test
 
-`DifferingNodeTest.aReplicaThatIsFarBehindKeepsItsFilesOnlyIfTheVoterHasLostItsCommits`, and in `DivergenceTest`,
+`DifferingNodeTest.aReplicaThatIsFarBehindSetsItsFilesAsideOnlyIfTheVoterHasLostItsCommits`, and in `DivergenceTest`,
 `aReplicaThatDiffersIsToldSoThoughItCouldNotTakeTheBlocks` and `noCopyIsGivenInPlaceOfCommitsThatTheSourceLacks`. All three failed without the fix. Also `PausesTest`.
 
 ## Cost
@@ -33,4 +33,4 @@ Not built: a digest for every block grows by up to 1.4 GB a day. Keeping the old
 A file of up to 64 KiB, written with each of a voter's checkpoints, and 24 bytes in a request that older nodes ignore. A node that is behind a replica gives it no copy.
 
 The check is not complete. It misses commits made at times at which the voter's clock, put back with it, stood again. Pauses don't travel with a checkpoint,
-so a voter that came later knows none of the earlier ones.
+so a voter that came later knows none of the earlier ones. So a replica now [keeps its old files at every copy](clock-put-back-hides-a-lost-history.md) after all.

@@ -28,4 +28,4 @@ Such a replica keeps a second set of files until they are deleted.
 
 A parent can check a replica's digest only at a revision that its ring of recent blocks still reaches. No node keeps older digests, and a
 digest says nothing of the ones before it. Setting the files aside at every copy would double the disk of each replica that was merely down.
-So `docs/failures.md` states the limit.
+That was the limit until a replica [kept its old files at every copy](clock-put-back-hides-a-lost-history.md).

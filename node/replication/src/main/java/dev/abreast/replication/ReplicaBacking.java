@@ -118,6 +118,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       if (copy == null) {
         copy = folder.checkpoints().begin(Objects.requireNonNull(clusterId), new byte[0]);
       }
+      folder.replaced().makeRoom(chunk.length);
       copy.write(ByteBuffer.wrap(chunk));
       copyBytes += chunk.length;
       network.execute(written);
@@ -139,7 +140,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       }
       // The old graph goes first, since a node need not have the memory for two.
       replace(new Graph(graphOptions), _ -> {});
-      files.replaceWith(Objects.requireNonNull(copy));
+      files.replaceWith(Objects.requireNonNull(copy), copyBytes);
       closeCopy();
       load();
     });

@@ -128,14 +128,20 @@ final class ReplicaFiles implements AutoCloseable {
     flushSoon();
   }
 
-  /** Waits for the writers, which is quick once the graph is closed, and swaps in a peer's copy. */
-  void replaceWith(CheckpointDraft copy) throws IOException {
-    batch = new ArrayList<>();
-    batchBytes = 0;
+  /**
+   * Waits for the writers, which is quick once the graph is closed, and swaps in a peer's copy. The
+   * old files are kept, since they may hold commits that the copy lacks.
+   */
+  void replaceWith(CheckpointDraft copy, long copyBytes) throws IOException {
+    append();
     checkpointWriter.awaitIdle();
+    write(logWriter, log::endSegment);
+    logWriter.awaitIdle();
+    folder.replaced().keep();
     copy.commit();
     write(logWriter, log::clear);
     logWriter.awaitIdle();
+    folder.replaced().trim(copyBytes);
   }
 
   @Override
@@ -197,6 +203,7 @@ final class ReplicaFiles implements AutoCloseable {
         () -> {
           boolean saved = false;
           try (state) {
+            folder.replaced().makeRoom(state.wholeBytes());
             schedule.save(clusterId, new byte[0], state, false);
             saved = true;
             write(logWriter, () -> log.deleteThrough(revision));

@@ -69,37 +69,12 @@ class DifferingNodeTest extends NodesTestBase {
     }
   }
 
-  /** The voter's last start leaves it no block from before its checkpoint. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aReplicaThatIsFarBehindKeepsItsFilesOnlyIfTheVoterHasLostItsCommits(boolean isPutBack)
+  void aReplicaThatIsFarBehindSetsItsFilesAsideOnlyIfTheVoterHasLostItsCommits(boolean isPutBack)
       throws Exception {
-    startVoters(1);
-    Address voter = voters.getFirst();
-    Address address = Ports.free();
-    awaitReady();
-    commit(nodes.get(voter), 3, 10);
-    stop(voter);
-    Path snapshot = folder.resolve("snapshot");
-    copy(data(voter), snapshot);
-    start(voter);
-    start(address);
-    awaitReady();
-    commit(nodes.get(voter), 5, 20);
-    awaitSameHistory();
-    stop(address);
-    stop(voter);
-    if (isPutBack) {
-      Files.move(data(voter), folder.resolve("lost"));
-      Files.move(snapshot, data(voter));
-    }
-    start(voter);
-    awaitReady();
-    while (files(voter, "checkpoints", ".checkpoint").isEmpty()) {
-      commit(nodes.get(voter), 10, 1 << 18);
-    }
-    stop(voter);
-    start(voter);
+    Address address = leaveAReplicaFarBehindAtRevision8(isPutBack);
+    start(voters.getFirst());
 
     Replication replica = start(address);
     await(() -> replica.mustRestart().isDone() || replica.ready());
@@ -114,6 +89,25 @@ class DifferingNodeTest extends NodesTestBase {
       try (DataFolder kept = DataFolder.open(aside)) {
         assertThat(NewCluster.recover(kept).revision()).isEqualTo(8);
       }
+    }
+  }
+
+  /**
+   * A voter of 0.5.0 or a new one has no pauses, and a wrong clock leaves none in the right place.
+   */
+  @Test
+  void aReplicaKeepsItsFilesThoughNothingShowsThatTheVoterHasLostItsCommits() throws Exception {
+    Address address = leaveAReplicaFarBehindAtRevision8(true);
+    Files.delete(data(voters.getFirst()).resolve("pauses"));
+    start(voters.getFirst());
+
+    start(address);
+    awaitSameHistory();
+
+    try (DataFolder kept = DataFolder.open(data(address).resolve("before-copy-1"))) {
+      NewCluster recovered = NewCluster.recover(kept);
+      assertThat(recovered.revision()).isEqualTo(8);
+      assertThat(recovered.leftOut()).isEmpty();
     }
   }
 
@@ -200,6 +194,36 @@ class DifferingNodeTest extends NodesTestBase {
     stop(address);
     start(address);
     awaitSameHistory();
+  }
+
+  /** Both end up stopped, and the voter will start with no block from before its checkpoint. */
+  private Address leaveAReplicaFarBehindAtRevision8(boolean isPutBack) throws Exception {
+    startVoters(1);
+    Address voter = voters.getFirst();
+    Address address = Ports.free();
+    awaitReady();
+    commit(nodes.get(voter), 3, 10);
+    stop(voter);
+    Path snapshot = folder.resolve("snapshot");
+    copy(data(voter), snapshot);
+    start(voter);
+    start(address);
+    awaitReady();
+    commit(nodes.get(voter), 5, 20);
+    awaitSameHistory();
+    stop(address);
+    stop(voter);
+    if (isPutBack) {
+      Files.move(data(voter), folder.resolve("lost"));
+      Files.move(snapshot, data(voter));
+    }
+    start(voter);
+    awaitReady();
+    while (files(voter, "checkpoints", ".checkpoint").isEmpty()) {
+      commit(nodes.get(voter), 10, 1 << 18);
+    }
+    stop(voter);
+    return address;
   }
 
   private Address startVotersOfWhichOneHasOtherRows() throws IOException {

@@ -86,6 +86,9 @@ final class RecoverCommand implements Callable<Integer> {
       for (Path kept : folder.keptBeforeRecovery()) {
         System.err.printf("abreast: %s has the files from before a recovery.%n", kept);
       }
+      for (Path kept : folder.replaced().list()) {
+        System.err.printf("abreast: %s has the files from before a copy of the graph.%n", kept);
+      }
       System.out.printf(
           "%s now starts cluster %s, at revision %d. Its last term was %d, and its last"
               + " confirmed commit is %s.%n"

@@ -15,6 +15,7 @@ import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.Checkpoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Queue;
@@ -176,7 +177,9 @@ final class CheckpointDownload extends SnapshotCopier {
           snapshots.keep(new Partial(offer, draft, next, System.nanoTime()));
           return refusal.getErrorMsg();
         }
-        draft.write(((GetFileResponse) answer).getData().asReadOnlyByteBuffer());
+        ByteBuffer bytes = ((GetFileResponse) answer).getData().asReadOnlyByteBuffer();
+        disk.folder().replaced().makeRoom(bytes.remaining());
+        draft.write(bytes);
       }
       draft.commit();
     } finally {

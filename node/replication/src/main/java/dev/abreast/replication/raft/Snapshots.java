@@ -66,6 +66,7 @@ final class Snapshots implements SnapshotStorage {
   void write(SnapshotMeta label, Capture state, CheckpointSchedule schedule) throws IOException {
     String clusterId = Objects.requireNonNull(disk.folder().clusterId());
     boolean repairs = damaged;
+    disk.folder().replaced().makeRoom(state.wholeBytes());
     disk.folder().pauses().save();
     schedule.save(clusterId, label.toByteArray(), state, repairs);
     disk.onCheckpoint(label);

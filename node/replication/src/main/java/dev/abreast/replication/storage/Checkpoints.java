@@ -192,6 +192,10 @@ public final class Checkpoints {
     return number;
   }
 
+  boolean isEmpty() throws IOException {
+    return Disk.list(folder, FINISHED).isEmpty();
+  }
+
   void onClosed() {
     openCheckpoints.decrementAndGet();
   }

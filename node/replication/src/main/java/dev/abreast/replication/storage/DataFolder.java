@@ -28,6 +28,8 @@ public final class DataFolder implements Closeable {
   /** An only voter has nobody to get its epoch back from, and with a lower one passes for old. */
   private static final List<String> EPOCH_FILES = List.of("epoch", "epoch-copy");
 
+  static final String LOCK = "lock";
+
   private static final String LINEAGE = "lineage";
   private static final String PAUSES = "pauses";
   private static final String RESTORING = "restoring";
@@ -42,6 +44,7 @@ public final class DataFolder implements Closeable {
   private final FileChannel lock;
   private final Checkpoints checkpoints;
   private final Pauses pauses;
+  private final ReplacedFiles replaced;
   private volatile @Nullable String clusterId;
   private volatile long epoch;
 
@@ -56,6 +59,7 @@ public final class DataFolder implements Closeable {
     clusterId = identity == null ? null : UTF_8.decode(identity).toString();
     epoch = readHighestEpoch();
     pauses = new Pauses(path.resolve(PAUSES));
+    replaced = new ReplacedFiles(this);
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -113,7 +117,7 @@ public final class DataFolder implements Closeable {
   }
 
   private static DataFolder lock(Path path, Step beforeReading) throws IOException {
-    FileChannel lock = FileChannel.open(Disk.createFolder(path).resolve("lock"), CREATE, WRITE);
+    FileChannel lock = FileChannel.open(Disk.createFolder(path).resolve(LOCK), CREATE, WRITE);
     try {
       if (lock.tryLock() != null) {
         beforeReading.run();
@@ -139,6 +143,10 @@ public final class DataFolder implements Closeable {
 
   public Pauses pauses() {
     return pauses;
+  }
+
+  public ReplacedFiles replaced() {
+    return replaced;
   }
 
   /** Where a recovery notes what it knew of the history that it has put into one checkpoint. */
@@ -268,23 +276,27 @@ public final class DataFolder implements Closeable {
     Disk.syncFolder(path);
   }
 
-  /**
-   * Gives the history, as it is now, a second home in a new folder inside this one. That is a data
-   * folder of its own, which stays as it is when this one's files are deleted or replaced.
-   */
+  /** Keeps the history, as it is now, in a new folder inside this one. */
   public synchronized void keepBeforeRecovery() throws IOException {
-    Path draft = path.resolve(BEFORE_RECOVERY + "draft");
+    int number = 1;
+    while (Files.exists(path.resolve(BEFORE_RECOVERY + number))) {
+      number++;
+    }
+    linkHistory(path.resolve(BEFORE_RECOVERY + "draft"), path.resolve(BEFORE_RECOVERY + number));
+  }
+
+  /**
+   * Gives the history a second home, which is called {@code draft} until it is whole. That is a
+   * data folder of its own, which stays as it is when this one's files are deleted or replaced.
+   */
+  synchronized void linkHistory(Path draft, Path home) throws IOException {
     Disk.deleteTree(draft);
     Disk.createFolder(draft);
     for (String name : Stream.concat(Stream.of("identity"), HISTORY.stream()).toList()) {
       Disk.linkTree(path.resolve(name), draft.resolve(name));
     }
     Disk.syncFolder(draft);
-    int number = 1;
-    while (Files.exists(path.resolve(BEFORE_RECOVERY + number))) {
-      number++;
-    }
-    Disk.rename(draft, path.resolve(BEFORE_RECOVERY + number));
+    Disk.rename(draft, home);
   }
 
   /** The folders that {@link #keepBeforeRecovery} has made. */
@@ -298,7 +310,7 @@ public final class DataFolder implements Closeable {
    */
   public void returnToOwner() throws IOException {
     Path root = path.toRealPath();
-    Path model = isRoots(root) ? root.resolve("lock") : root;
+    Path model = isRoots(root) ? root.resolve(LOCK) : root;
     if (new UnixSystem().getUid() != 0 || isRoots(model)) {
       return;
     }

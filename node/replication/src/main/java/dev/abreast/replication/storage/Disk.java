@@ -142,13 +142,13 @@ public final class Disk {
   }
 
   /**
-   * Gives a file, or each one in a folder, a second name, if it is there. Where the file system has
-   * no hard links, it makes a copy.
+   * Gives a file, or each finished one in a folder, a second name, if it is there. Where the file
+   * system has no hard links, it makes a copy.
    */
   static void linkTree(Path from, Path to) throws IOException {
     if (Files.isDirectory(from)) {
       createFolder(to);
-      for (Path file : list(from, ".*")) {
+      for (Path file : list(from, ".*(?<!\\.draft)")) {
         linkTree(file, to.resolve(file.getFileName()));
       }
       syncFolder(to);
