@@ -268,6 +268,14 @@ public final class DataFolder implements Closeable {
           "%s holds the data of cluster %s: restore into an empty folder"
               .formatted(path, clusterId));
     }
+    // Data can outlast the files that name its cluster.
+    for (String name : HISTORY) {
+      Path part = path.resolve(name);
+      if (Files.isDirectory(part)
+          && !Disk.list(part, "\\d+\\.(segment|blocks|checkpoint)").isEmpty()) {
+        throw new IOException(part + " holds a node's data: restore into an empty folder");
+      }
+    }
   }
 
   /** The folder holds all of the backup, or none of it. */

@@ -266,6 +266,42 @@ class RecoveryTest extends VotersTestBase {
     assertWhole(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "blocks", "checkpoints"})
+  void aRestoreRefusesDataThatNamesNoCluster(String subfolder) throws IOException {
+    if (subfolder.equals("raft")) {
+      node.start();
+      voters.commit(5, 10);
+      node.stop();
+      node.corrupt("identity", 20);
+    } else if (subfolder.equals("blocks")) {
+      store(follow(5));
+    } else {
+      follow(5);
+      try (DataFolder folder = DataFolder.open(node.path);
+          Capture state = replica.capture(false)) {
+        folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
+      }
+      node.corrupt(".checkpoint", 0);
+    }
+    List<Path> before = files(subfolder);
+
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.openForRestore(node.path).close())
+        .withMessageContaining("restore into an empty folder");
+
+    assertThat(files(subfolder)).isEqualTo(before);
+    assertThat(node.path.resolve("restoring")).doesNotExist();
+  }
+
+  @Test
+  void aRestoreTakesTheFolderOfAVoterThatHasOnlyWaited() throws IOException {
+    voters.add();
+    node.start().stop();
+
+    DataFolder.openForRestore(node.path).close();
+  }
+
   @Test
   void anEmptyFolderIsRefused() {
     assertThatIOException().isThrownBy(() -> recover(node.path)).withMessageContaining("no data");
