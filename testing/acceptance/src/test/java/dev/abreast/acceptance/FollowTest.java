@@ -90,11 +90,11 @@ class FollowTest extends WithDatabase {
         CREATE TABLE things (id int PRIMARY KEY, b bool, big int8, f float8, price money2,
           whole numeric(18), wide numeric, doc jsonb, tags text[], prices money2[], holes int[],
           none int[], d date, endless date, ts timestamp, tz timestamptz, t time, tt timetz, i interval,
-          raw bytea, twice int GENERATED ALWAYS AS (id * 2) STORED);
+          raw bytea, slots int2vector, twice int GENERATED ALWAYS AS (id * 2) STORED);
         INSERT INTO things VALUES (1, true, 9007199254740993, 0.1, 19.99, 999999999999999999, 1.0 / 3,
           '{"a": [1]}', ARRAY['x, "y"', 'NULL', 'ü\\', ''], '{1.50}', '{1,NULL}', '{}', '2027-01-05',
           'infinity', '2027-01-05 14:30:00.5', '2027-01-05 14:30+01', '14:30', '14:30+02',
-          '1 month -2 days 03:00:00.25', '\\x01ff')\
+          '1 month -2 days 03:00:00.25', '\\x01ff', '')\
         """);
     Program follower = follow().awaitOutput("Following");
     database.execute("UPDATE things SET id = 2");
@@ -112,7 +112,7 @@ class FollowTest extends WithDatabase {
 
     for (Object properties : List.of(copied, streamed)) {
       assertThat(Map.<Object, Object>copyOf((Map<?, ?>) properties))
-          .hasSize(20)
+          .hasSize(21)
           .containsEntry("b", true)
           .containsEntry("big", 9007199254740993L)
           .containsEntry("f", 0.1)
@@ -131,6 +131,7 @@ class FollowTest extends WithDatabase {
           .containsEntry("t", LocalTime.parse("14:30"))
           .containsEntry("tt", OffsetTime.parse("14:30+02:00"))
           .containsEntry("i", new IsoDuration(1, -2, 10_800, 250_000_000))
+          .containsEntry("slots", "")
           .containsEntry("raw", "\\x01ff");
     }
     assertThat(follower.err())

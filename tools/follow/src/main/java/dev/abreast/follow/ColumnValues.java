@@ -146,10 +146,13 @@ final class ColumnValues {
   }
 
   private List<Object> list(String text) {
+    if (!text.startsWith("{")) {
+      throw new IllegalArgumentException("a vector, or an array with bounds, is no list");
+    }
     List<Object> elements = new ArrayList<>();
     Matcher element = ELEMENT.matcher(text).region(1, text.length());
     int end = text.equals("{}") ? text.length() : 0;
-    while (text.startsWith("{") && element.find() && !"NULL".equals(element.group(2))) {
+    while (element.find() && !"NULL".equals(element.group(2))) {
       elements.add(scalar.apply(unquoted(element)));
       end = element.end();
     }
