@@ -54,7 +54,7 @@ final class RecoverCommand implements Callable<Integer> {
       names = "--holding",
       paramLabel = "COMMIT",
       description =
-          "Refuse a folder that lacks this commit. Give the highest confirmed one that was printed for a copy of any folder.")
+          "Refuse a folder that lacks this commit. Give the highest confirmed one that was printed for a copy of any folder, leaving out those of a lone voter that the cluster had outgrown.")
   private @Nullable String holding;
 
   @Override
@@ -92,10 +92,18 @@ final class RecoverCommand implements Callable<Integer> {
       System.out.printf(
           "%s now starts cluster %s, at revision %d. Its last term was %d, and its last"
               + " confirmed commit is %s.%n"
+              + "Its epoch is %d, and its last commit is %s. If the epochs of the folders differ,"
+              + " follow \"A majority is lost\" in the manual before you compare terms.%n"
               + "Start a voter on it, even if it was a"
               + " replica's (for 'abreast cluster', rename it to voter-1), and every other node on"
               + " an empty folder.%n",
-          data, cluster.clusterId(), cluster.revision(), cluster.term(), cluster.confirmed());
+          data,
+          cluster.clusterId(),
+          cluster.revision(),
+          cluster.term(),
+          cluster.confirmed(),
+          cluster.last().epoch(),
+          cluster.last());
       return Exit.OK;
     }
   }

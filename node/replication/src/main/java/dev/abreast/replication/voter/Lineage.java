@@ -41,7 +41,7 @@ record Lineage(Milestone confirmed, long term, Long2LongSortedMap digests) {
         digests.put(pairs.getLong(), pairs.getLong());
       }
       long first = digests.firstLongKey();
-      Milestone confirmed = new Milestone(first, fields.getLong(), fields.getInt());
+      Milestone confirmed = new Milestone(first, fields.getLong(), fields.getInt(), folder.epoch());
       long last = digests.lastLongKey();
       return last == head.revision() && digests.get(last) == head.digest()
           ? new Lineage(confirmed, fields.getLong(), digests)
@@ -51,7 +51,7 @@ record Lineage(Milestone confirmed, long term, Long2LongSortedMap digests) {
     }
   }
 
-  /** Saves all but the digests before the confirmed revision. */
+  /** Saves all but the digests before the confirmed revision. The folder keeps its epoch. */
   void write(DataFolder folder) throws IOException {
     Long2LongSortedMap tail = digests.tailMap(confirmed.revision());
     ByteBuffer pairs = ByteBuffer.allocate(tail.size() * 2 * Long.BYTES);
@@ -66,12 +66,19 @@ record Lineage(Milestone confirmed, long term, Long2LongSortedMap digests) {
         ByteBuffer.allocate(header.limit() + pairs.limit()).put(header).put(pairs).flip());
   }
 
-  /** Whether this history holds a commit that some folder has confirmed. */
+  /** The end of this history, which may never have committed. */
+  Milestone last() {
+    long revision = digests.lastLongKey();
+    return new Milestone(revision, digests.get(revision), confirmed.cluster(), confirmed.epoch());
+  }
+
+  /** Whether this history is known to hold a commit of another folder. */
   boolean holds(Milestone committed) {
     long revision = committed.revision();
-    // All that comes before the first digest has committed, and a cluster commits one history.
+    // All that comes before the first digest has committed, and a cluster commits one history,
+    // unless a voter that it has outgrown goes on alone.
     return revision < digests.firstLongKey()
-        ? confirmed.mayShareClusterWith(committed)
+        ? confirmed.mayShareClusterWith(committed) && !confirmed.isOutgrownBy(committed)
         : digests.containsKey(revision) && digests.get(revision) == committed.digest();
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the revision that the new cluster goes on from
  * @param confirmed the last revision that is known to have committed in the old cluster
+ * @param last the end of the history that the folder held, which may never have committed
  * @param term the old cluster's term in which the log ended, or 0 if no log came last
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
  * @param setAside the index of a log entry that was set aside and that the new cluster holds, or 0.
@@ -24,6 +25,7 @@ public record NewCluster(
     String clusterId,
     long revision,
     Milestone confirmed,
+    Milestone last,
     long term,
     List<String> leftOut,
     long setAside,
@@ -62,13 +64,12 @@ public record NewCluster(
                 + ". Recover from another node's folder, or restore a backup");
       }
       if (required != null && !lineage.holds(required)) {
-        String advice =
-            lineage.confirmed().mayShareClusterWith(required)
-                ? "so it would lose acknowledged commits. Recover from another node's folder"
-                : "which is of another cluster. One of the two folders may be from before an earlier recovery. Compare only the folders of the cluster that ran last";
         throw new IOException(
-            "%s reaches revision %d, but lacks the confirmed commit %s, %s"
-                .formatted(folder.path(), salvage.graph().revision(), required, advice));
+            "%s reaches revision %d, but %s"
+                .formatted(
+                    folder.path(),
+                    salvage.graph().revision(),
+                    lack(lineage.confirmed(), required)));
       }
       if (!leftOut.isEmpty() || found.setAside() != 0) {
         folder.keepBeforeRecovery();
@@ -79,6 +80,7 @@ public record NewCluster(
           clusterId,
           salvage.graph().revision(),
           lineage.confirmed(),
+          lineage.last(),
           lineage.term(),
           leftOut,
           found.setAside(),
@@ -94,8 +96,20 @@ public record NewCluster(
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
     String clusterId = found(folder, graph);
-    return new NewCluster(
-        clusterId, graph.revision(), Milestone.of(graph.head(), clusterId), 0, List.of(), 0, false);
+    Milestone last = Milestone.of(graph.head(), folder);
+    return new NewCluster(clusterId, graph.revision(), last, last, 0, List.of(), 0, false);
+  }
+
+  private static String lack(Milestone own, Milestone required) {
+    if (own.isOutgrownBy(required)) {
+      return "is from when the cluster had one voter, and is not known to hold the commit %s, from after it had grown. Leave this folder and its confirmed commit out of the comparison, and keep it"
+          .formatted(required);
+    }
+    String advice =
+        own.mayShareClusterWith(required)
+            ? "so it would lose acknowledged commits. Recover from another node's folder"
+            : "which is of another cluster. One of the two folders may be from before an earlier recovery. Compare only the folders of the cluster that ran last";
+    return "lacks the confirmed commit %s, %s".formatted(required, advice);
   }
 
   private static String found(DataFolder folder, Graph graph) throws IOException {

@@ -98,7 +98,7 @@ final class Salvage implements AutoCloseable {
               .formatted(revision));
     }
     Lineage saved = log.isFounding() ? Lineage.read(folder, graph().head()) : null;
-    Milestone last = Milestone.of(confirmed, folder.clusterId());
+    Milestone last = Milestone.of(confirmed, folder);
     boolean endsAsReplica = revision > withoutBlocks || (term == 0 && !log.isFounding());
     return new Found(
         saved != null ? saved : new Lineage(last, term, digests), leftOut, setAside, endsAsReplica);

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery makes of a folder that a replica has written, or that is damaged. */
@@ -131,6 +132,62 @@ class RecoveryTest extends VotersTestBase {
           .withMessageContaining("lacks the confirmed commit 5-")
           .withMessageContaining("of another cluster");
       assertThat(NewCluster.recover(folder).confirmed().revision()).isEqualTo(11);
+    }
+  }
+
+  @Test
+  void anOutgrownHistoryIsNotTakenToHoldACommitThatItCannotCompare() throws IOException {
+    List<Block> shared = follow(3);
+    store(shared);
+    raiseEpoch(node.path, 1);
+    Path grown = node.saveDisk();
+    try (Graph other = new Graph();
+        DataFolder folder = DataFolder.open(grown)) {
+      shared.forEach(other::replay);
+      BlockLog log = new BlockLog(folder);
+      log.append(
+          List.of(other.apply(0, List.of(CommitCodec.encode(voters.nextCommit(7)))).block()));
+      log.flush(4);
+      log.endSegment();
+      folder.raiseEpoch(2);
+    }
+    store(follow(5));
+    Milestone later = Milestone.parse(recover(grown).last().toString());
+    assertThat(later.revision()).isEqualTo(4);
+
+    assertIsOutgrownBy(later);
+    assertThat(recover(node.path).confirmed().epoch()).isEqualTo(1);
+    assertIsOutgrownBy(later);
+  }
+
+  /** A node can hear of an epoch long before it has the commits that were made in it. */
+  @Test
+  void anEarlierEpochIsTakenIfItHoldsAllThatALaterOneDoes() throws IOException {
+    store(follow(3));
+    raiseEpoch(node.path, 1);
+    Path behind = node.saveDisk();
+    raiseEpoch(behind, 2);
+    store(follow(5));
+    Milestone later = recover(behind).last();
+
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThat(NewCluster.recover(folder, false, false, later).revision()).isEqualTo(8);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, ''", "1, -1", "2, -3", "3, -2", "0, -2"})
+  void anyOtherHistoryHoldsTheEarlierCommitsOfItsCluster(long epoch, String ending)
+      throws IOException {
+    List<Block> blocks = follow(5);
+    store(blocks);
+    String early = milestone(blocks.getFirst()).toString().replaceFirst("-0$", ending);
+    raiseEpoch(node.path, epoch);
+    recover(node.path);
+
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThat(NewCluster.recover(folder, false, false, Milestone.parse(early)).revision())
+          .isEqualTo(5);
     }
   }
 
@@ -322,9 +379,23 @@ class RecoveryTest extends VotersTestBase {
     assertThat(node.path.resolve("before-recovery-1")).exists();
   }
 
+  private void assertIsOutgrownBy(Milestone later) throws IOException {
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      assertThatIOException()
+          .isThrownBy(() -> NewCluster.recover(folder, false, false, later))
+          .withMessageContaining("from when the cluster had one voter");
+    }
+  }
+
+  private static void raiseEpoch(Path path, long epoch) throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.raiseEpoch(epoch);
+    }
+  }
+
   private Milestone milestone(Block block) throws IOException {
     try (DataFolder folder = DataFolder.open(node.path)) {
-      return Milestone.of(block.head(), folder.clusterId());
+      return Milestone.of(block.head(), folder);
     }
   }
 
