@@ -2,6 +2,7 @@ package dev.abreast.protocol;
 
 import dev.abreast.model.Rows;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,11 +26,14 @@ public final class StoredJson {
   }
 
   public static byte[] encodeResults(List<Rows> results) {
-    return JsonOutput.write(out -> MemberJson.writeResults(out, results));
+    return results instanceof EncodedResults encoded
+        ? encoded.json.clone()
+        : JsonOutput.write(out -> MemberJson.writeResults(out, results));
   }
 
+  /** The list takes no more heap than these bytes: see {@link EncodedResults}. */
   public static List<Rows> decodeResults(byte[] bytes, int from, int to) {
-    return JsonInput.read(JsonInput.RESPONSES, bytes, from, to - from, MemberJson::readResults);
+    return new EncodedResults(Arrays.copyOfRange(bytes, from, to));
   }
 
   private static @Nullable Object sorted(@Nullable Object value) {
