@@ -92,8 +92,8 @@ final class RandomClients {
   }
 
   private void replaceAMember(Client client) {
-    GroupChecker.State state = client.screen.state(client.id);
-    if (state != null && !client.screen.hasModifyPending(client.id)) {
+    GroupChecker.State state = client.screen.settledState(client.id);
+    if (state != null) {
       String old = state.members().keySet().iterator().next();
       client.screen.send(new Request.Modify(client.id, Map.of("m" + ++ids, query()), List.of(old)));
     }

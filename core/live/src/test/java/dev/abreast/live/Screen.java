@@ -118,6 +118,11 @@ final class Screen implements Outlet {
     return groups.containsKey(id) ? groups.get(id).state() : null;
   }
 
+  /** The same, but null too while a modify may still change its members. */
+  synchronized State settledState(long id) {
+    return isWatching(id) && !hasModifyPending(id) ? state(id) : null;
+  }
+
   List<List<Object>> rows(long id, String member) {
     return ((Rows) state(id).results().get(member)).rows();
   }
