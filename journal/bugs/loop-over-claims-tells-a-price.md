@@ -20,6 +20,7 @@ The order alone is not enough in a view, which reads a loop's properties and run
 its permission is copied into an `any()` of its own, which goes first (`TiedLoops`). That also rejects a row for which the permission gives null.
 
 A loop ends at its first error. So there is no copy if the permission computes on the element, as in `any(n IN $auth.shares WHERE n > $least AND l.price / n > 1)`, where it would fail for an element that the filter skips.
+That [missed other ways to fail](loop-copy-fails-for-skipped-element.md).
 
 ## Test
 

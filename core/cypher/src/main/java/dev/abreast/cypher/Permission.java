@@ -497,7 +497,7 @@ public final class Permission {
     boolean joins = reads.size() > 1;
     boolean isSteered =
         !elements.containsAll(reads)
-            || Parts.of(condition)
+            || Parts.withoutFallbacks(condition)
                 .anyMatch(part -> part instanceof Expr.Parameter && !trusted.contains(part));
     if (!isSteered && (joins || readsTrusted(condition))) {
       boolean isKey =

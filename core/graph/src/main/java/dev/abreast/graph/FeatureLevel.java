@@ -20,11 +20,14 @@ public enum FeatureLevel {
   /** The rules of release 0.5.0. */
   FOUR,
 
-  /** The rules from release 0.6.0. */
-  FIVE;
+  /** The rules of release 0.6.0. */
+  FIVE,
+
+  /** The rules from release 0.7.0. */
+  SIX;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = FIVE;
+  public static final FeatureLevel NEWEST = SIX;
 
   /**
    * The level with this {@link #number}.

@@ -30,6 +30,7 @@ final class TenantLogs {
           "(u:User {id: $auth.sub}), (l:Load) WHERE l.id <> u.id MATCH (u)-->()<-[:AT]-(l) WHERE FILTER",
           MAY_SEE + "(l:Load)<-[:OWNS]-(c:Carrier {name: 'bolt'}) WHERE FILTER",
           "(l:Load) WHERE any(c IN [$auth.carrier] WHERE FILTER AND c = l.carrier)",
+          "(l:Load) WHERE any(g IN ['north', {carrier: $auth.carrier}] WHERE FILTER AND g <> $skip AND g.carrier = l.carrier)",
           "(:User {id: $auth.sub})-->(d)<-[:AT]-(l:Load)<-[:OWNS]-(:Carrier {name: d.owner}) WHERE FILTER",
           "(d:Depot {owner: $auth.carrier})<-[:AT]-(l:Load)<-[:OWNS]-(:Carrier {name: $auth.carrier}) WHERE FILTER",
           "(l:Load) WHERE NOT (NOT (FILTER) OR l.carrier <> $auth.carrier)",
@@ -53,7 +54,8 @@ final class TenantLogs {
         WITH i, name, c, d UNWIND range(0, 39) AS n
         CREATE (c)-[:OWNS]->(:Load {id: 2 * n + i, carrier: name, late: n % 5 = 0})-[:AT]->(d)
         """);
-    Map<String, @Nullable Object> claims = Map.of("auth.sub", "bolt", "auth.carrier", "bolt");
+    Map<String, @Nullable Object> claims =
+        Map.of("auth.sub", "bolt", "auth.carrier", "bolt", "skip", "north");
     for (String permission : PERMISSIONS) {
       for (String filter : FILTERS) {
         String match = "MATCH " + permission.replace("FILTER", filter);

@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One tenant's queries, on two graphs that differ only in the values of another tenant's rows. They
@@ -195,6 +196,65 @@ final class TenantsTest {
       assertThat(NaiveEvaluator.evaluate(query, world.naive.newest()))
           .isInstanceOfSatisfying(Rows.class, found -> assertThat(found.rows()).hasSize(1));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "any(g IN $auth.grants WHERE %s AND g.kind = $kind AND g.scope.carrier = l.carrier)",
+        "single(g IN $auth.grants WHERE %s AND g.kind = $kind AND g.scope.carrier = l.carrier)",
+        "size([g IN $auth.grants WHERE %s AND g.kind = $kind AND g.scope.carrier = l.carrier]) > 0",
+        "(any(g IN $auth.grants WHERE %s AND g.kind = $kind AND g.scope.carrier = l.carrier)"
+            + " OR $auth.sub = 'root')",
+        "any(g IN $auth.grants WHERE %s AND g.kind = $kind AND any(c IN g.all WHERE c = l.carrier))",
+        "any(g IN $auth.grants WHERE %s AND g.kind = $kind AND EXISTS {"
+            + " (l)<-[:OWNS]-(c:Carrier) WHERE c.id = g.scope.carrier })"
+      })
+  void anElementThatALoopSkipsNeitherFailsNorOpensOtherRows(String form) {
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      for (String id : List.of("bolt-1", "acme-0", "acme-1")) {
+        var query =
+            withGrants(
+                "MATCH (l:Load {id: $id}) WHERE l.price * 2 > $least AND %s RETURN l.id"
+                    .formatted(form.formatted("size(l.tags + l.tags) > $least")),
+                id,
+                "load");
+        assertThat(NaiveEvaluator.evaluate(query, one.naive.newest()))
+            .isInstanceOfSatisfying(
+                Rows.class,
+                found -> assertThat(found.rows()).hasSize(id.startsWith("bolt") ? 1 : 0));
+        same(query, one, other, world -> world.read(query));
+        same(query, one, other, world -> world.watch(query));
+        same(query, one, other, world -> world.stepsLeftAfter(query));
+      }
+    }
+  }
+
+  @Test
+  void aLoopSkipsAnElementByWhatTheRowHoldsAndFailsForOneThatItKeeps() {
+    String query =
+        "MATCH (l:Load {id: $id}) WHERE any(g IN $auth.grants"
+            + " WHERE g.kind + l.carrier = $kind AND g.scope.carrier = l.carrier) RETURN l.id";
+    try (World world = new World(0, false)) {
+      for (String kind : List.of("load", "region")) {
+        Member member = withGrants(query, "bolt-1", kind + "bolt");
+        assertThat(NaiveEvaluator.evaluate(member, world.naive.newest()))
+            .isInstanceOf(kind.equals("load") ? Rows.class : Failure.class);
+        var _ = world.watch(member);
+      }
+    }
+  }
+
+  /** The first grant has a text where the second has a map or a list. */
+  private static Member withGrants(String query, String id, String kind) {
+    var grants =
+        List.of(
+            Map.of("kind", "region", "scope", "north", "all", "north"),
+            Map.of("kind", "load", "scope", Map.of("carrier", "bolt"), "all", List.of("bolt")));
+    return new Member(
+        query,
+        Map.of("auth.sub", "bolt", "auth.grants", grants, "id", id, "kind", kind, "least", -1L));
   }
 
   private static void same(Member query, World one, World other, Function<World, Object> answer) {

@@ -46,6 +46,8 @@ final class Values {
       case Expr.Call e -> e.function().apply(all(e.arguments(), row).toArray(), graph);
       case Expr.And e -> connect(e.operands(), false, row);
       case Expr.Or e -> connect(e.operands(), true, row);
+      case Expr.Tentative e ->
+          Logic.tentative(() -> of(e.test(), row), () -> of(e.fallback(), row));
       case Expr.Coalesce e -> coalesce(e, row);
       case Expr.Case e -> of(choose(e, row), row);
       case Expr.ListOf e -> Bounds.checked(all(e.elements(), row));

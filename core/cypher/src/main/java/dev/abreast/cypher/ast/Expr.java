@@ -63,6 +63,13 @@ public sealed interface Expr {
   /** As {@link And}, with true and false swapped. */
   record Or(List<Expr> operands) implements Expr {}
 
+  /**
+   * The value of a test, which never fails: where the test does, this is true unless {@code
+   * fallback} is false. No query can write it. It holds the copy of a loop's permission, whose
+   * errors are left to the loop as it was written.
+   */
+  record Tentative(Expr test, Expr fallback) implements Expr {}
+
   /** The first operand that is not null. Later ones are not evaluated. */
   record Coalesce(List<Expr> operands) implements Expr {}
 
@@ -123,6 +130,7 @@ public sealed interface Expr {
       case Call e -> e.arguments();
       case And e -> e.operands();
       case Or e -> e.operands();
+      case Tentative e -> List.of(e.test(), e.fallback());
       case Coalesce e -> e.operands();
       case ListOf e -> e.elements();
       case MapOf e -> e.values();

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class Parts {
   private final List<Expr> found = new ArrayList<>();
 
+  private boolean skipsFallbacks;
+
   private Parts() {}
 
   public static Stream<Expr> of(Expr expr) {
@@ -28,6 +30,14 @@ public final class Parts {
   public static Stream<Expr> of(Block block) {
     Parts walk = new Parts();
     walk.block(block);
+    return walk.found.stream();
+  }
+
+  /** All but the fallbacks of {@link Expr.Tentative}, which can't steer a permission. */
+  public static Stream<Expr> withoutFallbacks(Expr expr) {
+    Parts walk = new Parts();
+    walk.skipsFallbacks = true;
+    walk.expr(expr);
     return walk.found.stream();
   }
 
@@ -53,7 +63,9 @@ public final class Parts {
   }
 
   private void expr(@Nullable Expr expr) {
-    if (expr != null) {
+    if (skipsFallbacks && expr instanceof Expr.Tentative tentative) {
+      expr(tentative.test());
+    } else if (expr != null) {
       found.add(expr);
       expr.children().forEach(this::expr);
     }

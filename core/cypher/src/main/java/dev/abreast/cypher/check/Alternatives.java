@@ -109,7 +109,10 @@ final class Alternatives {
     if (loop != null) {
       Expr kept = permissionIn(loop.test(), loops, roles, flags);
       var wider = new Expr.Quantified(loop.quantifier(), loop.element(), loop.list(), kept);
-      return kept.equals(loop.test()) || TiedLoops.mayFailForSome(wider) ? test : wider;
+      if (kept.equals(loop.test()) || TiedLoops.mayFailForSome(wider)) {
+        return test;
+      }
+      return edition.atLeast(Edition.FIFTH) ? TiedLoops.tentativeCopy(loop, kept) : wider;
     }
     if (!(test instanceof Expr.Or || test instanceof Expr.And)) {
       return test;

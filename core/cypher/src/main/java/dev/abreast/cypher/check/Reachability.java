@@ -227,6 +227,7 @@ public final class Reachability {
       case Expr.Call e -> new Expr.Call(e.function(), all(e.arguments()));
       case Expr.And e -> new Expr.And(all(e.operands()));
       case Expr.Or e -> new Expr.Or(all(e.operands()));
+      case Expr.Tentative e -> new Expr.Tentative(expr(e.test()), expr(e.fallback()));
       case Expr.Coalesce e -> new Expr.Coalesce(all(e.operands()));
       case Expr.ListOf e -> new Expr.ListOf(all(e.elements()));
       case Expr.MapOf e -> new Expr.MapOf(e.keys(), all(e.values()));

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Quantified;
 import dev.abreast.cypher.ast.Parts;
@@ -8,6 +9,7 @@ import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -52,8 +54,8 @@ final class TiedLoops {
   }
 
   /**
-   * Whether its test may fail for one element and not for another. The first failure ends a loop,
-   * so such a test can't do without the conditions beside it, which may skip that element.
+   * Whether its test computes on the element, and so is likely to fail for one that the conditions
+   * beside it skip. Other tests can fail too: see {@link #tentativeCopy}.
    */
   static boolean mayFailForSome(Quantified loop) {
     return Parts.of(loop.test())
@@ -66,6 +68,28 @@ final class TiedLoops {
               default -> Stream.empty();
             })
         .anyMatch(loop.element()::equals);
+  }
+
+  /**
+   * The loop with only its permission. An element for which that fails passes, so that only the
+   * loop itself raises errors. But one that the loop skips whatever the row holds does not pass, or
+   * it would let every other tenant's row through to the filters.
+   */
+  static Quantified tentativeCopy(Quantified loop, Expr permission) {
+    var test = new Expr.Tentative(permission, onElementAlone(loop.test(), loop.element()));
+    return new Quantified(loop.quantifier(), loop.element(), loop.list(), test);
+  }
+
+  /** A cheap test that reads no other variable, and is false only where the given one is. */
+  private static Expr onElementAlone(Expr test, Expr.Variable element) {
+    if (test instanceof Expr.And || test instanceof Expr.Or) {
+      List<Expr> operands =
+          test.children().stream().map(each -> onElementAlone(each, element)).toList();
+      return test instanceof Expr.And ? new Expr.And(operands) : new Expr.Or(operands);
+    }
+    return !Permission.isCostly(test) && Set.of(element).containsAll(Parts.freeVariables(test))
+        ? test
+        : new Expr.Literal(true);
   }
 
   private boolean readsSource(Expr expr) {

@@ -225,7 +225,7 @@ final class Trust {
   }
 
   private boolean readsParameter(Expr test) {
-    return Parts.of(test)
+    return Parts.withoutFallbacks(test)
         .anyMatch(part ->
             part instanceof Expr.Parameter
                 && !isClaim(part)

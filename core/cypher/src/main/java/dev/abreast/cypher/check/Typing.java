@@ -176,7 +176,12 @@ final class Typing {
           parameters.isConstant(expr) ? ofValue(parameters.valueOf(expr)) : Types.ANY;
       case Variable e -> slots.get(e.slot());
       case Expr.Timestamp _, Expr.Count _ -> Types.INTEGER;
-      case Expr.HasLabel _, Expr.And _, Expr.Or _, Expr.Quantified _, Expr.Exists _ ->
+      case Expr.HasLabel _,
+          Expr.And _,
+          Expr.Or _,
+          Expr.Tentative _,
+          Expr.Quantified _,
+          Expr.Exists _ ->
           Types.BOOLEAN;
       case Expr.ListOf _, Expr.Comprehension _, Expr.Collect _ -> Types.LIST;
       case Expr.MapOf _ -> Types.MAP;

@@ -16,9 +16,12 @@ public enum Edition {
   THIRD,
 
   /** That of feature level 5. */
-  FOURTH;
+  FOURTH,
 
-  public static final Edition NEWEST = FOURTH;
+  /** That of feature level 6. */
+  FIFTH;
+
+  public static final Edition NEWEST = FIFTH;
 
   public boolean atLeast(Edition other) {
     return compareTo(other) >= 0;

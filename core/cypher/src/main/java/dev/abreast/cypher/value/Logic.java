@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Three-valued logic. */
@@ -29,5 +30,19 @@ public final class Logic {
     Boolean x = truth(a);
     Boolean y = truth(b);
     return (x == null || y == null) ? null : Boolean.valueOf(x ^ y);
+  }
+
+  /** The truth of a test. Where that fails, it is true unless the fallback is false. */
+  public static @Nullable Boolean tentative(
+      Supplier<@Nullable Object> test, Supplier<@Nullable Object> fallback) {
+    try {
+      return truth(test.get());
+    } catch (QueryError _) {
+      try {
+        return !Boolean.FALSE.equals(fallback.get());
+      } catch (QueryError _) {
+        return true;
+      }
+    }
   }
 }

@@ -145,6 +145,7 @@ final class Queries {
           case THREE -> Edition.SECOND;
           case FOUR -> Edition.THIRD;
           case FIVE -> Edition.FOURTH;
+          case SIX -> Edition.FIFTH;
         };
     transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }

@@ -141,6 +141,10 @@ public final class Scalars {
     };
   }
 
+  public static Scalar tentative(Scalar test, Scalar fallback) {
+    return frame -> Logic.tentative(() -> test.eval(frame), () -> fallback.eval(frame));
+  }
+
   public static Scalar coalesce(Scalar[] operands) {
     return frame -> {
       for (Scalar operand : operands) {

@@ -79,6 +79,7 @@ final class Expressions {
       case Expr.Call call -> call(call);
       case Expr.And _ -> junction(expr, false);
       case Expr.Or _ -> junction(expr, true);
+      case Expr.Tentative _ -> over(expr, parts -> Scalars.tentative(parts[0], parts[1]));
       case Expr.Coalesce _ -> over(expr, Scalars::coalesce);
       case Expr.Case choice -> over(expr, parts -> Scalars.choice(choice.subject() != null, parts));
       case Expr.ListOf _ -> over(expr, Scalars::list);
