@@ -4,7 +4,9 @@ import dev.abreast.graph.Verdicts;
 import dev.abreast.live.budget.Turns;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,8 +21,6 @@ import java.util.function.Consumer;
 final class CommitQuota {
   static final int MOST_IN_FLIGHT = 8;
 
-  private static final long MOST_OPEN_BYTES = 32 << 20;
-
   /** So a subject has at most 8,192 open commits, as one connection has. */
   private static final int LEAST_BYTES = 4096;
 
@@ -33,6 +33,12 @@ final class CommitQuota {
 
   private final Turns<String> turns = new Turns<>(MOST_IN_FLIGHT);
   private final Map<String, Long> openBytes = new ConcurrentHashMap<>();
+  private final long mostOpenBytes;
+
+  /** A subject gets half of the node's room, but enough for the largest commit. */
+  CommitQuota(CommitRoom room) {
+    mostOpenBytes = Math.max(room.pendingBytes() / 2, Limits.REQUEST_BYTES);
+  }
 
   /**
    * Sends a commit when it is its turn. Those of one subject that share a thread keep their order.
@@ -47,7 +53,7 @@ final class CommitQuota {
       Consumer<Consumer<Outcome>> send,
       Consumer<Outcome> answer) {
     long bytes = Math.max(commitBytes, LEAST_BYTES);
-    if (count(subject, bytes) > MOST_OPEN_BYTES) {
+    if (count(subject, bytes) > mostOpenBytes) {
       count(subject, -bytes);
       thread.execute(() -> answer.accept(TOO_MANY));
       return;

@@ -4,6 +4,7 @@ import dev.abreast.live.budget.Account;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.server.access.Grant;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -29,7 +30,7 @@ public final class PortCounters {
 
   final ConnectionCounts counts;
   final WriterQuota writers;
-  final CommitQuota commits = new CommitQuota();
+  final CommitQuota commits = new CommitQuota(CommitRoom.OF_THIS_PROCESS);
 
   private final AtomicInteger consoles = new AtomicInteger();
   private final Histogram commitSeconds;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.raft.CommitRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class CommitQuotaTest {
-  private final CommitQuota quota = new CommitQuota();
+  private CommitQuota quota = new CommitQuota(new CommitRoom(2L << 30));
   private final Queue<Runnable> thread = new ArrayDeque<>();
   private final Queue<Consumer<Outcome>> inFlight = new ArrayDeque<>();
   private final List<Integer> sent = new ArrayList<>();
@@ -44,6 +46,17 @@ final class CommitQuotaTest {
     inFlight.remove().accept(new Committed(1, 0));
     send("greedy", 3, 15 << 20);
     assertThat(sent).containsExactly(0, 1, 3);
+  }
+
+  @Test
+  void onASmallNodeASubjectLeavesRoomAndCanSendTheLargestCommit() {
+    var room = new CommitRoom(640 << 20);
+    quota = new CommitQuota(room);
+    IntStream.range(0, 4).forEach(number -> send("greedy", number, 7 << 20));
+    assertThat(sent.size() * (7L << 20)).isLessThan(room.pendingBytes());
+
+    send("ann", -1, Limits.REQUEST_BYTES);
+    assertThat(sent).endsWith(-1);
   }
 
   private void send(String subject, int number, int bytes) {
