@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A replica's graph on disk: a checkpoint, and the blocks after it. The apply thread makes every
  * call, and its writing is done by other threads, so a slow disk never delays a console. A file
- * that cannot be written is no more than logged, since a parent has what it lacks.
+ * that cannot be written does not stop the replica, since a parent has what it lacks. Refused
+ * blocks are tried again each second, and a checkpoint makes up for any that had to be dropped.
  *
  * <p>These files may be all that is left for a recovery. So blocks go to the kernel at once, and to
  * the disk within about a second, and a start deletes only what is of no use.
@@ -40,6 +41,9 @@ final class ReplicaFiles implements AutoCloseable {
   /** While this much waits for the disk, blocks are not logged, until the next checkpoint. */
   private static final long MAX_UNWRITTEN_BYTES = 64L << 20;
 
+  /** Blocks that the disk has refused may take this share of the heap. */
+  private static final int REFUSED_SHARE = 32;
+
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
@@ -48,6 +52,7 @@ final class ReplicaFiles implements AutoCloseable {
   private final DataFolder folder;
   private final GraphOptions options;
   private final BlockLog log;
+  private final BlockBacklog backlog;
   private final Worker logWriter = new Worker("replica-log");
   private final Worker checkpointWriter = new Worker("replica-checkpoint");
   private final AtomicLong unwrittenBytes = new AtomicLong();
@@ -59,12 +64,14 @@ final class ReplicaFiles implements AutoCloseable {
   private List<Block> batch = new ArrayList<>();
   private long batchBytes;
   private volatile long reached;
-  private volatile boolean hasAppendFailed;
+  private volatile boolean hasGap;
 
   ReplicaFiles(DataFolder folder, GraphOptions options) throws IOException {
     this.folder = folder;
     this.options = options;
     log = new BlockLog(folder);
+    long refusedBytes = Runtime.getRuntime().maxMemory() / REFUSED_SHARE;
+    backlog = new BlockBacklog(log, refusedBytes, () -> hasGap = true);
     schedule =
         new CheckpointSchedule(
             folder.checkpoints(),
@@ -114,17 +121,14 @@ final class ReplicaFiles implements AutoCloseable {
       append();
     }
     schedule.onApplied(block.bytes().length, applyNanos);
-    if (schedule.begin(false, false)) {
+    if (schedule.begin(hasGap, false)) {
       startCheckpoint(block.lastRevision());
     }
   }
 
   /** No more blocks are at hand, so those that have been noted must not wait for others. */
   void endBatch() {
-    // A disk that refuses would get a new file, and the node's log a line, for every commit.
-    if (!hasAppendFailed) {
-      append();
-    }
+    append();
     flushSoon();
   }
 
@@ -135,10 +139,11 @@ final class ReplicaFiles implements AutoCloseable {
   void replaceWith(CheckpointDraft copy, long copyBytes) throws IOException {
     append();
     checkpointWriter.awaitIdle();
-    write(logWriter, log::endSegment);
+    write(logWriter, this::finishLog);
     logWriter.awaitIdle();
     folder.replaced().keep();
     copy.commit();
+    write(logWriter, () -> backlog.forgetThrough(Long.MAX_VALUE));
     write(logWriter, log::clear);
     logWriter.awaitIdle();
     folder.replaced().trim(copyBytes);
@@ -148,7 +153,7 @@ final class ReplicaFiles implements AutoCloseable {
   public void close() {
     append();
     checkpointWriter.close();
-    write(logWriter, log::endSegment);
+    write(logWriter, this::finishLog);
     write(logWriter, () -> log.flush(reached));
     logWriter.close();
   }
@@ -158,6 +163,11 @@ final class ReplicaFiles implements AutoCloseable {
     schedule.onCut(checkpoint.fileBytes());
   }
 
+  private void finishLog() throws IOException {
+    var _ = backlog.retry();
+    log.endSegment();
+  }
+
   private void flushSoon() {
     if (!isFlushDue.getAndSet(true)) {
       SOON.execute(() ->
@@ -165,6 +175,9 @@ final class ReplicaFiles implements AutoCloseable {
               logWriter,
               () -> {
                 isFlushDue.set(false);
+                if (!backlog.retry()) {
+                  flushSoon();
+                }
                 log.flush(reached);
               }));
     }
@@ -175,26 +188,26 @@ final class ReplicaFiles implements AutoCloseable {
     long bytes = batchBytes;
     batch = new ArrayList<>();
     batchBytes = 0;
-    if (!blocks.isEmpty() && unwrittenBytes.get() < MAX_UNWRITTEN_BYTES) {
-      unwrittenBytes.addAndGet(bytes);
-      write(
-          logWriter,
-          () -> {
-            unwrittenBytes.addAndGet(-bytes);
-            try {
-              log.append(blocks);
-              hasAppendFailed = false;
-            } catch (IOException e) {
-              hasAppendFailed = true;
-              throw e;
-            }
-          });
+    if (blocks.isEmpty()) {
+      return;
     }
+    if (unwrittenBytes.get() >= MAX_UNWRITTEN_BYTES) {
+      hasGap = true;
+      return;
+    }
+    unwrittenBytes.addAndGet(bytes);
+    write(
+        logWriter,
+        () -> {
+          unwrittenBytes.addAndGet(-bytes);
+          backlog.append(blocks);
+        });
   }
 
   private void startCheckpoint(long revision) {
     append();
-    write(logWriter, log::endSegment);
+    hasGap = false;
+    write(logWriter, backlog::endSegment);
     Capture state = Objects.requireNonNull(stored).capture(false);
     schedule.onCut(state.wholeBytes());
     String clusterId = Objects.requireNonNull(folder.clusterId());
@@ -206,6 +219,7 @@ final class ReplicaFiles implements AutoCloseable {
             folder.replaced().makeRoom(state.wholeBytes());
             schedule.save(clusterId, new byte[0], state, false);
             saved = true;
+            write(logWriter, () -> backlog.forgetThrough(revision));
             write(logWriter, () -> log.deleteThrough(revision));
           } finally {
             schedule.end(saved);

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaFilesTest {
@@ -45,6 +46,31 @@ class ReplicaFilesTest {
       try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
           Graph graph = files.load(_ -> {})) {
         assertThat(graph.revision()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome() throws Exception {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph();
+        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+        Graph _ = files.load(_ -> {})) {
+      Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
+      for (int i = 0; i < 3; i++) {
+        files.record(voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block(), 0);
+        files.endBatch();
+        Thread.sleep(500);
+      }
+      Files.delete(obstacle);
+
+      try (Graph recovered = new Graph()) {
+        while (recovered.revision() < 3) {
+          Thread.sleep(100);
+          new BlockLog(folder).replayInto(recovered);
+        }
+        assertThat(recovered.head()).isEqualTo(voter.head());
       }
     }
   }

@@ -217,6 +217,8 @@ final class GuardConsole implements GuardViews, Outlet {
         console = null;
         isReady = false;
       }
+      // The timer of a hold may keep this object a while longer.
+      List.of(guards, results, scouted, reports).forEach(Map::clear);
     });
   }
 
@@ -289,7 +291,7 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   private void answerIfThere() {
-    if (revision == wantedRevision && failure == null && isDecided()) {
+    if (console != null && revision == wantedRevision && failure == null && isDecided()) {
       answer.accept(new Verdicts(revision, new ArrayList<>(objections.values()), readClock));
     }
   }

@@ -69,7 +69,8 @@ final class RecoverCommand implements Callable<Integer> {
       cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
       if (cluster.endsAsReplica()) {
         System.err.printf(
-            "abreast: this is a replica's data. If the replica was killed or lost power, it may"
+            "abreast: this is a replica's data. If the replica was killed or lost power, or its"
+                + " disk refused writes, it may"
                 + " have served commits after revision %d that left no trace in its files. Compare"
                 + " with a voter's folder, if there is one.%n",
             cluster.revision());

@@ -12,6 +12,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -86,11 +88,13 @@ final class LongGuards {
   }
 
   /**
+   * @param serial names it to timers, which outlast it and so must not keep its views
    * @param isSlow whether its views were not ready in time
    * @param askedNanos when its commit last came
    * @param waitNanos how long the next hold waits for the views
    */
   private record Open(
+      long serial,
       @Nullable GuardViews views,
       AtomicBoolean isSlow,
       AtomicLong askedNanos,
@@ -124,6 +128,8 @@ final class LongGuards {
   /** Each hold is followed by as long without one, so other commits keep flowing. */
   private long nextHoldNanos;
 
+  private long opened;
+
   LongGuards(Log log) {
     this.log = log;
     nextHoldNanos = log.nanoTime();
@@ -151,10 +157,7 @@ final class LongGuards {
 
   private int firstDecidable(List<byte[]> commits) {
     for (int i = 0; i < commits.size(); i++) {
-      Open known =
-          CommitFormat.hasQueries(commits.get(i))
-              ? open.get(Verdicts.contentOf(commits.get(i)))
-              : null;
+      Open known = CommitFormat.hasQueries(commits.get(i)) ? open.get(keyOf(commits.get(i))) : null;
       if (known != null) {
         known.askedNanos().set(log.nanoTime());
       }
@@ -187,11 +190,11 @@ final class LongGuards {
   }
 
   private void decide(Submission alone) {
-    ByteBuffer content = Verdicts.contentOf(alone.commits().getFirst());
-    Open known = requireNonNull(open.get(content));
+    ByteBuffer key = keyOf(alone.commits().getFirst());
+    Open known = requireNonNull(open.get(key));
     Failure failure = failureOf(known);
     if (failure != null) {
-      close(content, known);
+      close(key, known);
       pass(alone, failure.code().isTransient() ? null : Verdicts.refusing(failure));
     } else if (log.nanoTime() - nextHoldNanos < 0) {
       // The log has no need to run the guards again, only to be asked later.
@@ -240,8 +243,8 @@ final class LongGuards {
     hold = null;
     nextHoldNanos = 2 * log.nanoTime() - held.sinceNanos;
     if (verdicts != null) {
-      ByteBuffer content = Verdicts.contentOf(held.alone.commits().getFirst());
-      Optional.ofNullable(open.get(content)).ifPresent(known -> close(content, known));
+      ByteBuffer key = keyOf(held.alone.commits().getFirst());
+      Optional.ofNullable(open.get(key)).ifPresent(known -> close(key, known));
     } else if (held.hasAsked) {
       held.waitNanos.updateAndGet(missed -> 2 * missed);
     }
@@ -275,20 +278,44 @@ final class LongGuards {
   }
 
   private synchronized void openViews(byte[] commit) {
-    ByteBuffer content = Verdicts.contentOf(commit);
-    if (open.size() == MOST_OPEN && !open.containsKey(content)) {
+    ByteBuffer key = keyOf(commit);
+    if (open.size() == MOST_OPEN && !open.containsKey(key)) {
       closeOneIdle();
     }
-    if (open.size() < MOST_OPEN && !open.containsKey(content)) {
-      Open opened =
+    if (open.size() < MOST_OPEN && !open.containsKey(key)) {
+      long serial = ++opened;
+      Open known =
           new Open(
+              serial,
               log.openViews(commit),
               new AtomicBoolean(),
               new AtomicLong(log.nanoTime()),
               new AtomicLong(VIEW_WAIT_NANOS));
-      open.put(content, opened);
-      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, opened, 1));
-      log.schedule(OPEN_NANOS, () -> close(content, opened));
+      open.put(key, known);
+      later(LOOK_NANOS, key, serial, same -> stopIfSlow(key, same, 1));
+      later(OPEN_NANOS, key, serial, same -> close(key, same));
+    }
+  }
+
+  /** A digest of what is the same in each attempt, since a commit may be too large to keep. */
+  private static ByteBuffer keyOf(byte[] commit) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(Verdicts.contentOf(commit));
+      return ByteBuffer.wrap(digest.digest());
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
+  }
+
+  private void later(long delayNanos, ByteBuffer key, long serial, Consumer<Open> action) {
+    log.schedule(delayNanos, () -> ifStillOpen(key, serial, action));
+  }
+
+  private synchronized void ifStillOpen(ByteBuffer key, long serial, Consumer<Open> action) {
+    Open known = open.get(key);
+    if (known != null && known.serial() == serial) {
+      action.accept(known);
     }
   }
 
@@ -299,21 +326,21 @@ final class LongGuards {
         .ifPresent(idle -> close(idle.getKey(), idle.getValue()));
   }
 
-  private synchronized void stopIfSlow(ByteBuffer content, Open known, int looks) {
+  private synchronized void stopIfSlow(ByteBuffer key, Open known, int looks) {
     GuardViews views = known.views();
-    if (views == null || views.isReady() || !known.equals(open.get(content))) {
+    if (views == null || views.isReady()) {
       return;
     }
     if (looks >= LOOKS + views.waits() / WAITS_FOR_A_LOOK) {
       known.isSlow().set(true);
       views.close();
     } else {
-      log.schedule(LOOK_NANOS, () -> stopIfSlow(content, known, looks + 1));
+      later(LOOK_NANOS, key, known.serial(), same -> stopIfSlow(key, same, looks + 1));
     }
   }
 
-  private synchronized void close(ByteBuffer content, Open known) {
-    if (open.remove(content, known) && known.views() != null) {
+  private synchronized void close(ByteBuffer key, Open known) {
+    if (open.remove(key, known) && known.views() != null) {
       known.views().close();
     }
   }

@@ -13,6 +13,8 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +50,7 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private long viewsMillis;
   private int openViews;
   private int waits;
+  private WeakReference<GuardViews> lastViews = new WeakReference<>(null);
 
   @Test
   void aLongGuardIsDecidedBetweenTheCommitsAroundIt() {
@@ -60,6 +63,28 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     assertThat(outcomes.stream().map(done -> ((Committed) done).revision()))
         .containsExactly(1L, 2L, 3L, 4L);
     assertThat(openViews).isZero();
+  }
+
+  @Test
+  void aCommitIsNotKeptWhileItsViewsAreOpen() {
+    WeakReference<byte[]> kept = submitWeakly(LONG.clone());
+    pass(1);
+    guards.submit(List.of(LONG), outcomes::addAll); // The graph keeps the last one that it read.
+    pass(1);
+    assertThat(openViews).isOne();
+    System.gc();
+    assertThat(kept.get()).isNull();
+  }
+
+  @Test
+  void noTimerKeepsTheViewsOfADecidedCommit() {
+    ask();
+    isReady = true;
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1100);
+    assertThat(outcomes).singleElement().isInstanceOf(Committed.class);
+    System.gc();
+    assertThat(lastViews.get()).isNull();
   }
 
   @Test
@@ -185,6 +210,11 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     }
   }
 
+  private WeakReference<byte[]> submitWeakly(byte[] commit) {
+    guards.submit(List.of(commit), outcomes::addAll);
+    return new WeakReference<>(commit);
+  }
+
   @Override
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
     long timeMillis =
@@ -210,7 +240,14 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   @Override
   public GuardViews openViews(byte[] commit) {
     openViews = 1;
-    return this;
+    var views =
+        (GuardViews)
+            Proxy.newProxyInstance(
+                GuardViews.class.getClassLoader(),
+                new Class<?>[] {GuardViews.class},
+                (_, method, arguments) -> method.invoke(this, arguments));
+    lastViews = new WeakReference<>(views);
+    return views;
   }
 
   @Override
