@@ -17,6 +17,7 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -24,6 +25,7 @@ import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.transaction.Program;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -263,15 +265,24 @@ final class GuardConsole implements GuardViews, Outlet {
   public void flush() {}
 
   private void update(String name, MemberResult result) {
-    results.put(name, result);
-    objections.put(name, Verdicts.objection(requireNonNull(guards.get(name)), result));
+    Guard.ByQuery guard = requireNonNull(guards.get(name));
+    results.put(name, neededOf(result, guard));
+    objections.put(name, Verdicts.objection(guard, result));
+  }
+
+  /** Only an {@code unchanged} guard reads its rows. For the others, a delta needs their number. */
+  static MemberResult neededOf(MemberResult result, Guard.ByQuery guard) {
+    return result instanceof Rows rows && !(guard instanceof Guard.Unchanged)
+        ? new Rows(rows.columns(), Collections.nCopies(rows.rows().size(), List.of()))
+        : result;
   }
 
   private void report(String name, MemberResult result) {
     if (scouted.containsKey(name)) {
-      reports.put(name, result);
+      Guard.ByQuery guard = requireNonNull(guards.get(name));
+      reports.put(name, neededOf(result, guard));
       objectors.remove(name);
-      if (Verdicts.objection(requireNonNull(guards.get(name)), result) != null) {
+      if (Verdicts.objection(guard, result) != null) {
         objectors.add(name);
       }
     }

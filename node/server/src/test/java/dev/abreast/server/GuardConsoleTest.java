@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Verdicts;
 import dev.abreast.live.ClusterLink;
 import dev.abreast.live.Host;
 import dev.abreast.live.LiveEngine;
@@ -13,6 +14,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import dev.abreast.protocol.MemberUpdate;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -41,6 +44,21 @@ final class GuardConsoleTest implements ClusterLink {
       runTasks();
       assertThat(views.failure()).extracting(Failure::code).isEqualTo(ErrorCode.UNAVAILABLE);
     }
+  }
+
+  @Test
+  void onlyAnUnchangedGuardKeepsItsRowsAndDeltasStillFit() {
+    var query = new Member("MATCH (l:Load) RETURN l.id AS id");
+    var rows = new Rows(List.of("id"), List.of(List.of(1L), List.of(2L)));
+    assertThat(GuardConsole.neededOf(rows, new Guard.Unchanged("m", query, ""))).isEqualTo(rows);
+
+    var none = new Guard.None(query);
+    var kept = (Rows) GuardConsole.neededOf(rows, none);
+    assertThat(kept.rows()).containsExactly(List.of(), List.of());
+    Rows one = new MemberUpdate.Edit(List.of(0), List.of(), 1).applyTo(kept);
+    Rows empty = new MemberUpdate.Edit(List.of(0, 1), List.of(), 0).applyTo(kept);
+    assertThat(Verdicts.objection(none, one)).isNotNull();
+    assertThat(Verdicts.objection(none, empty)).isNull();
   }
 
   private void runTasks() {
