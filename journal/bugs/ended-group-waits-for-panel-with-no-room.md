@@ -14,11 +14,13 @@ The next group took in every panel that was wanted, and showed nothing until it 
 
 ## Fix
 
-The panels that had no rows when the group ended are added after the others are shown. Waiting only for the panels that had rows would have blanked one whose parameter changes meanwhile.
+The panels that a node has refused for want of room are added after the others are shown. Our first form put off every panel that had no rows. A tester of the fix, a model, showed that this blanked a panel whose parameter had just changed.
+
+**One form remains a known issue,** which the same tester found. If the waiting panel's parameter changes just after the group ends, no node has refused its new query yet, so the page waits for it. To try: await only the panels that had rows, and keep a changed panel's old rows in its hook.
 
 ## Test
 
-`react.test.js`, "a group that ends first takes back what it showed".
+`react.test.js`, "a group that ends first takes back what it showed" and "a panel whose parameter has just changed". `testing/known-issues/staying-up/changed-waiting-panel-keeps-page-stale.js` shows what is left.
 
 ## Cost
 

@@ -14,11 +14,15 @@ Three clients that sent commits of 8 MB with a long guard killed a leader with 1
 
 ## Fix
 
-It knows them by the commit's SHA-256. Timers have only that and a serial number, and `GuardConsole` drops its rows when it closes. The tester's scripts then held in all four forms that were run, once each, the second one with no election at 512 MiB.
+It knows them by the commit's SHA-256. Timers have only that and a serial number, and `GuardConsole` drops its rows when it closes. The tester's scripts then held in all four forms that were run, once each.
+So did that of a later tester, also a model, in which a guard's parameter of 7 MB had killed a voter with 1 GiB.
+
+With 16 clients at once, the open guards' rows still caused elections. So a `some` or `none` guard now keeps only the number of its rows, and runs with 16 and 64 clients had no election.
+An `unchanged` guard still keeps its rows while it is open, and nothing counts that copy. Many large ones at once were not tried.
 
 ## Test
 
-`LongGuardsTest.aCommitIsNotKeptWhileItsViewsAreOpen` and `noTimerKeepsTheViewsOfADecidedCommit`.
+`LongGuardsTest.aCommitIsNotKeptWhileItsViewsAreOpen` and `noTimerKeepsTheViewsOfADecidedCommit`, and `GuardConsoleTest.onlyAnUnchangedGuardKeepsItsRowsAndDeltasStillFit`.
 
 ## Cost
 

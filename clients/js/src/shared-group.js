@@ -58,11 +58,16 @@ export class SharedGroup {
    */
   #awaited = [];
   /**
-   * The keys that had no rows when that group ended. They may never find room, so they come after
-   * the awaited ones.
+   * The keys that were waiting for room when that group ended. They may never find any, so they
+   * come after the awaited ones.
    * @type {Set<string>}
    */
   #postponed = new Set();
+  /**
+   * The keys of the last addition that found no room.
+   * @type {string[]}
+   */
+  #unfit = [];
   #mostAdded = Infinity;
   /** Whether the node had no room for the last change, so the next adds nothing new, if it can do else. */
   #needsRoom = false;
@@ -241,7 +246,7 @@ export class SharedGroup {
       this.#forgetGroup();
       const { results } = this.#snapshot;
       if (hasState && this.#awaited.length === 0) {
-        this.#postponed = new Set([...this.#keysOfWants()].filter((key) => !results.has(key)));
+        this.#postponed = new Set(this.#unfit.filter((key) => !results.has(key)));
       }
       this.#awaited = [...results.keys()];
       if (["closed", "refused"].includes(this.client.connection.status)) this.#update({ error });
@@ -262,7 +267,7 @@ export class SharedGroup {
    */
   #awaitChange() {
     this.#retry = setTimeout(() => {
-      const wanted = this.#keysOfWants();
+      const wanted = new Set([...this.#wants].flatMap((want) => [...want.values()]));
       const lacksRoom = this.#group && WATCHES.get(this.#group)?.lacksRoom;
       if (!lacksRoom || [...this.#names.keys()].every((key) => wanted.has(key))) {
         return this.#awaitChange();
@@ -271,10 +276,6 @@ export class SharedGroup {
       this.#needsRoom = true;
       this.#schedule();
     }, RETRY_MS);
-  }
-
-  #keysOfWants() {
-    return new Set([...this.#wants].flatMap((want) => [...want.values()]));
   }
 
   /** @param {GroupState} state */
@@ -301,6 +302,7 @@ export class SharedGroup {
     clearTimeout(this.#retry);
     for (const key of error ? keys : drop.keys()) this.#names.delete(key);
     this.#needsRoom = error?.code === "overloaded";
+    if (this.#needsRoom && keys.length > 0) this.#unfit = keys;
     if (!error) this.#changed();
     else if (isTransient(error) || keys.length === 0) this.#changeLater();
     else this.#refused(keys, error);

@@ -252,6 +252,19 @@ test("a group that ends first takes back what it showed, without a panel that wa
   expect([await serve(), shown()]).toEqual([["modify"], ["1@5", "3@5"]]);
 });
 
+test("a panel whose parameter has just changed keeps its rows when the group ends", async () => {
+  const panels = (x) => provided(panel(1), h(Panel, { key: "other", x }));
+  await show(panels(2));
+  await serve();
+  await show(panels(3));
+  socket.sent.length = 0;
+  await receive({ op: "error", id: group.id, code: "unsupported", message: "" });
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  expect(shown()).toEqual(["1@2 stale", "2@2 stale"]);
+  await serve(1);
+  expect(shown()).toEqual(["1@3", "3@3"]);
+});
+
 test("a group that is only slow does not start over", async () => {
   await show(provided(panel(1), panel(2)));
   await show(provided(panel(1)));

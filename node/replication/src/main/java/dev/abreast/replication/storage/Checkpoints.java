@@ -184,7 +184,8 @@ public final class Checkpoints {
       mayBeRead = openCheckpoints.get() > 0;
     }
     for (Path file : replaced) {
-      if (gently && !mayBeRead) {
+      // A file with a second name has been kept for a recovery.
+      if (gently && !mayBeRead && Files.getAttribute(file, "unix:nlink").equals(1)) {
         shrink(file);
       }
       Files.deleteIfExists(file);

@@ -31,16 +31,23 @@ public final class ReplacedFiles {
 
   private final DataFolder data;
   private final LongSupplier freeBytes;
+  private final Linker linker;
 
   /** Holds a folder while it is made or deleted, so that one with a number is always whole. */
   private final Path draft;
 
-  ReplacedFiles(DataFolder data) {
-    this(data, () -> freeBytesAt(data.path().toFile()));
+  /** As {@link DataFolder#linkHistory}. */
+  interface Linker {
+    void link(Path draft, Path home) throws IOException;
   }
 
-  ReplacedFiles(DataFolder data, LongSupplier freeBytes) {
+  ReplacedFiles(DataFolder data) {
+    this(data, () -> freeBytesAt(data.path().toFile()), data::linkHistory);
+  }
+
+  ReplacedFiles(DataFolder data, LongSupplier freeBytes, Linker linker) {
     this.data = data;
+    this.linker = linker;
     this.freeBytes = freeBytes;
     draft = data.path().resolve(PREFIX + "draft");
   }
@@ -53,7 +60,17 @@ public final class ReplacedFiles {
     List<Path> kept = list();
     long number = kept.isEmpty() ? 1 : numberOf(kept.getLast()) + 1;
     Path folder = data.path().resolve(PREFIX + number);
-    data.linkHistory(draft, folder);
+    try {
+      linker.link(draft, folder);
+    } catch (IOException e) {
+      // Without hard links the files are copied. The one that did not fit has been deleted again.
+      if (freeBytes.getAsLong() >= sizeOf(data.path()) + SPARE_BYTES) {
+        throw e;
+      }
+      Disk.deleteTree(draft);
+      LOG.warn("The disk has no room for the files from before the copy: {}", e.getMessage());
+      return;
+    }
     LOG.info(
         "The files from before the copy are kept in {}. They matter only if the cluster has lost"
             + " commits, and are deleted when the disk is needed.",

@@ -1,10 +1,12 @@
 package dev.abreast.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -23,7 +25,7 @@ class ReplacedFilesTest {
   @BeforeEach
   void open() throws IOException {
     folder = DataFolder.open(path);
-    replaced = new ReplacedFiles(folder, this::freeBytes);
+    replaced = new ReplacedFiles(folder, this::freeBytes, folder::linkHistory);
   }
 
   @AfterEach
@@ -69,6 +71,34 @@ class ReplacedFilesTest {
     assertThat(kept()).containsExactly("1", "3", "4");
     replaced.makeRoom(100 * MIB);
     assertThat(kept()).containsExactly("1");
+  }
+
+  @Test
+  void aLaterCheckpointDoesNotShrinkAKeptFileThatAKillHasLeftBehind() throws IOException {
+    copy(20 * MIB);
+    replaced.keep();
+
+    Path draft = Files.createFile(path.resolve("checkpoints/next.draft"));
+    folder.checkpoints().publish(draft, Checkpoints.NO_PARENT, true);
+
+    Path kept = Disk.list(path.resolve("before-copy-1/checkpoints"), ".*").getFirst();
+    assertThat(Files.size(kept)).isGreaterThan(20 * MIB);
+  }
+
+  @Test
+  void onlyALackOfRoomLetsACopyGoOnWithoutKeepingTheOldFiles() throws IOException {
+    copy(MIB);
+    ReplacedFiles.Linker failing =
+        (draft, _) -> {
+          Files.createDirectories(draft);
+          throw new IOException("the files could not be copied");
+        };
+    replaced = new ReplacedFiles(folder, this::freeBytes, failing);
+    assertThatIOException().isThrownBy(replaced::keep);
+
+    diskBytes = 2 * MIB;
+    replaced.keep();
+    assertThat(path.resolve("before-copy-draft")).doesNotExist();
   }
 
   private void copy(long bytes) throws IOException {
