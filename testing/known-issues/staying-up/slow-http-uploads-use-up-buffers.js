@@ -12,14 +12,8 @@ function post() {
 }
 async function upload() {
   const s = net.connect(PORT, "127.0.0.1").on("error", () => {});
-  const count = E("PIPELINED", 1);
-  let answers = 0;
-  const done = new Promise((r) =>
-    s
-      .on("close", r)
-      .on("data", (d) => (answers += `${d}`.split("HTTP/1.1 ").length - 1) >= count && r()),
-  );
-  const bytes = Buffer.from(Array.from({ length: count }, post).join(""));
+  const done = new Promise((r) => s.on("close", r).on("data", r));
+  const bytes = Buffer.from(post());
   s.write(bytes.subarray(0, -10));
   await sleep(upTo(14000));
   s.write(bytes.subarray(-10));
