@@ -17,11 +17,13 @@ A batch that the disk refused was dropped, and no block after a gap can be used 
 `BlockBacklog` keeps refused blocks, and they are tried again each second and at a stop. It keeps the ends of segments in their order too, since a checkpoint deletes whole segments.
 Past a thirty-second of the heap, or 64 MiB behind a disk that hangs, blocks are still dropped, and the next commit starts a checkpoint. The tester's script now keeps all commits.
 
-The same tester showed that `recover` named only a kill and a power cut as ways to lose commits with no trace, though a read-only disk does so too. A replica can leave no trace on a disk that takes no writes, so the warning and the manual now name that case.
+A tester of this fix, a model, showed that blocks which the disk refused just after a stall were not tried again on a quiet replica. Each append now asks for the next flush itself.
+
+The first tester also showed that `recover` named only a kill and a power cut as ways to lose commits with no trace, though a read-only disk does so too. A replica can leave no trace on a disk that takes no writes, so the warning and the manual now name that case.
 
 ## Test
 
-`ReplicaFilesTest.blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome` and `BlockBacklogTest`. The checkpoint after dropped blocks has no test.
+`ReplicaFilesTest.blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome`, the test after it, and `BlockBacklogTest`. The checkpoint after dropped blocks has no test.
 
 ## Cost
 

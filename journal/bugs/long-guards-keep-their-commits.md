@@ -18,6 +18,7 @@ It knows them by the commit's SHA-256. Timers have only that and a serial number
 So did that of a later tester, also a model, in which a guard's parameter of 7 MB had killed a voter with 1 GiB.
 
 With 16 clients at once, the open guards' rows still caused elections. So a `some` or `none` guard now keeps only the number of its rows, and runs with 16 and 64 clients had no election.
+A tester of the first fix, a model, showed the same with one client whose guards stayed open. Its script holds too.
 An `unchanged` guard still keeps its rows while it is open, and nothing counts that copy. Many large ones at once were not tried.
 
 ## Test

@@ -200,6 +200,8 @@ final class ReplicaFiles implements AutoCloseable {
         logWriter,
         () -> {
           unwrittenBytes.addAndGet(-bytes);
+          // After a stall, the flush that was due when these came may be over already.
+          flushSoon();
           backlog.append(blocks);
         });
   }

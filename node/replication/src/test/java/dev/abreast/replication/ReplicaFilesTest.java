@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,13 +66,36 @@ class ReplicaFilesTest {
       }
       Files.delete(obstacle);
 
-      try (Graph recovered = new Graph()) {
-        while (recovered.revision() < 3) {
-          Thread.sleep(100);
-          new BlockLog(folder).replayInto(recovered);
-        }
-        assertThat(recovered.head()).isEqualTo(voter.head());
+      awaitAllIn(folder, voter);
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void soAreThoseThatItRefusesWhenNoFlushIsDue() throws Exception {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph();
+        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+        Graph _ = files.load(_ -> {})) {
+      Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
+      Thread.sleep(1500);
+      var fillsABatch = Map.<String, Object>of("text", "x".repeat(300_000));
+      var create = new Change.Cypher(new Member("CREATE (:A {id: 1, text: $text})", fillsABatch));
+      files.record(voter.apply(0, List.of(CommitCodec.encode(Commit.of(create)))).block(), 0);
+      Thread.sleep(500);
+      Files.delete(obstacle);
+
+      awaitAllIn(folder, voter);
+    }
+  }
+
+  private static void awaitAllIn(DataFolder folder, Graph voter) throws Exception {
+    try (Graph recovered = new Graph()) {
+      while (recovered.revision() < voter.revision()) {
+        Thread.sleep(100);
+        new BlockLog(folder).replayInto(recovered);
       }
+      assertThat(recovered.head()).isEqualTo(voter.head());
     }
   }
 
