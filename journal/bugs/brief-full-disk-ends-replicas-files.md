@@ -15,15 +15,16 @@ A batch that the disk refused was dropped, and no block after a gap can be used 
 ## Fix
 
 `BlockBacklog` keeps refused blocks, and they are tried again each second and at a stop. It keeps the ends of segments in their order too, since a checkpoint deletes whole segments.
-Past a thirty-second of the heap, or 64 MiB behind a disk that hangs, blocks are still dropped, and the next commit starts a checkpoint. The tester's script now keeps all commits.
+Past a thirty-second of the heap, or 64 MiB behind a disk that hangs, blocks are still dropped, and a checkpoint is tried until one is saved. A stop does not wait for that. The tester's script now keeps all commits.
 
 A tester of this fix, a model, showed that blocks which the disk refused just after a stall were not tried again on a quiet replica. Each append now asks for the next flush itself.
+It and a second tester showed that only a commit started the checkpoint, so a quiet replica kept its gap. The flush's timer now starts it too.
 
 The first tester also showed that `recover` named only a kill and a power cut as ways to lose commits with no trace, though a read-only disk does so too. A replica can leave no trace on a disk that takes no writes, so the warning and the manual now name that case.
 
 ## Test
 
-`ReplicaFilesTest.blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome`, the test after it, and `BlockBacklogTest`. The checkpoint after dropped blocks has no test.
+`ReplicaFilesTest.blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome`, the test after it, and `BlockBacklogTest`. `ReplicaFilesTest.aCheckpointMakesUpForDroppedBlocksThoughNoMoreCome` has the checkpoint.
 
 ## Cost
 

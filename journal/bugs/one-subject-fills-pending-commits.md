@@ -14,11 +14,13 @@ With 640 MiB of heap, four tabs of one user each sent commits of 7 MB, and 69 of
 
 ## Fix
 
-A subject gets half of the room, but at least the 16 MiB of one request.
+A subject gets half of the room, but at least the 16 MiB of one request. A tester of that fix, a model, showed that the largest commit is a little longer once encoded, and was refused for ever. So a subject's only commit is always admitted.
+
+**One form remains a known issue.** The share counts on each node, and the leader's room for all nodes together, so one subject with tabs on several nodes can still fill it. To try: keep a reserve for small commits in `Forwarder`.
 
 ## Test
 
-`CommitQuotaTest.onASmallNodeASubjectLeavesRoomAndCanSendTheLargestCommit`.
+`CommitQuotaTest.onASmallNodeASubjectLeavesRoomAndCanSendTheLargestCommit`. `testing/known-issues/tenants/one-subject-on-three-nodes.js` shows what is left.
 
 ## Cost
 

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaBacking implements Backing, ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaBacking.class);
+  private static final long REFUSED_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final GraphOptions graphOptions;
   private final DataFolder folder;
@@ -58,7 +59,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     graphOptions = config.graphOptions();
     clusterId = folder.clusterId();
     room = new ReplicaRoom(graphOptions, spareBytes);
-    files = new ReplicaFiles(folder, graphOptions);
+    files = new ReplicaFiles(folder, graphOptions, REFUSED_BYTES, this::whileFollowing);
     feed = new ReplicaFeed(new SocketEnvironment(network), host, options, this);
     applier.execute(this::load);
   }
@@ -174,6 +175,14 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       network.execute(() -> feed.onDiverged(String.valueOf(e.getMessage()), List.of()));
     }
     return !hasStopped;
+  }
+
+  private void whileFollowing(Runnable task) {
+    applier.execute(() -> {
+      if (!hasStopped) {
+        task.run();
+      }
+    });
   }
 
   private void stopAsOutgrown() {

@@ -41,9 +41,6 @@ final class ReplicaFiles implements AutoCloseable {
   /** While this much waits for the disk, blocks are not logged, until the next checkpoint. */
   private static final long MAX_UNWRITTEN_BYTES = 64L << 20;
 
-  /** Blocks that the disk has refused may take this share of the heap. */
-  private static final int REFUSED_SHARE = 32;
-
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
@@ -51,6 +48,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   private final DataFolder folder;
   private final GraphOptions options;
+  private final Executor applyThread;
   private final BlockLog log;
   private final BlockBacklog backlog;
   private final Worker logWriter = new Worker("replica-log");
@@ -66,11 +64,18 @@ final class ReplicaFiles implements AutoCloseable {
   private volatile long reached;
   private volatile boolean hasGap;
 
-  ReplicaFiles(DataFolder folder, GraphOptions options) throws IOException {
+  /**
+   * Opens the files.
+   *
+   * @param refusedBytes how much heap the blocks that the disk has refused may take
+   * @param applyThread runs a task between blocks, if the loaded graph is still whole and open
+   */
+  ReplicaFiles(DataFolder folder, GraphOptions options, long refusedBytes, Executor applyThread)
+      throws IOException {
+    this.applyThread = applyThread;
     this.folder = folder;
     this.options = options;
     log = new BlockLog(folder);
-    long refusedBytes = Runtime.getRuntime().maxMemory() / REFUSED_SHARE;
     backlog = new BlockBacklog(log, refusedBytes, () -> hasGap = true);
     schedule =
         new CheckpointSchedule(
@@ -121,8 +126,12 @@ final class ReplicaFiles implements AutoCloseable {
       append();
     }
     schedule.onApplied(block.bytes().length, applyNanos);
-    if (schedule.begin(hasGap, false)) {
-      startCheckpoint(block.lastRevision());
+    checkpointIfDue();
+  }
+
+  private void checkpointIfDue() {
+    if (stored != null && schedule.begin(hasGap, false)) {
+      startCheckpoint(reached);
     }
   }
 
@@ -175,8 +184,11 @@ final class ReplicaFiles implements AutoCloseable {
               logWriter,
               () -> {
                 isFlushDue.set(false);
-                if (!backlog.retry()) {
+                if (!backlog.retry() || hasGap) {
                   flushSoon();
+                }
+                if (hasGap) {
+                  applyThread.execute(this::checkpointIfDue);
                 }
                 log.flush(reached);
               }));
@@ -208,6 +220,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   private void startCheckpoint(long revision) {
     append();
+    boolean closesGap = hasGap;
     hasGap = false;
     write(logWriter, backlog::endSegment);
     Capture state = Objects.requireNonNull(stored).capture(false);
@@ -225,6 +238,10 @@ final class ReplicaFiles implements AutoCloseable {
             write(logWriter, () -> log.deleteThrough(revision));
           } finally {
             schedule.end(saved);
+            if (closesGap && !saved) {
+              hasGap = true;
+              flushSoon();
+            }
           }
         });
   }

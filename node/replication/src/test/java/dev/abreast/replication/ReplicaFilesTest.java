@@ -1,5 +1,6 @@
 package dev.abreast.replication;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,12 +42,12 @@ class ReplicaFilesTest {
             throw new ReplicaRoom.OutgrownException();
           };
 
-      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT)) {
+      try (var files = open(folder)) {
         assertThatThrownBy(() -> files.load(noMemory))
             .isInstanceOf(ReplicaRoom.OutgrownException.class);
       }
 
-      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+      try (var files = open(folder);
           Graph graph = files.load(_ -> {})) {
         assertThat(graph.revision()).isEqualTo(1);
       }
@@ -56,7 +59,7 @@ class ReplicaFilesTest {
   void blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome() throws Exception {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+        var files = open(folder);
         Graph _ = files.load(_ -> {})) {
       Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
       for (int i = 0; i < 3; i++) {
@@ -75,7 +78,7 @@ class ReplicaFilesTest {
   void soAreThoseThatItRefusesWhenNoFlushIsDue() throws Exception {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+        var files = open(folder);
         Graph _ = files.load(_ -> {})) {
       Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
       Thread.sleep(1500);
@@ -87,6 +90,46 @@ class ReplicaFilesTest {
 
       awaitAllIn(folder, voter);
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aCheckpointMakesUpForDroppedBlocksThoughNoMoreCome() throws Exception {
+    var applyThread = new LinkedBlockingQueue<Runnable>();
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph();
+        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, applyThread::add);
+        Graph graph = files.load(_ -> {})) {
+      folder.adopt("cluster");
+      Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
+      Files.delete(path.resolve("checkpoints"));
+      for (int i = 0; i < 2; i++) {
+        Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block();
+        graph.replay(block);
+        files.record(block, 0);
+        files.endBatch();
+      }
+      applyThread.take().run();
+      Thread.sleep(500); // That checkpoint fails too.
+      Files.createDirectory(path.resolve("checkpoints"));
+
+      while (true) {
+        try (var checkpoint = folder.checkpoints().latest()) {
+          if (checkpoint != null) {
+            break;
+          }
+        }
+        Optional.ofNullable(applyThread.poll(100, MILLISECONDS)).ifPresent(Runnable::run);
+      }
+      try (var again = open(folder);
+          Graph loaded = again.load(_ -> {})) {
+        assertThat(loaded.head()).isEqualTo(voter.head());
+      }
+    }
+  }
+
+  private static ReplicaFiles open(DataFolder folder) throws IOException {
+    return new ReplicaFiles(folder, GraphOptions.DEFAULT, 1 << 20, _ -> {});
   }
 
   private static void awaitAllIn(DataFolder folder, Graph voter) throws Exception {
@@ -104,7 +147,7 @@ class ReplicaFilesTest {
     try (DataFolder folder = DataFolder.open(path)) {
       Path unreadable = path.resolve("checkpoints/%018d.checkpoint".formatted(1));
       Files.createDirectories(unreadable);
-      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT);
+      try (var files = open(folder);
           Graph graph = files.load(_ -> {})) {
         assertThat(graph.revision()).isZero();
       }

@@ -35,7 +35,7 @@ final class CommitQuota {
   private final Map<String, Long> openBytes = new ConcurrentHashMap<>();
   private final long mostOpenBytes;
 
-  /** A subject gets half of the node's room, but enough for the largest commit. */
+  /** A subject gets half of the node's room, but at least one request's size, and one commit. */
   CommitQuota(CommitRoom room) {
     mostOpenBytes = Math.max(room.pendingBytes() / 2, Limits.REQUEST_BYTES);
   }
@@ -53,7 +53,7 @@ final class CommitQuota {
       Consumer<Consumer<Outcome>> send,
       Consumer<Outcome> answer) {
     long bytes = Math.max(commitBytes, LEAST_BYTES);
-    if (count(subject, bytes) > mostOpenBytes) {
+    if (count(subject, bytes) > Math.max(mostOpenBytes, bytes)) {
       count(subject, -bytes);
       thread.execute(() -> answer.accept(TOO_MANY));
       return;

@@ -55,7 +55,7 @@ final class CommitQuotaTest {
     IntStream.range(0, 4).forEach(number -> send("greedy", number, 7 << 20));
     assertThat(sent.size() * (7L << 20)).isLessThan(room.pendingBytes());
 
-    send("ann", -1, Limits.REQUEST_BYTES);
+    send("ann", -1, Limits.REQUEST_BYTES + 100);
     assertThat(sent).endsWith(-1);
   }
 

@@ -1,0 +1,67 @@
+// One console subject with tabs on each of three voters of 640 MiB gets 16 MiB on each, and so fills the leader's 20 MiB of room.
+// Good: others are served (docs/security.md, A subject's share). CONTROL=1 puts all tabs on one node.
+// Depends on timing.
+const {
+  run,
+  log,
+  E,
+  sleep,
+  now,
+  cluster,
+  define,
+  connect,
+  token,
+  count,
+} = require("../lib/tenants");
+run(async () => {
+  const voters = await cluster({
+    voters: E("VOTERS", 3),
+    heap: E("HEAP", "640m"),
+    args: ["--graph-mib", "256", "--history-mib", "64"],
+  });
+  const [n] = voters;
+  await define(n, {
+    save: {
+      console: true,
+      if: [{ some: "RETURN $text IS NOT NULL" }],
+      do: [{ put: ["Doc", 1], set: { a: 1 } }],
+    },
+  });
+  const text = "x".repeat(E("KB", 7000) * 1000);
+  const tabs = await Promise.all(
+    Array.from({ length: E("TABS", 6) }, (_, i) =>
+      connect(E("CONTROL", 0) ? n : voters[i % 3], token("console", "ann")),
+    ),
+  );
+  const others = {
+    bob: await connect(n, token("console", "bob")),
+    writer: await connect(n, token("write")),
+  };
+  const seen = { ann: [], bob: [], writer: [] };
+  const note = (who) => (r) => seen[who].push(r.code ? `${r.code}: ${r.message}` : "ok");
+  const end = now() + E("SECS", 10) * 1000;
+  const upload = async (c) => {
+    for (let i = 0; now() < end; i++) {
+      const r = await c.call("save", { text: i + text });
+      note("ann")(r);
+      if (r.code) await sleep(100);
+    }
+  };
+  const open = tabs.map(upload);
+  for (; now() < end; await sleep(50)) {
+    open.push(others.bob.call("save", { text: "hi" }).then(note("bob")));
+    open.push(
+      others.writer
+        .ask({ op: "commit", do: [{ put: ["Truck", 1], set: { at: now() } }] })
+        .then(note("writer")),
+    );
+  }
+  await Promise.all(open);
+  for (const who in seen) log(who, count(seen[who]));
+  await sleep(2000);
+  for (const v of voters) if (!v.up) log(`${v.url} exited with ${v.exit}: ${v.tail(4)}`);
+  if (!seen.ann.includes("ok")) throw Error("no upload applied");
+  return ![...seen.bob, ...seen.writer].some((s) =>
+    s.startsWith("overloaded: too many commits are waiting"),
+  );
+});
