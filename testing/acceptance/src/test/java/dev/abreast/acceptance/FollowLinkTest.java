@@ -81,7 +81,7 @@ class FollowLinkTest extends WithDatabase {
         Thread.sleep(1000);
         Shell.await(() -> database.value(waiting).equals("t") || !follower.process().isAlive());
       }
-      if (locked.equals("ONLY trips")) {
+      if (!locked.equals("pg_enum")) {
         // Here it holds no other lock, so it keeps its place in the queue.
         String unbroken = waiting + " AND waitstart < now() - interval '1 second'";
         Shell.await(() -> database.value(unbroken).equals("t") || !follower.process().isAlive());
