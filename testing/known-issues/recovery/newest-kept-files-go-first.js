@@ -1,7 +1,7 @@
 // A replica's disk has no hard links, and room for one kept folder. At its second copy it gives up the NEWEST files and leaves the older folder.
 // Good: before-copy-2 exists, as the oldest goes first. CONTROL=1 deletes before-copy-1 by hand, which shows that this makes room. Needs root and gcc.
 // Depends on timing.
-const { run, log, E, ready, connect, sleep, fs, cp, cleanups } = require("../lib/harness");
+const { run, log, E, ready, connect, fs, cp, cleanups } = require("../lib/harness");
 const { dir, node } = require("../lib/operator");
 run(async () => {
   const disk = `${dir()}/small`;
