@@ -41,8 +41,8 @@ final class NewWatchesTest {
   }
 
   @Test
-  void theCoordinatorLeavesALongCatchingUpToTheSlowLane() {
-    var pacing = new LiveOptions.Pacing(1, 40, 5_000, 16, 1 << 12);
+  void aLongCatchingUpTakesTurnsWithTheLongJobsOfTheSlowLane() {
+    var pacing = new LiveOptions.Pacing(1, 40, 100, 16, 1 << 12);
     try (var node = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
       node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
       Screen screen = node.connect();
@@ -54,7 +54,7 @@ final class NewWatchesTest {
 
       node.workers.paused = true;
       node.commit("{'link':[['Driver',0],'DRIVES',['Truck',1]]}");
-      for (int kg = 11; kg <= 200; kg++) {
+      for (int kg = 11; kg <= 2000; kg++) {
         node.commit(load(1, kg, 1));
       }
       node.workers.paused = false;
@@ -62,9 +62,17 @@ final class NewWatchesTest {
       node.settle();
       assertThat(node.engine.stats().viewsAway()).isOne();
 
-      node.slowLane.paused = false;
+      screen.subscribe(3, Map.of("m", new Member("UNWIND range(1, 300) AS i RETURN sum(i)")));
       node.settle();
-      assertThat(screen.rows(1, "m")).containsExactly(List.of(200L));
+      node.slowLane.paused = false;
+      while (node.engine.stats().groupsStarting() > 0) {
+        assertThat(node.threads.step()).isTrue();
+      }
+      assertThat(node.engine.stats().slowAdvances()).isPositive();
+      assertThat(node.engine.stats().viewsAway()).isOne();
+
+      node.settle();
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(2000L));
     }
   }
 

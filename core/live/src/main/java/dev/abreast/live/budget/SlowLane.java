@@ -36,6 +36,21 @@ public final class SlowLane implements Executor {
     fillPool();
   }
 
+  /**
+   * Calls {@code slice} until it returns true, and then runs {@code then}. Each slice is a brief
+   * task, so the job gets about as many turns as all long jobs on a thread together. It is for the
+   * one job that many others wait for.
+   */
+  public void alternate(BooleanSupplier slice, Runnable then) {
+    pool.execute(() -> {
+      if (slice.getAsBoolean()) {
+        then.run();
+      } else {
+        alternate(slice, then);
+      }
+    });
+  }
+
   public synchronized int longJobs() {
     return longJobs.size() + turnsInPool;
   }

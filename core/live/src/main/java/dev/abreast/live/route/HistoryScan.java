@@ -9,14 +9,21 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Router;
 import dev.abreast.view.watch.WatchIndex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
  * Routes the graph's own history again, for the new watches of advances that {@link RecentChanges}
- * can't serve. One pass serves any number of them.
+ * can't serve. One pass serves any number of them. It works in slices, on one thread at a time.
  */
 final class HistoryScan {
   private static final int CHANGES_AT_ONCE = 1024;
+
+  /** A slice can end after each stretch of so many revisions. */
+  private static final int REVISIONS_AT_ONCE = 32;
+
+  /** What it costs to list a change and look its events up. */
+  private static final int WORK_A_CHANGE = 4;
 
   /** All its advances together may miss as much as this many could alone. */
   private static final int FULL_INBOXES = 4;
@@ -29,12 +36,16 @@ final class HistoryScan {
   private final Snapshot newest;
   private final long graphSize;
   private long missed;
+  private int indexed;
+  private long routedThrough = Long.MAX_VALUE;
+  private long lastRevision;
+  private long workInSlice;
 
   /** What it would cost if the advances that still keep track gave up. */
   private long workToStartOver;
 
-  private HistoryScan(
-      WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
+  /** The snapshot is no older than anything that the advances missed. */
+  HistoryScan(WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
     this.newest = newest;
     graphSize = Growth.sizeOf(newest);
     this.ended = ended;
@@ -47,42 +58,63 @@ final class HistoryScan {
   }
 
   /**
-   * Fills in what each advance missed, or has them all lose track if that costs less than routing.
-   * The snapshot is no older than any of it.
+   * Works for a slice, and says whether the scan has ended. By then it has filled in what each
+   * advance missed, or had them all lose track if that costs less than routing.
    */
-  static void run(
-      WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
-    boolean isComplete = new HistoryScan(live, ended, newest, pacing).route();
-    for (Advance advance : ended) {
-      advance.wasGivenUp |= !isComplete && !advance.lostTrack;
-      advance.lostTrack |= !isComplete;
-      advance.checkedThrough = advance.lateThrough();
+  boolean slice() {
+    workInSlice = 0;
+    while (workInSlice < pacing.sliceWork()) {
+      if (indexed < ended.size()) {
+        index(ended.get(indexed));
+      } else if (routedThrough >= lastRevision) {
+        return end(true);
+      } else if (!routeStretch()) {
+        return end(false);
+      }
     }
+    return false;
   }
 
-  private boolean route() {
-    long after = Long.MAX_VALUE;
-    long upTo = 0;
-    for (int i = 0; i < ended.size(); i++) {
-      index.addAll(requireNonNull(ended.get(i).newWatches()), 0, i + 1);
-      after = Math.min(after, ended.get(i).checkedThrough);
-      upTo = Math.max(upTo, ended.get(i).lateThrough());
-    }
+  private void index(Advance advance) {
+    LongArrayList watches = requireNonNull(advance.newWatches());
+    index.addAll(watches, 0, ++indexed);
+    workInSlice += watches.size() / WatchIndex.STRIDE;
+    routedThrough = Math.min(routedThrough, advance.checkedThrough);
+    lastRevision = Math.max(lastRevision, advance.lateThrough());
+  }
+
+  /** Returns false if the scan must be given up. */
+  private boolean routeStretch() {
+    long after = routedThrough;
+    routedThrough = Math.min(lastRevision, after + REVISIONS_AT_ONCE);
+    workInSlice += routedThrough - after;
     try {
-      return Batch.inPieces(after, newest.at(upTo), false, CHANGES_AT_ONCE, this::routePiece);
+      return Batch.inPieces(
+          after, newest.at(routedThrough), false, CHANGES_AT_ONCE, this::routePiece);
     } catch (AbreastException compacted) {
       return false;
     }
   }
 
   private boolean routePiece(Batch piece) {
+    workInSlice += (long) WORK_A_CHANGE * piece.size();
     router.begin(piece, 0, piece.size());
     while (!router.isDone() && !excess.callsForStartingOver(workToStartOver)) {
       router.proceed(index);
       handOut();
       excess.add(router);
+      workInSlice += router.excessProbes + router.excessEdges;
     }
     return router.isDone();
+  }
+
+  private boolean end(boolean isComplete) {
+    for (Advance advance : ended) {
+      advance.wasGivenUp |= !isComplete && !advance.lostTrack;
+      advance.lostTrack |= !isComplete;
+      advance.checkedThrough = advance.lateThrough();
+    }
+    return true;
   }
 
   private void handOut() {

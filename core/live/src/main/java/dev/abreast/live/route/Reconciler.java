@@ -1,6 +1,5 @@
 package dev.abreast.live.route;
 
-import dev.abreast.graph.Snapshot;
 import dev.abreast.live.Context;
 import dev.abreast.live.upkeep.Advance;
 import dev.abreast.model.AbreastException;
@@ -15,7 +14,9 @@ import java.util.function.Consumer;
  *
  * <p>Nearly always {@link RecentChanges} has them. Advances that are older than that, or that would
  * take long to match, share a {@link HistoryScan} on the slow lane, one scan at a time: if each had
- * its own, a node that fell behind would spend ever more on scans, and never catch up.
+ * its own, a node that fell behind would spend ever more on scans, and never catch up. For the same
+ * reason a scan takes turns with the long jobs, so that many of them end before the next one
+ * begins.
  */
 public final class Reconciler {
   /** So many advances that use up their work fit into one turn. */
@@ -84,12 +85,14 @@ public final class Reconciler {
     if (!toScan.isEmpty() && scanning.compareAndSet(false, true)) {
       List<Advance> advances = toScan;
       toScan = new ArrayList<>();
-      Snapshot upTo = frontier.newest;
-      context.slowLane.execute(() -> {
-        HistoryScan.run(context.watches, advances, upTo, context.options.pacing());
-        scanning.set(false);
-        handBack.accept(advances);
-      });
+      var scan =
+          new HistoryScan(context.watches, advances, frontier.newest, context.options.pacing());
+      context.slowLane.alternate(
+          scan::slice,
+          () -> {
+            scanning.set(false);
+            handBack.accept(advances);
+          });
     }
   }
 }
