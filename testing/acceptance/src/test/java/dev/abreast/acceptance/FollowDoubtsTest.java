@@ -54,6 +54,19 @@ class FollowDoubtsTest extends WithDatabase {
   }
 
   @Test
+  void withoutTrackCountsItStopsUntilTheyAreBack() throws Exception {
+    long first = copy();
+    database.execute("ALTER DATABASE postgres SET track_counts = off");
+    database.execute(ATTACH);
+    writeNotes(SOME_MIB);
+    database.execute(DROP);
+    expectStop(follow(), "needs track_counts = on");
+
+    database.execute("ALTER DATABASE postgres RESET track_counts");
+    expectNoTotalOfOne(first);
+  }
+
+  @Test
   void aBacklogThatIsInDoubtAndTooLargeStopsIt() throws Exception {
     copy();
     database.execute(ATTACH);

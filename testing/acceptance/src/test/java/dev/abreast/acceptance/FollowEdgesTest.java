@@ -207,6 +207,17 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void rowsThatASharerMayHaveLeftStopItUntilTheyAreGone() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write("MATCH (b:AbreastFollower) REMOVE b.proof CREATE (:depots {id: 404})");
+    database.execute("INSERT INTO depots (id) VALUES (405)");
+    expectStop(follow(), "vertices labelled depots that PostgreSQL lacks");
+
+    write("MATCH (d:depots {id: 404}) DELETE d");
+    awaitRows(follow(), "MATCH (d:depots) WHERE d.id > 400 RETURN d.id", "[[405]]");
+  }
+
+  @Test
   void aFollowerCanGiveUpALabelThatItShares() throws Exception {
     followFleet().process().destroyForcibly().waitFor();
     write(SHARE_LABELS);

@@ -311,6 +311,22 @@ class FollowTest extends WithDatabase {
   }
 
   @Test
+  void anOptionThatWouldBeIgnoredOrOverrideItsOwnIsRefused() throws Exception {
+    Map<String, String> causes =
+        Map.of(
+            "?sslmode=prefer&channel_binding=require", "write it as channelBinding",
+            "?sslcrl=revoked.pem", "the option sslcrl",
+            "?binaryTransfer=true", "the option binaryTransfer",
+            "?ApplicationName=mine", "the option ApplicationName",
+            "?channelBinding=require", "Channel binding is required");
+    for (var each : causes.entrySet()) {
+      expectStop(
+          shell.abreast("follow", database.url + each.getKey(), "--print-mapping"),
+          each.getValue());
+    }
+  }
+
+  @Test
   void anOwnerWhoIsNoSuperuserFollowsWithAPasswordOverTls() throws Exception {
     database.execute(
         """

@@ -250,12 +250,8 @@ final class Audit implements RowChanges {
   private void compare(Table table, StreamedRows touched) throws SQLException {
     if (isRewritten(table)) {
       require(!touched.hasInsertedTwice(), table);
-      long count = touched.count();
-      if (!touched.isTruncated()) {
-        require(graph.count(touched.keys(true)) == 0, table);
-        count += graph.count(table) - graph.count(touched.keys(false));
-      }
-      require(count == Rows.count(connection, Slot.only(table.relation)), table);
+      require(touched.isTruncated() || graph.count(touched.keys(true)) == 0, table);
+      require(surplus(table, touched) == 0, table);
     }
     Rows.readPartitions(
         connection,
@@ -273,6 +269,18 @@ final class Audit implements RowChanges {
           }
         });
     comparePage(table);
+    if (doubts.isOfAllRows() && table.link == null && surplus(table, touched) > 0) {
+      throw CannotFollow.strangeVertices(table.start.label());
+    }
+  }
+
+  /** How many more rows than PostgreSQL the graph will have, once the stream has applied. */
+  private long surplus(Table table, StreamedRows touched) throws SQLException {
+    long count = touched.count();
+    if (!touched.isTruncated()) {
+      count += graph.count(table) - graph.count(touched.keys(false));
+    }
+    return count - Rows.count(connection, Slot.only(table.relation));
   }
 
   /** What the stream never sent of a row must be as the graph has it. */

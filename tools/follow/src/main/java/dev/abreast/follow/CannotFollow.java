@@ -36,6 +36,13 @@ public final class CannotFollow extends RuntimeException {
         .kept();
   }
 
+  /** It is not kept, since the vertices may be the user's own, which a new copy would delete. */
+  static CannotFollow strangeVertices(String label) {
+    return new CannotFollow(
+        "the graph has vertices labelled %s that PostgreSQL lacks, which another follower may have left under release 0.3.0. Run again with --recopy to delete them. If they are your own, let the follower of 0.7.0 apply one transaction first"
+            .formatted(label));
+  }
+
   CannotFollow kept() {
     return new CannotFollow(String.valueOf(getMessage()), true);
   }

@@ -20,7 +20,8 @@ public final class Postgres {
   static final String APPLICATION = "abreast follow";
 
   private static final Pattern URL =
-      Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:/]*)(?::(.*))?@)?([^/?@]+)/?([^@]*)");
+      Pattern.compile(
+          "(?:jdbc:)?postgres(?:ql)?://(?:([^:/]*)(?::(.*))?@)?([^/?@]+)/?([^?@]*(?:\\?([^@]*))?)");
 
   /**
    * Values arrive as text, whose form these fix. A row that a policy would hide is an error. No
@@ -53,6 +54,9 @@ public final class Postgres {
     if (!parts.matches()) {
       throw new IllegalArgumentException(
           "a database's URL looks like postgres://user@host:5432/database");
+    }
+    if (parts.group(5) != null) {
+      UrlOptions.check(parts.group(5));
     }
     jdbcUrl = "jdbc:postgresql://" + parts.group(3) + "/" + parts.group(4);
     String user = parts.group(1) != null ? decode(parts.group(1)) : System.getenv("PGUSER");

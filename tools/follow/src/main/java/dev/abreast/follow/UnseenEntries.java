@@ -25,7 +25,8 @@ final class UnseenEntries {
       """
       SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true);
       SELECT (%1$s), pg_stat_get_xact_tuples_returned('%2$s'::regclass),
-        (%1$s), pg_stat_get_xact_tuples_returned('%2$s'::regclass) %3$s\
+        (%1$s), pg_stat_get_xact_tuples_returned('%2$s'::regclass),
+        current_setting('track_counts')::bool %3$s\
       """;
 
   private static final String PARENTS = "SELECT count(inhdetachpending) FROM pg_inherits WHERE ";
@@ -146,8 +147,8 @@ final class UnseenEntries {
         COUNT.formatted(PARENTS + "inhrelid BETWEEN low AND high", BY_RELATION, rest),
         row ->
             new Found(
-                new Range(row.getLong(5), row.getLong(6)),
-                new Trace(row.getLong(5), row.getLong(7), unseen(row), row.getBoolean(8))));
+                new Range(row.getLong(6), row.getLong(7)),
+                new Trace(row.getLong(6), row.getLong(8), unseen(row), row.getBoolean(9))));
   }
 
   private static long count(Connection connection, String scan, String index) throws SQLException {
@@ -155,6 +156,10 @@ final class UnseenEntries {
   }
 
   private static long unseen(ResultSet row) throws SQLException {
+    if (!row.getBoolean(5)) {
+      throw new CannotFollow(
+          "following a partitioned table needs track_counts = on in PostgreSQL, or a partition could come and go unseen");
+    }
     return Math.max(0, row.getLong(4) - row.getLong(2) - row.getLong(3));
   }
 
