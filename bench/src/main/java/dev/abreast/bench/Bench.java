@@ -95,6 +95,7 @@ public final class Bench {
     try (Dialer dialer = new Dialer(target, writerThreads());
         Pacer pacer = new Pacer(dialer, folder, pace, ledger)) {
       notes.accept("Sending commits.");
+      hosts.onTrafficBegan(base);
       CompletableFuture<Vitals> vitals =
           CompletableFuture.supplyAsync(
               () -> {
@@ -103,7 +104,9 @@ public final class Bench {
               },
               CompletableFuture.delayedExecutor(
                   (long) (1000 * pace.warmupSeconds()), TimeUnit.MILLISECONDS));
-      pacer.run(window);
+      pacer.send(window);
+      notes.accept("Sent the last commit.");
+      pacer.awaitAnswers();
       Thread.sleep(SETTLE);
       Vitals.Reading reading = vitals.join().stop();
       if (pacer.ranOut()

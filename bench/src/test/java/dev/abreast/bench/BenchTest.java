@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.abreast.bench.FakeCluster.Fault;
 import dev.abreast.bench.commits.Pace;
 import dev.abreast.bench.consoles.ConsoleHost;
+import dev.abreast.bench.consoles.Habits;
 import dev.abreast.bench.consoles.HostOptions;
 import dev.abreast.bench.consoles.Hosts;
 import dev.abreast.bench.consoles.Share;
+import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.measure.Report;
 import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.WorkloadFolder;
@@ -34,7 +36,9 @@ class BenchTest {
   private static final int GRAPH = 3;
   private static final int COMMITS = 300;
   private static final int SHARES = 2;
-  private static final Pace STEADY = new Pace(600, 1, 0, Double.POSITIVE_INFINITY, 0, 2);
+  private static final Pace STEADY =
+      new Pace(600, 1, 0, Double.POSITIVE_INFINITY, 0, 2, Clock.FOREVER);
+  private static final Habits CHURN = new Habits(100, 10, 0);
   private static final String GROUP = "\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}\n";
 
   @TempDir private Path folder;
@@ -55,7 +59,8 @@ class BenchTest {
     String refused = "{\"if\":[{\"absent\":[\"V\",0]}],\"do\":[]}\n";
     write("commits.jsonl", "\uFEFF" + puts(GRAPH, 49) + hot + refused + puts(50, 300));
     try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
-      Report report = run(cluster, new Pace(600, 1, 0, Double.POSITIVE_INFINITY, 0, 1));
+      Report report =
+          run(cluster, new Pace(600, 1, 0, Double.POSITIVE_INFINITY, 0, 1, Clock.FOREVER));
 
       assertThat(report.violations()).isZero();
       assertThat(report.lostConsoles()).isZero();
@@ -114,11 +119,53 @@ class BenchTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "DROPPED_CONNECTIONS"})
+  void keepsEveryConsoleRightWhilePanelsChangeAndConsolesAreReplaced(Fault fault) throws Exception {
+    try (FakeCluster cluster = new FakeCluster(fault)) {
+      Report report = runWith(cluster, CHURN);
+
+      assertThat(report.violationExamples()).isEmpty();
+      assertThat(report.lostExamples()).isEmpty();
+      assertThat(report.churn().changeMs().count()).isPositive();
+      assertThat(report.churn().joinMs().count()).isPositive();
+      assertThat(cluster.newGroups).hasSizeGreaterThan(20);
+      assertThat(report.firstSnapshotMs().count()).isEqualTo(20);
+      assertThat(report.moves().isEmpty()).isEqualTo(fault == Fault.NONE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OLD_PARAMETERS, where a read gives",
+    "UNSENT_PANEL, lacks the whole of the changed member",
+    "REFUSED_CHANGE, changes of a panel refused"
+  })
+  void noticesAFaultInAChangeOfAPanel(Fault fault, String words) throws Exception {
+    try (FakeCluster cluster = new FakeCluster(fault)) {
+      assertThat(runWith(cluster, CHURN).problems()).anyMatch(problem -> problem.contains(words));
+    }
+  }
+
+  @Test
+  void givesTheIdleShareNoneOfTheWorkloadsQueries() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
+      Report report = runWith(cluster, new Habits(0, 0, 0.25));
+
+      assertThat(report.violationExamples()).isEmpty();
+      assertThat(cluster.newGroups)
+          .hasSize(20)
+          .filteredOn(group -> !group.members().containsKey("m"))
+          .hasSizeBetween(4, 6);
+    }
+  }
+
   @Test
   void findsThePeakWithNoConsoles() throws Exception {
     write("groups.jsonl", "");
     try (FakeCluster cluster = new FakeCluster(Fault.NONE)) {
-      Report report = run(cluster, new Pace(0, 16, 0, Double.POSITIVE_INFINITY, 100, 2));
+      Report report =
+          run(cluster, new Pace(0, 16, 0, Double.POSITIVE_INFINITY, 100, 2, Clock.FOREVER));
 
       assertThat(report.ackMs().count()).isEqualTo(COMMITS - 100);
       assertThat(report.run().nextCommit()).isEqualTo(COMMITS);
@@ -160,6 +207,17 @@ class BenchTest {
   }
 
   private Report run(FakeCluster cluster, Pace pace) throws Exception {
+    return run(cluster, pace, Habits.NONE);
+  }
+
+  /** Each console has a parameter of its own. */
+  private Report runWith(FakeCluster cluster, Habits habits) throws Exception {
+    String group = "{\"members\":{\"m\":{\"query\":\"RETURN $k\",\"params\":{\"k\":%d}}}}\n";
+    write("groups.jsonl", IntStream.range(0, 20).mapToObj(group::formatted).collect(joining()));
+    return run(cluster, new Pace(300, 1, 0, Double.POSITIVE_INFINITY, 0, 2, Clock.FOREVER), habits);
+  }
+
+  private Report run(FakeCluster cluster, Pace pace, Habits habits) throws Exception {
     Bench bench = bench(cluster, pace);
     bench.loadGraph();
     try (ExecutorService threads = Executors.newCachedThreadPool();
@@ -170,7 +228,7 @@ class BenchTest {
                 target(cluster),
                 new WorkloadFolder(folder),
                 new Share(share, SHARES),
-                new HostOptions(1, 2, 0, 500, false, 1));
+                new HostOptions(1, 2, 0, 500, false, 1, habits, pace.patience()));
         var _ =
             threads.submit(() -> {
               host.run(hosts.address());

@@ -39,7 +39,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Speaks the protocol on one thread, with one planted fault. Whatever the query, a member's only
- * value is the revision divided by {@link #PERIOD}.
+ * value is the revision divided by {@link #PERIOD}, plus any parameter {@code k}.
  */
 final class FakeCluster implements AutoCloseable {
   static final int PERIOD = 10;
@@ -56,6 +56,9 @@ final class FakeCluster implements AutoCloseable {
     STALE_SNAPSHOT,
     REUSED_REVISION,
     STALE_READ,
+    OLD_PARAMETERS,
+    UNSENT_PANEL,
+    REFUSED_CHANGE,
     ENDED_GROUP,
     DROPPED_CONNECTIONS,
     OVERLOADED_ONCE
@@ -65,6 +68,9 @@ final class FakeCluster implements AutoCloseable {
 
   /** The id of the vertex in each applied commit's first change. */
   final List<Object> applied = new ArrayList<>();
+
+  /** The subscriptions that resumed nothing. */
+  final List<Request.Subscribe> newGroups = new ArrayList<>();
 
   private final Fault fault;
   private final List<Connection> connections = new ArrayList<>();
@@ -83,11 +89,13 @@ final class FakeCluster implements AutoCloseable {
 
   private static Map<String, MemberResult> results(Map<String, Member> members, long revision) {
     Map<String, MemberResult> results = new LinkedHashMap<>();
-    members
-        .keySet()
-        .forEach(
-            name -> results.put(name, new Rows(List.of("n"), List.of(List.of(revision / PERIOD)))));
+    members.forEach((name, member) ->
+        results.put(name, new Rows(List.of("n"), List.of(List.of(value(member, revision))))));
     return results;
+  }
+
+  private static long value(Member member, long revision) {
+    return revision / PERIOD + (Long) member.params().getOrDefault("k", 0L);
   }
 
   private boolean strikes(Fault which) {
@@ -118,6 +126,9 @@ final class FakeCluster implements AutoCloseable {
   private final class Connection extends SimpleChannelInboundHandler<Object> {
     private Channel channel;
     private Request.Subscribe group;
+    private Map<String, Member> members;
+    private Request.Modify modify;
+    private long modifies;
     private long pushed;
 
     @Override
@@ -168,6 +179,13 @@ final class FakeCluster implements AutoCloseable {
             send(new Response.Result(id, at, at, results(members, at)));
         case Request.Subscribe subscribe -> subscribe(subscribe);
         case Request.Sync _ -> push();
+        case Request.Modify asked when fault == Fault.REFUSED_CHANGE ->
+            send(Response.Refused.modify(asked.id(), new Failure(ErrorCode.OVERLOADED, "busy")));
+        case Request.Modify asked -> {
+          modify = asked;
+          revision += pushed == revision ? 1 : 0;
+          push();
+        }
         case Request.Invalid invalid -> send(invalid.answer());
         default -> throw new AssertionError(request);
       }
@@ -175,9 +193,11 @@ final class FakeCluster implements AutoCloseable {
 
     private void subscribe(Request.Subscribe subscribe) {
       group = subscribe;
+      members = new HashMap<>(group.members());
       send(new Response.Subscribed(group.id()));
       pushed = subscribe.after();
       if (pushed == Protocol.NONE) {
+        newGroups.add(subscribe);
         pushed = fault == Fault.STALE_SNAPSHOT ? revision - 1 : revision;
         send(
             new Response.Snapshot(
@@ -200,13 +220,25 @@ final class FakeCluster implements AutoCloseable {
       if (strikes(Fault.ENDED_GROUP)) {
         send(new Response.Refused(group.id(), new Failure(ErrorCode.TOO_EXPENSIVE, "too much")));
       }
-      long value = revision / PERIOD + (fault == Fault.WRONG_ROW ? 1 : 0);
-      var edit =
-          new MemberUpdate.Edit(List.of(0), List.of(new MemberUpdate.Insert(0, List.of(value))), 1);
       Map<String, MemberUpdate> updates = new HashMap<>();
       long first = (pushed / PERIOD + 1) * PERIOD;
       if (first <= revision) {
-        group.members().keySet().forEach(name -> updates.put(name, edit));
+        members.forEach((name, member) -> {
+          long value = value(member, revision) + (fault == Fault.WRONG_ROW ? 1 : 0);
+          var insert = new MemberUpdate.Insert(0, List.of(value));
+          updates.put(name, new MemberUpdate.Edit(List.of(0), List.of(insert), 1));
+        });
+      }
+      long version = Protocol.NONE;
+      if (modify != null) {
+        members.putAll(fault == Fault.OLD_PARAMETERS ? Map.of() : modify.set());
+        if (fault != Fault.UNSENT_PANEL) {
+          results(members, revision)
+              .forEach((name, rows) -> updates.put(name, new MemberUpdate.Whole(rows)));
+        }
+        first = pushed + 1;
+        version = ++modifies;
+        modify = null;
       }
       Response delta =
           new Response.Delta(
@@ -216,8 +248,8 @@ final class FakeCluster implements AutoCloseable {
               revision,
               Protocol.NONE,
               updates.isEmpty() ? Protocol.NONE : fault == Fault.LATE_FIRST ? revision : first,
-              Protocol.NONE,
-              null,
+              version,
+              version == Protocol.NONE ? null : "f" + version,
               updates);
       pushed = revision;
       send(delta);

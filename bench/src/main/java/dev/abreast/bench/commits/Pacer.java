@@ -63,8 +63,8 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
     }
   }
 
-  /** Opens and closes the window, and returns once every commit has an answer or never will. */
-  public void run(Window window) throws InterruptedException {
+  /** Opens the window, sends the commits and closes it. */
+  public void send(Window window) throws InterruptedException {
     long start = Clock.nanos();
     window.open(start + (long) (pace.warmupSeconds() * Clock.NANOS_PER_SECOND));
     double length = (pace.warmupSeconds() + pace.seconds()) * Clock.NANOS_PER_SECOND;
@@ -75,6 +75,9 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
     long due = start;
     while (next != null && due < end) {
       long now = Clock.nanos();
+      if (now - end > pace.patience().toNanos()) {
+        break;
+      }
       long room = Math.min(BATCH, mostUnanswered - ledger.unanswered());
       List<Writer.Job> batch = new ArrayList<>();
       due = dueNanos(start, number, now);
@@ -95,9 +98,13 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
       }
     }
     window.close(Math.min(due, end));
-    if (!Clock.awaitZero(ledger::unanswered, TIMEOUT)) {
+  }
+
+  /** Returns once every commit has an answer or never will. */
+  public void awaitAnswers() throws InterruptedException {
+    if (!Clock.awaitZero(ledger::unanswered, TIMEOUT, pace.patience())) {
       for (long left = ledger.unanswered(); left > 0; left--) {
-        failures.add("one that had no answer for " + TIMEOUT.toSeconds() + " s");
+        failures.add("one that had no answer when the run gave up");
       }
     }
   }

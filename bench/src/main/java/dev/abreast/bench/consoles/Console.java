@@ -8,13 +8,16 @@ import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.protocol.MemberUpdate;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection that watches one group, and resumes it elsewhere. Its {@link ConsoleThread} owns
@@ -25,12 +28,25 @@ final class Console implements Link.Owner {
 
   private final int number;
   private final Group group;
-  private final Naming.Login login;
-  private final Link link;
+  private final LinkOwner linkOwner;
   private final Auditor auditor;
   private final Consumer<Sample> samples;
-  private final GroupState state;
   private final boolean isTimed;
+  private int place;
+  private Link link;
+  private Panels panels;
+  private GroupState state;
+
+  /** The change of a panel that has had neither its push nor its refusal. */
+  private Panels.@Nullable Change change;
+
+  private long changeNanos;
+  private long changesSinceSubscribing;
+  private boolean auditsChange;
+
+  /** When the last user left, or 0 while the first is still there. */
+  private long replacedNanos;
+
   private long leastFirstRevision;
   private long finalRevision = Protocol.NONE;
   private long subscribedNanos;
@@ -45,7 +61,7 @@ final class Console implements Link.Owner {
       int number,
       int place,
       Group group,
-      Naming.Login login,
+      Panels panels,
       LinkOwner linkOwner,
       Auditor auditor,
       boolean isTimed,
@@ -53,7 +69,9 @@ final class Console implements Link.Owner {
     this.isTimed = isTimed;
     this.number = number;
     this.group = group;
-    this.login = login;
+    this.place = place;
+    this.panels = panels;
+    this.linkOwner = linkOwner;
     this.auditor = auditor;
     this.samples = samples;
     state = new GroupState(group.members().keySet());
@@ -77,6 +95,41 @@ final class Console implements Link.Owner {
     return !lost && state.isEmpty();
   }
 
+  private boolean isSettled() {
+    return !lost && subscribed && !hasMoved && !state.isEmpty() && change == null;
+  }
+
+  /**
+   * Asks for other parameters in one panel, and says whether it could.
+   *
+   * @param audits whether the push that brings them is compared with a read
+   */
+  boolean changePanel(Choices choices, boolean audits) {
+    Panels.Change drawn = isSettled() ? panels.draw(choices) : null;
+    if (drawn != null) {
+      change = drawn;
+      changeNanos = Clock.nanos();
+      auditsChange = audits;
+      askForChange();
+    }
+    return drawn != null;
+  }
+
+  /** Leaves, and comes to the next node as a new user of the same group. Says whether it could. */
+  boolean replace() {
+    if (!isSettled()) {
+      return false;
+    }
+    link.close();
+    subscribed = false;
+    panels = panels.anew(number);
+    state = new GroupState(group.members().keySet());
+    link = new Link(linkOwner, ++place, false, this);
+    replacedNanos = Clock.nanos();
+    link.open();
+    return true;
+  }
+
   /** Has the next push compared with reads. */
   void auditNextPush() {
     auditNext = true;
@@ -85,7 +138,7 @@ final class Console implements Link.Owner {
   /** Compares what it holds now with a read. */
   void auditNow() {
     if (!lost && !state.isEmpty()) {
-      auditor.checkPush(number, group.members(), state.revision(), state.copy());
+      auditor.checkPush(number, panels.byText(), state.revision(), state.copy());
     }
   }
 
@@ -100,7 +153,7 @@ final class Console implements Link.Owner {
   }
 
   boolean isBehind() {
-    return !lost && state.revision() < finalRevision;
+    return !lost && (state.revision() < finalRevision || change != null);
   }
 
   void giveUp(String reason) {
@@ -116,14 +169,16 @@ final class Console implements Link.Owner {
     if (subscribedNanos == 0) {
       subscribedNanos = Clock.nanos();
     }
-    if (login.token() != null) {
-      link.write(RequestJson.encode(new Request.Auth(Protocol.NO_ID, login.token())));
+    String token = panels.token();
+    if (token != null) {
+      link.write(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
     }
+    changesSinceSubscribing = 0;
     link.send(
         RequestJson.encode(
             new Request.Subscribe(
                 GROUP_ID,
-                login.members(),
+                panels.sent(),
                 Protocol.NONE,
                 state.revision(),
                 state.fingerprint(),
@@ -135,9 +190,10 @@ final class Console implements Link.Owner {
     subscribed = false;
     throttled = false;
     hasMoved = true;
-    if (!state.isEmpty()) {
-      samples.accept(new Sample.Dropped(number, nanos, link.lastProblem()));
-    }
+    samples.accept(
+        state.isEmpty()
+            ? new Sample.TurnedAway(number, link.lastProblem())
+            : new Sample.Dropped(number, nanos, link.lastProblem()));
   }
 
   @Override
@@ -152,11 +208,15 @@ final class Console implements Link.Owner {
       onPush(push, bytes, readNanos);
     } else if (response instanceof Response.Subscribed) {
       subscribed = true;
+      askForChange();
       askForFinalRevision();
     } else if (response instanceof Response.Refused refused) {
       Failure failure = refused.failure();
       String reason = failure.code().wireName() + ": " + failure.message();
-      if (failure.code().isTransient()) {
+      if (refused.isModify()) {
+        change = null;
+        samples.accept(new Sample.ChangeRefused(number, reason));
+      } else if (failure.code().isTransient()) {
         link.leave(reason);
       } else {
         lose(reason);
@@ -174,18 +234,25 @@ final class Console implements Link.Owner {
     long previous = state.revision();
     Map<String, HeldMember> before = auditNext && !isFirst ? state.copy() : null;
     state.apply(push);
-    // The push that ends an outage is always reported.
-    if (isTimed || isFirst || hasMoved) {
+    if (push.version() != Protocol.NONE) {
+      onChanged(push, readNanos);
+      return;
+    }
+    if (isFirst) {
       samples.accept(
-          isFirst
+          replacedNanos == 0
               ? new Sample.Joined(number, readNanos, readNanos - subscribedNanos)
-              : new Sample.Pushed(
-                  number,
-                  readNanos,
-                  push.first(),
-                  push.revision(),
-                  bytes,
-                  push instanceof Response.Snapshot));
+              : new Sample.Replaced(number, readNanos, readNanos - replacedNanos));
+    } else if (isTimed || hasMoved) {
+      // The push that ends an outage is always reported.
+      samples.accept(
+          new Sample.Pushed(
+              number,
+              readNanos,
+              push.first(),
+              push.revision(),
+              bytes,
+              push instanceof Response.Snapshot));
     }
     hasMoved = false;
     if (auditNext) {
@@ -193,7 +260,7 @@ final class Console implements Link.Owner {
       auditNow();
     }
     if (before != null && push.first() > previous + 1) {
-      auditor.checkFirst(number, group.members(), push.first(), before);
+      auditor.checkFirst(number, panels.byText(), push.first(), before);
     }
     if (group.tag() == Tag.SLOW && !throttled && finalRevision == Protocol.NONE) {
       throttled = true;
@@ -201,8 +268,39 @@ final class Console implements Link.Owner {
     }
   }
 
+  /** The {@code first} of such a push says nothing of the commits, so only the change is timed. */
+  private void onChanged(Response.Push push, long readNanos) {
+    Panels.Change done = change;
+    if (done == null || push.version() != ++changesSinceSubscribing) {
+      throw new ProtocolViolation(
+          "the push at %d has version %d, which no change of a panel accounts for"
+              .formatted(push.revision(), push.version()));
+    }
+    if (push instanceof Response.Delta delta
+        && !(delta.members().get(done.name()) instanceof MemberUpdate.Whole)) {
+      throw new ProtocolViolation(
+          "the push at %d lacks the whole of the changed member \"%s\""
+              .formatted(push.revision(), done.name()));
+    }
+    change = null;
+    hasMoved = false;
+    panels.apply(done);
+    samples.accept(new Sample.Changed(number, readNanos, readNanos - changeNanos));
+    if (auditsChange) {
+      auditNow();
+    }
+  }
+
+  private void askForChange() {
+    if (change != null) {
+      link.send(
+          RequestJson.encode(
+              new Request.Modify(GROUP_ID, Map.of(change.name(), change.sent()), List.of())));
+    }
+  }
+
   private void askForFinalRevision() {
-    if (subscribed && isBehind()) {
+    if (subscribed && state.revision() < finalRevision) {
       link.send(RequestJson.encode(new Request.Sync(GROUP_ID, finalRevision)));
     }
   }

@@ -8,12 +8,18 @@ import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.Lines;
 import dev.abreast.bench.workload.TaggedLine;
 import dev.abreast.bench.workload.Workload.Group;
+import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.bench.workload.WorkloadFolder;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /** Takes one share of the consoles through a run. */
@@ -23,11 +29,16 @@ public final class ConsoleHost {
   private static final int SOCKET_THREADS_PER_CREW = 2;
   private static final long MILLIS_BETWEEN_LATE = 100;
 
+  private static final String IDLE_QUERY = "MATCH (v:BenchIdle {id: $idle}) RETURN v.id AS id";
+
   private final Target target;
   private final Share share;
   private final HostOptions options;
   private final List<Group> groups = new ArrayList<>();
-  private final List<Naming.Login> logins = new ArrayList<>();
+  private final List<Panels> panels = new ArrayList<>();
+  private final BitSet restless = new BitSet();
+  private final Map<String, Integer> usesInFile = new HashMap<>();
+  private final Choices choices;
   private final List<ConsoleThread> consoleThreads = new ArrayList<>();
   private final int consolesInFile;
 
@@ -39,20 +50,40 @@ public final class ConsoleHost {
     int console = 0;
     try (Lines lines = folder.groups()) {
       for (byte[] line; (line = lines.next()) != null; console++) {
+        Group group = TaggedLine.parseGroup(line, lines);
+        boolean idle = group.tag() == Tag.PLAIN && options.habits().isIdle(console);
+        if (idle) {
+          group =
+              new Group(
+                  Map.of("idle", new Member(IDLE_QUERY, Map.of("idle", (long) console))),
+                  Tag.PLAIN);
+        }
+        group.members().values().stream()
+            .filter(member -> member.name() == null)
+            .forEach(member -> usesInFile.merge(member.query(), 1, Integer::sum));
         if (share.holds(console)) {
-          groups.add(TaggedLine.parseGroup(line, lines));
-          logins.add(new Naming.Login(null, groups.getLast().members()));
+          restless.set(groups.size(), group.tag() == Tag.PLAIN && !idle);
+          groups.add(group);
+          panels.add(new Panels(console, group.members(), Logins.BY_TEXT));
         }
       }
     }
     consolesInFile = console;
+    choices = new Choices(options.habits().changesPerSecond() > 0 ? groups : List.of());
   }
 
-  /** Has each console use names and a token of its own. The checks still read by text. */
-  public void useNames(Naming naming) {
+  /**
+   * Has each console use names and a token of its own. The checks still read by text.
+   *
+   * @return what the cluster must define
+   */
+  public Map<String, Definition> useNames(Naming.Mint mint) {
+    Naming naming = new Naming(mint, usesInFile);
     for (int i = 0; i < groups.size(); i++) {
-      logins.set(i, naming.login(numberOf(i), groups.get(i).members()));
+      panels.set(i, new Panels(numberOf(i), groups.get(i).members(), naming));
     }
+    choices.examples().forEach(naming::chosen);
+    return naming.definitions();
   }
 
   private int numberOf(int place) {
@@ -84,7 +115,6 @@ public final class ConsoleHost {
       consoleThreads.add(new ConsoleThread(dialer, share.number() * count + i, uplink::send));
     }
     for (int i = 0; i < groups.size(); i++) {
-
       boolean late = i >= groups.size() - options.late();
       consoleThreads
           .get(i % count)
@@ -92,9 +122,10 @@ public final class ConsoleHost {
               numberOf(i),
               i + share.number() - 1,
               groups.get(i),
-              logins.get(i),
+              panels.get(i),
               late,
-              i % options.timeOneIn() == 0);
+              i % options.timeOneIn() == 0,
+              restless.get(i));
     }
   }
 
@@ -108,6 +139,9 @@ public final class ConsoleHost {
   private Vitals.Reading watchTraffic(Uplink uplink) throws IOException, InterruptedException {
     consoleThreads.forEach(consoleThread ->
         consoleThread.startChecks(options.checksPerSecond() / consoleThreads.size()));
+    uplink.awaitRevision();
+    Habits habits = options.habits().part(consoleThreads.size());
+    consoleThreads.forEach(consoleThread -> consoleThread.startChurn(habits, choices));
     uplink.awaitRevision();
     Vitals vitals = Vitals.start();
     consoleThreads.forEach(consoleThread ->
@@ -123,6 +157,7 @@ public final class ConsoleHost {
 
   private void await(ToLongFunction<ConsoleThread> remaining, Duration timeout)
       throws InterruptedException {
-    Clock.awaitZero(() -> consoleThreads.stream().mapToLong(remaining).sum(), timeout);
+    Clock.awaitZero(
+        () -> consoleThreads.stream().mapToLong(remaining).sum(), timeout, options.patience());
   }
 }

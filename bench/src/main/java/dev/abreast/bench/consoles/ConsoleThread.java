@@ -36,6 +36,7 @@ final class ConsoleThread {
   private static final int LEAST_BURST = 64;
   private static final int MOST_TICKS_PUT_OFF = 100;
 
+  private static final int CHECKS_FOR_EACH_OF_A_CHANGE = 3;
   private static final int FINAL_AUDITS = 500;
   private static final int FINAL_AUDITS_AT_ONCE = 16;
 
@@ -48,14 +49,17 @@ final class ConsoleThread {
   private final LinkOwner linkOwner;
   private final Auditor auditor;
   private final List<Console> consoles = new ArrayList<>();
+  private final List<Console> restless = new ArrayList<>();
   private final Queue<Console> unstarted = new ArrayDeque<>();
   private final Queue<Console> late = new ArrayDeque<>();
   private final List<Console> joining = new ArrayList<>();
   private final Queue<Console> unaudited = new ArrayDeque<>();
+  private List<Churn> churns = List.of();
   private int mostJoining;
   private long graphRevision;
   private double checksPerTick;
   private double checksOwed;
+  private boolean auditsNextChange;
   private double usualArrivals;
   private int ticksPutOff;
   private volatile boolean hasUrgent;
@@ -70,12 +74,22 @@ final class ConsoleThread {
    * Call before {@link #connect}.
    *
    * @param place picks the console's first node
+   * @param isRestless whether it may change its panels, and be replaced
    */
   void add(
-      int number, int place, Group group, Naming.Login login, boolean isLate, boolean isTimed) {
+      int number,
+      int place,
+      Group group,
+      Panels panels,
+      boolean isLate,
+      boolean isTimed,
+      boolean isRestless) {
     Console console =
-        new Console(number, place, group, login, linkOwner, auditor, isTimed, samples::add);
+        new Console(number, place, group, panels, linkOwner, auditor, isTimed, samples::add);
     consoles.add(console);
+    if (isRestless) {
+      restless.add(console);
+    }
     (isLate ? late : unstarted).add(console);
   }
 
@@ -104,6 +118,21 @@ final class ConsoleThread {
     run(() -> checksPerTick = perSecond * TICK_MILLIS / 1000);
   }
 
+  void startChurn(Habits habits, Choices choices) {
+    run(() ->
+        churns =
+            List.of(
+                new Churn(
+                    restless, habits.changesPerSecond(), console -> changePanel(console, choices)),
+                new Churn(restless, habits.replacementsPerSecond(), Console::replace)));
+  }
+
+  private boolean changePanel(Console console, Choices choices) {
+    boolean asked = console.changePanel(choices, auditsNextChange);
+    auditsNextChange &= !asked;
+    return asked;
+  }
+
   void startLateConsoles(long millisApart) {
     var _ =
         thread.scheduleAtFixedRate(
@@ -113,6 +142,7 @@ final class ConsoleThread {
   void finishAt(long revision) {
     run(() -> {
       checksPerTick = 0;
+      churns = List.of();
       consoles.forEach(console -> console.finishAt(revision));
     });
   }
@@ -139,6 +169,7 @@ final class ConsoleThread {
   /** Hangs up and passes on the last samples. The thread goes on until {@link #stop}. */
   void hangUp() {
     run(() -> {
+      churns = List.of();
       consoles.forEach(Console::close);
       auditor.link().close();
       auditor.onDown(0);
@@ -166,6 +197,7 @@ final class ConsoleThread {
    * a console that is connecting has a next step to take.
    */
   private void tick() {
+    churns.forEach(Churn::takeDueTurns);
     boolean hurries = hasUrgent;
     hasUrgent = false;
     int arrivals = inbox.drainTo(drained);
@@ -191,7 +223,12 @@ final class ConsoleThread {
     // Drawing consoles, not pushes, keeps a few busy ones from taking all the checks.
     checksOwed = Math.min(checksOwed + checksPerTick, 1 + checksPerTick);
     for (; checksOwed >= 1 && auditor.isRested() && !consoles.isEmpty(); checksOwed--) {
-      consoles.get(ThreadLocalRandom.current().nextInt(consoles.size())).auditNextPush();
+      var random = ThreadLocalRandom.current();
+      if (!auditsNextChange && random.nextInt(CHECKS_FOR_EACH_OF_A_CHANGE) == 0) {
+        auditsNextChange = true;
+      } else {
+        consoles.get(random.nextInt(consoles.size())).auditNextPush();
+      }
     }
     while (!unaudited.isEmpty()
         && auditor.link().isUp()

@@ -66,6 +66,9 @@ public final class GroupState {
         if (!delta.members().isEmpty()) {
           checkFirst(push);
         }
+        if (delta.fingerprint() != null) {
+          fingerprint = delta.fingerprint();
+        }
         for (var update : delta.members().entrySet()) {
           if (members.computeIfPresent(update.getKey(), (_, old) -> old.after(update.getValue()))
               == null) {

@@ -1,5 +1,7 @@
 package dev.abreast.bench.consoles;
 
+import java.time.Duration;
+
 /**
  * How one host runs its consoles.
  *
@@ -9,6 +11,7 @@ package dev.abreast.bench.consoles;
  * @param checksPerSecond the pushes compared with reads
  * @param followsHints whether consoles also use the nodes that they are told of
  * @param timeOneIn only one console in this many reports its pushes
+ * @param patience the longest that connecting may take, and each stage after the traffic
  */
 public record HostOptions(
     int threads,
@@ -16,7 +19,9 @@ public record HostOptions(
     int late,
     double checksPerSecond,
     boolean followsHints,
-    int timeOneIn) {
+    int timeOneIn,
+    Habits habits,
+    Duration patience) {
   public HostOptions {
     if (threads < 1 || timeOneIn < 1 || connecting < 1) {
       throw new IllegalArgumentException(

@@ -65,6 +65,10 @@ public final class Hosts implements AutoCloseable {
     }
   }
 
+  public void onTrafficBegan(long revision) {
+    hosts.forEach(host -> host.tell(revision));
+  }
+
   public void onWarmupEnded(long revision) {
     hosts.forEach(host -> host.tell(revision));
   }

@@ -18,12 +18,12 @@ import java.util.List;
  * A host's connection to the coordinator; {@link HostConnection} is the other end.
  *
  * <p>The host sends a greeting and then batches of samples, each headed by the time on its clock.
- * The coordinator sends three revisions and nothing else: when the graph is loaded, when the
- * warm-up has ended, and when the traffic has.
+ * The coordinator sends four revisions and nothing else: when the graph is loaded, when the traffic
+ * begins, when the warm-up has ended, and when the traffic has.
  */
 final class Uplink implements AutoCloseable {
   /** "ABB", and the version of this exchange. */
-  static final int GREETING = 0x41424201;
+  static final int GREETING = 0x41424202;
 
   private static final Duration BATCH_PERIOD = Duration.ofMillis(20);
   private static final Duration DIAL_PAUSE = Duration.ofMillis(500);

@@ -3,6 +3,7 @@ package dev.abreast.bench.measure;
 import dev.abreast.bench.measure.Latencies.Summary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The result of a run; docs/benchmarking.md defines each figure. Latencies, {@code staleShare},
@@ -21,6 +22,7 @@ public record Report(
     long unchecked,
     long violations,
     long lostConsoles,
+    long refusedConsoles,
     long otherRevisions,
     double staleShare,
     Summary ackMs,
@@ -31,7 +33,9 @@ public record Report(
     Summary firstSnapshotUnderLoadMs,
     double longestAckGapMs,
     List<Outage> outages,
+    Map<String, Long> moves,
     HotCommits hot,
+    Churn churn,
     Tagged slow,
     Tagged expensive,
     Run run,
@@ -80,6 +84,21 @@ public record Report(
   public record HotCommits(
       long commits, int consolesTouched, int pushBytes, Summary untouchedFreshMs) {}
 
+  /**
+   * The panels that changed their parameters, and the consoles that took another's place.
+   *
+   * @param changeMs from asking until the console holds the panel
+   * @param changesRefused in the whole run
+   * @param joinMs from dialling until the first snapshot
+   */
+  public record Churn(
+      double changesPerS,
+      Summary changeMs,
+      long changesRefused,
+      List<String> refusedExamples,
+      double replacedPerS,
+      Summary joinMs) {}
+
   /** Connections were lost {@code atS} into the window, the first of them for {@code reason}. */
   public record Outage(double atS, int consolesDropped, int allFreshAfterMs, String reason) {}
 
@@ -97,6 +116,11 @@ public record Report(
     if (lostConsoles > 0) {
       problems.add(
           "%,d consoles lost, such as %s".formatted(lostConsoles, lostExamples.getFirst()));
+    }
+    if (churn.changesRefused > 0) {
+      problems.add(
+          "%,d changes of a panel refused, such as for %s"
+              .formatted(churn.changesRefused, churn.refusedExamples.getFirst()));
     }
     if (run.failedCommits > 0) {
       problems.add(

@@ -20,6 +20,20 @@ public sealed interface Sample {
   /** A console's node stopped serving it. Its next push ends the outage. */
   record Dropped(int console, long nanos, String reason) implements Sample {}
 
+  /** A node stopped serving a console that had no snapshot yet. */
+  record TurnedAway(int console, String reason) implements Sample {}
+
+  /** A console holds a panel with other parameters, {@code waitedNanos} after it asked. */
+  record Changed(int console, long nanos, long waitedNanos) implements Sample {}
+
+  /** A node refused such a change, and the group goes on as it was. */
+  record ChangeRefused(int console, String reason) implements Sample {}
+
+  /**
+   * A console that takes another's place has its snapshot, {@code waitedNanos} after it dialled.
+   */
+  record Replaced(int console, long nanos, long waitedNanos) implements Sample {}
+
   /** A console has ended for good. */
   record Lost(int console, long nanos, String reason) implements Sample {}
 
@@ -51,6 +65,24 @@ public sealed interface Sample {
       case Dropped dropped -> {
         writeHead(out, 'D', dropped.console, dropped.nanos);
         writeText(out, dropped.reason);
+      }
+      case TurnedAway turned -> {
+        out.writeByte('T');
+        out.writeInt(turned.console);
+        writeText(out, turned.reason);
+      }
+      case Changed changed -> {
+        writeHead(out, 'M', changed.console, changed.nanos);
+        out.writeLong(changed.waitedNanos);
+      }
+      case ChangeRefused refused -> {
+        out.writeByte('X');
+        out.writeInt(refused.console);
+        writeText(out, refused.reason);
+      }
+      case Replaced replaced -> {
+        writeHead(out, 'N', replaced.console, replaced.nanos);
+        out.writeLong(replaced.waitedNanos);
       }
       case Lost lost -> {
         writeHead(out, 'L', lost.console, lost.nanos);
@@ -87,6 +119,10 @@ public sealed interface Sample {
               in.readInt(),
               in.readBoolean());
       case 'D' -> new Dropped(in.readInt(), in.readLong() + offsetNanos, in.readUTF());
+      case 'T' -> new TurnedAway(in.readInt(), in.readUTF());
+      case 'M' -> new Changed(in.readInt(), in.readLong() + offsetNanos, in.readLong());
+      case 'X' -> new ChangeRefused(in.readInt(), in.readUTF());
+      case 'N' -> new Replaced(in.readInt(), in.readLong() + offsetNanos, in.readLong());
       case 'L' -> new Lost(in.readInt(), in.readLong() + offsetNanos, in.readUTF());
       case 'C' -> new Checked(in.readBoolean());
       case 'V' -> new Violation(in.readUTF());

@@ -5,6 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -13,6 +16,8 @@ import java.util.stream.IntStream;
  */
 public final class Scorer {
   private static final long STALE_AFTER_NANOS = 100 * Clock.NANOS_PER_MILLI;
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)*");
+  private static final int MOST_REASONS = 30;
   private static final long NEVER = Long.MAX_VALUE;
 
   /** One console's history, so far as it is still needed. */
@@ -23,6 +28,7 @@ public final class Scorer {
     long downSinceNanos = NEVER;
     long staleCountedToNanos;
     boolean moved;
+    boolean turnedAway;
     boolean lost;
 
     Seat(Cohort cohort, boolean plain) {
@@ -43,8 +49,11 @@ public final class Scorer {
   private final Deque<Sample> waiting = new ArrayDeque<>();
   private final Outages outages;
   private final Series series;
+  private final ChurnScore churn;
+  private final Map<String, Long> movesByReason = new TreeMap<>();
   private Vitals.Reading hostVitals = new Vitals.Reading(0, 0);
   private long emptyPushes;
+  private long refusedConsoles;
   private long checked;
   private long unchecked;
 
@@ -59,6 +68,7 @@ public final class Scorer {
     this.violations = violations;
     outages = new Outages(window);
     series = new Series(window);
+    churn = new ChurnScore(window);
     for (Tag tag : tags) {
       Cohort cohort =
           switch (tag) {
@@ -89,12 +99,27 @@ public final class Scorer {
       case Sample.Joined(int console, long nanos, long waitedNanos) -> {
         Seat seat = seats.get(console);
         seat.joinedNanos = nanos;
+        seat.turnedAway = false;
         seat.cohort.firstSnapshot.record(waitedNanos);
         if (window.contains(nanos)) {
           seat.cohort.firstSnapshotUnderLoad.record(waitedNanos);
         }
       }
+      case Sample.Replaced(int console, long nanos, long waitedNanos) -> {
+        seats.get(console).turnedAway = false;
+        churn.onReplaced(nanos, waitedNanos);
+      }
+      case Sample.Changed(int console, long nanos, long waitedNanos) -> {
+        countStaleness(seats.get(console), NEVER, nanos);
+        churn.onChanged(nanos, waitedNanos);
+      }
+      case Sample.ChangeRefused(int console, String reason) -> churn.onRefused(console, reason);
+      case Sample.TurnedAway(int console, String reason) -> {
+        seats.get(console).turnedAway = true;
+        countMove(reason);
+      }
       case Sample.Dropped(int console, long nanos, String reason) -> {
+        countMove(reason);
         Seat seat = seats.get(console);
         if (seat.downSinceNanos == NEVER) {
           seat.downSinceNanos = nanos;
@@ -109,6 +134,7 @@ public final class Scorer {
       }
       case Sample.Lost(int console, long nanos, String reason) -> {
         Seat seat = seats.get(console);
+        refusedConsoles += !seat.lost && (seat.joinedNanos == NEVER || seat.turnedAway) ? 1 : 0;
         seat.downSinceNanos = Math.min(seat.downSinceNanos, seat.joinedNanos == NEVER ? 0 : nanos);
         seat.joinedNanos = seat.joinedNanos == NEVER ? 0 : seat.joinedNanos;
         if (!seat.lost) {
@@ -124,6 +150,13 @@ public final class Scorer {
       case Sample.Finished(Vitals.Reading vitals) -> hostVitals = hostVitals.plus(vitals);
       case Sample.Ready _ -> {}
     }
+  }
+
+  /** Reasons that differ only in their numbers are one. */
+  private void countMove(String reason) {
+    String kind = NUMBER.matcher(reason).replaceAll("N");
+    boolean fits = movesByReason.size() < MOST_REASONS || movesByReason.containsKey(kind);
+    movesByReason.merge(fits ? kind : "other reasons", 1L, Long::sum);
   }
 
   private void onPush(Sample.Pushed push) {
@@ -201,6 +234,7 @@ public final class Scorer {
         unchecked,
         violations.count(),
         losses.count(),
+        refusedConsoles,
         commits.otherRevisions(),
         plain.staleShare(),
         commits.latencies(),
@@ -211,7 +245,9 @@ public final class Scorer {
         plain.firstSnapshotUnderLoad.summary(),
         Clock.toMillis(commits.longestGapNanos()),
         outages.report(),
+        new TreeMap<>(movesByReason),
         plain.hotCommits(),
+        churn.report(),
         slow.report(window),
         expensive.report(window),
         run,

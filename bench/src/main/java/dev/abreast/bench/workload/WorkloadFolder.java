@@ -10,6 +10,7 @@ public record WorkloadFolder(Path path) {
   static final String GRAPH = "graph.jsonl";
   static final String GROUPS = "groups.jsonl";
   static final String COMMITS = "commits.jsonl";
+  static final String NAMES = "names.json";
   static final String GZIP_SUFFIX = ".gz";
 
   /** A commit body on each line, to be applied in order. */
@@ -28,11 +29,15 @@ public record WorkloadFolder(Path path) {
   }
 
   private Lines open(String name) throws IOException {
+    return new Lines(file(name));
+  }
+
+  Path file(String name) throws IOException {
     Path plain = path.resolve(name);
     Path compressed = path.resolve(name + GZIP_SUFFIX);
     if (!Files.exists(plain) && !Files.exists(compressed)) {
       throw new NoSuchFileException(plain.toString(), null, "a workload folder needs this file");
     }
-    return new Lines(Files.exists(plain) ? plain : compressed);
+    return Files.exists(plain) ? plain : compressed;
   }
 }

@@ -12,16 +12,21 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes a workload folder. Lines are encoded on several cores and written in order. */
 public final class WorkloadWriter {
@@ -42,6 +47,43 @@ public final class WorkloadWriter {
         + write(WorkloadFolder.GROUPS, workload.groups(), 500, WorkloadWriter::line)
         + write(
             WorkloadFolder.COMMITS, workload.commits().limit(commits), 4000, WorkloadWriter::line);
+  }
+
+  /** What {@link #writeByName} made, and the file that has its definitions. */
+  public record Named(long commits, long calls, int definitions, Path file) {}
+
+  /** Writes the same workload with its commits' Cypher under names. It links to the other files. */
+  public Named writeByName(WorkloadFolder source) throws IOException {
+    Files.createDirectories(folder);
+    for (String name : List.of(WorkloadFolder.GRAPH, WorkloadFolder.GROUPS)) {
+      Path file = source.file(name).toAbsolutePath();
+      if (Files.exists(folder.resolve(name), LinkOption.NOFOLLOW_LINKS)
+          || Files.exists(
+              folder.resolve(name + WorkloadFolder.GZIP_SUFFIX), LinkOption.NOFOLLOW_LINKS)) {
+        throw new IllegalArgumentException(folder + " holds a workload already");
+      }
+      Files.createSymbolicLink(folder.resolve(file.getFileName()), file);
+    }
+    JsonMapper json = JsonMapper.shared();
+    Path given = source.path().resolve(WorkloadFolder.NAMES);
+    ObjectNode definitions =
+        Files.exists(given) ? json.readValue(given, ObjectNode.class) : json.createObjectNode();
+    WriteNames names = new WriteNames(definitions);
+    LongSummaryStatistics calls = new LongSummaryStatistics();
+    try (Lines lines = source.commits()) {
+      Stream<byte[]> commits =
+          Stream.iterate(lines.next(), Objects::nonNull, _ -> lines.next())
+              .map(line -> {
+                TaggedLine parsed = TaggedLine.parse(Objects.requireNonNull(line), lines);
+                names.rewrite(parsed.body());
+                calls.accept(parsed.body().has("name") ? 1 : 0);
+                return parsed.tag().equals("hot") ? tagged(parsed.json(), "hot") : parsed.json();
+              });
+      write(WorkloadFolder.COMMITS, commits, 4000, line -> line);
+    }
+    Path file = folder.resolve(WorkloadFolder.NAMES);
+    json.writeValue(file, definitions);
+    return new Named(calls.getCount(), calls.getSum(), definitions.size(), file);
   }
 
   private <T> long write(String name, Stream<T> items, int linesPerChunk, Function<T, byte[]> line)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.abreast.bench.workload.Workload.Tag;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,35 @@ class ScorerTest {
     push(0, 101, 102, 2050);
 
     assertThat(report().freshMs().max()).isCloseTo(50, within(0.1));
+  }
+
+  @Test
+  void timesTheChangesThatWereAskedForInTheWindow() {
+    scorer.accept(
+        List.of(new Sample.Changed(0, ms(1100), ms(500)), new Sample.Changed(1, ms(2030), ms(30))));
+
+    Report report = report();
+
+    assertThat(report.churn().changeMs().count()).isEqualTo(1);
+    assertThat(report.churn().changeMs().max()).isCloseTo(30, within(0.1));
+    assertThat(report.freshMs().count()).isZero();
+  }
+
+  @Test
+  void countsMovesByReasonAndTellsRefusedConsolesFromOtherLostOnes() {
+    scorer.accept(
+        List.of(
+            new Sample.Dropped(0, ms(2000), "lagged by 1500 ms"),
+            new Sample.Dropped(SLOW, ms(2000), "lagged by 1720 ms"),
+            new Sample.TurnedAway(1, "overloaded"),
+            new Sample.Lost(0, ms(3000), "gone"),
+            new Sample.Lost(1, ms(3000), "gone")));
+
+    Report report = report();
+
+    assertThat(report.moves()).isEqualTo(Map.of("lagged by N ms", 2L, "overloaded", 1L));
+    assertThat(report.lostConsoles()).isEqualTo(2);
+    assertThat(report.refusedConsoles()).isEqualTo(1);
   }
 
   @Test

@@ -24,7 +24,11 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "bench",
     description = "Run a workload against a cluster, check the answers and report the latencies.",
-    subcommands = {BenchConsolesCommand.class, BenchFloorCommand.class},
+    subcommands = {
+      BenchConsolesCommand.class,
+      BenchFloorCommand.class,
+      BenchNameWritesCommand.class
+    },
     footer = {
       "  abreast bench --url http://127.0.0.1:7400,http://127.0.0.1:7403 --workload w --rate 10000",
       "  abreast bench --workload t --peak --seconds 20 --report peak.json"
@@ -65,6 +69,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--skip-load", description = "The cluster has the graph already.")
   private boolean skipLoad;
 
+  @Option(names = "--load-only", description = "Load the graph, and do no more.")
+  private boolean loadOnly;
+
   @Option(
       names = "--skip-commits",
       paramLabel = "N",
@@ -103,7 +110,7 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (peak == (rate > 0)) {
+    if (!loadOnly && peak == (rate > 0)) {
       throw new IllegalArgumentException("give either a positive --rate or --peak");
     }
     if (hosts == null ? listen != null : hosts < 1) {
@@ -112,8 +119,13 @@ final class BenchCommand implements Callable<Integer> {
     int readers = options.host().threads();
     int connections =
         writers != null ? writers : Math.min(MOST_WRITERS, options.target().urls().size());
-    Pace pace = new Pace(rate, inFlight, warmup, seconds, skipCommits, connections);
+    Pace pace =
+        new Pace(rate, inFlight, warmup, seconds, skipCommits, connections, options.patience());
     Bench bench = new Bench(options.target(), options.folder(), pace, System.err::println);
+    if (loadOnly) {
+      bench.loadGraph();
+      return Exit.OK;
+    }
     if (reportFile != null) {
       // Fails now, not after the run, if the report can't be written.
       Files.writeString(reportFile, "");

@@ -34,7 +34,8 @@ final class BenchConsolesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     var host =
-        new ConsoleHost(options.target(), options.folder(), Share.parse(share), options.host());
+        new ConsoleHost(
+            options.consoleTarget(), options.folder(), Share.parse(share), options.host());
     options.defineNames(host);
     host.run(BenchOptions.address(coordinator));
     return Exit.OK;

@@ -4,8 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.bench.consoles.ConsoleHost;
+import dev.abreast.bench.consoles.Habits;
 import dev.abreast.bench.consoles.HostOptions;
-import dev.abreast.bench.consoles.Naming;
+import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.protocol.DefinitionJson;
@@ -83,6 +84,39 @@ final class BenchOptions {
       description = "Time the pushes of only one console in N. All are still checked (default: 1).")
   private int timeOneIn = 1;
 
+  @Option(
+      names = "--change-panels",
+      paramLabel = "N",
+      description = "Panels a second that change their parameters (default: 0).")
+  private double changes;
+
+  @Option(
+      names = "--replace",
+      paramLabel = "N",
+      description = "Consoles a second that leave, each for a new one (default: 0).")
+  private double replacements;
+
+  @Option(
+      names = "--idle",
+      paramLabel = "SHARE",
+      description =
+          "The share of consoles, such as 0.3, that watch nothing that changes (default: 0).")
+  private double idleShare;
+
+  @Option(
+      names = "--console-url",
+      split = ",",
+      paramLabel = "URL",
+      description = "The nodes for the consoles, if not those of --url.")
+  private List<URI> consoleUrls = new ArrayList<>();
+
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description =
+          "Cut short connecting, and each stage after the measured time, once it has taken this long (default: wait while it makes progress).")
+  private @Nullable Integer patienceSeconds;
+
   static int defaultThreads() {
     return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
   }
@@ -116,6 +150,18 @@ final class BenchOptions {
     return connection.target();
   }
 
+  Target consoleTarget() throws IOException {
+    Target all = target();
+    return consoleUrls.isEmpty() ? all : new Target(consoleUrls, all.token(), all.trusted());
+  }
+
+  Duration patience() {
+    if (patienceSeconds != null && patienceSeconds < 1) {
+      throw new IllegalArgumentException("--patience must be positive");
+    }
+    return patienceSeconds == null ? Clock.FOREVER : Duration.ofSeconds(patienceSeconds);
+  }
+
   WorkloadFolder folder() {
     if (workload == null) {
       throw new IllegalArgumentException("--workload is missing; 'abreast workload' writes one");
@@ -127,22 +173,31 @@ final class BenchOptions {
   void defineNames(ConsoleHost host) throws IOException, InterruptedException {
     if (secretFile != null) {
       Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
-      var naming =
-          new Naming(
-              (subject, claims) -> tokens.mint(Role.CONSOLE, subject, Duration.ofDays(1), claims));
-      host.useNames(naming);
-      var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(naming.definitions()));
+      var definitions =
+          host.useNames((subject, confined, claims) ->
+              tokens.mint(
+                  confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims));
+      var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(definitions));
     }
   }
 
   HostOptions host() {
-    return new HostOptions(threads, connecting, late, checks, followsHints, timeOneIn);
+    return new HostOptions(
+        threads,
+        connecting,
+        late,
+        checks,
+        followsHints,
+        timeOneIn,
+        new Habits(changes, replacements, idleShare),
+        patience());
   }
 
   /** One of {@code shares} console hosts on this machine, which split these options' amounts. */
   ProcessBuilder hostProcess(int share, int shares, InetSocketAddress coordinator)
       throws IOException {
-    Target target = target();
+    Target target = consoleTarget();
+    Habits habits = host().habits().part(shares);
     ProcessBuilder process =
         process(
             "consoles",
@@ -154,7 +209,13 @@ final class BenchOptions {
             "--time-one-in=" + timeOneIn,
             "--connecting=" + Math.ceilDiv(connecting, shares),
             "--late=" + Math.ceilDiv(late, shares),
+            "--change-panels=" + habits.changesPerSecond(),
+            "--replace=" + habits.replacementsPerSecond(),
+            "--idle=" + habits.idleShare(),
             "--checks=" + checks / shares);
+    if (patienceSeconds != null) {
+      process.command().add("--patience=" + patienceSeconds);
+    }
     if (followsHints) {
       process.command().add("--follow-hints");
     }

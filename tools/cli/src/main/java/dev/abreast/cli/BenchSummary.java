@@ -18,6 +18,8 @@ final class BenchSummary {
     add(table, "  fresh, untouched meanwhile", report.hot().untouchedFreshMs());
     add(table, "first snapshot", report.firstSnapshotMs());
     add(table, "  under load", report.firstSnapshotUnderLoadMs());
+    add(table, "changed panel", report.churn().changeMs());
+    add(table, "replacing console", report.churn().joinMs());
     add(table, "fresh, expensive", report.expensive().freshMs());
     add(table, "fresh, slow", report.slow().freshMs());
 
@@ -55,6 +57,10 @@ final class BenchSummary {
                   outage.allFreshAfterMs(),
                   Table.plain(outage.reason())));
     }
+    report
+        .moves()
+        .forEach((reason, count) ->
+            text.append("%,d moves: %s\n".formatted(count, Table.plain(reason))));
     return text.toString();
   }
 
