@@ -1,10 +1,14 @@
-// A lone voter takes a commit, and a snapshot is made of its machine. The cluster then grows to three, and takes 20 more.
+// A lone voter takes a commit, and a snapshot is made of its machine. The cluster then grows to three,
+// which only release 0.7.0 or an earlier one does. It is upgraded to this build, and takes 20 more commits.
 const { fs, sleep } = require("./harness");
 const { start, mustBeReady, until, cli, commit } = require("./nodes");
 module.exports = async () => {
+  const growing = process.env.GROWING_LAUNCHER;
+  if (!growing) throw Error("set GROWING_LAUNCHER");
   const net = await start(4);
   const [a, b, c] = net.nodes;
   const voters = [a, b, c];
+  for (const n of voters) n.launcher = growing;
   a.start([0]);
   await mustBeReady([a]);
   await commit(a, [{ put: ["Payment", "alone"] }]);
@@ -20,6 +24,12 @@ module.exports = async () => {
       "a new voter",
     );
   await mustBeReady(voters);
+  for (const n of voters) {
+    await n.stop("SIGTERM");
+    n.launcher = undefined;
+    n.start();
+    await mustBeReady(voters);
+  }
   let last;
   for (let i = 0; i < 20; i++) {
     last = await commit(voters[i % 3], [{ put: ["Payment", i], set: { by: "three" } }]);

@@ -135,7 +135,7 @@ if (!isMainThread) {
         n.asked = false;
         fs.writeSync(out, `---- start ${new Date().toISOString()} voters ${voters}\n`);
         n.p = cp.spawn(
-          launcher,
+          n.launcher ?? launcher,
           [
             "node",
             "--data",

@@ -1,6 +1,6 @@
-// A cluster has grown from one voter to three, and the first two keep the --voters that they began with, since the log says who votes.
-// One of them can't read raft/vote. It asks only those on its list, so it exits at every start, though both others are well.
-// Needs gcc, for a preloaded library that fails reads. Good: it gets ready. VICTIM is 0 or 1. CONTROL=1 starts it with all three on its list.
+// Two of a cluster's three voters have been replaced, and the third keeps the --voters that it began with, since the log says who votes.
+// It can't read raft/vote. It asks only those on its list, so it exits at every start, though both others are well.
+// Needs gcc, for a preloaded library that fails reads. Good: it gets ready. CONTROL=1 starts it with the present three on its list.
 const { run, log, E, ready, connect, fs, cp } = require("../lib/harness");
 const { dir, node, cli } = require("../lib/operator");
 const SHIM = `#define _GNU_SOURCE
@@ -30,22 +30,28 @@ run(async () => {
     input: SHIM,
   });
   process.env.LD_PRELOAD = shim;
-  const all = [node(0, [0])];
-  if (!(await ready(all[0]))) throw Error(all[0].tail());
+  const first = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
+  for (const n of first) if (!(await ready(n))) throw Error(n.tail());
+  const [victim] = first;
+  const change = async (verb, n) => {
+    let done;
+    for (let k = 0; k < 10 && done?.rc !== 0; k++)
+      done = await cli("voters", verb, n.at, "--url", victim.url);
+    if (done.rc) throw Error(done.text);
+  };
   for (const i of [1, 2]) {
-    all.push(node(i, [...Array(i + 1).keys()]));
-    let added;
-    for (let k = 0; k < 10 && added?.rc !== 0; k++)
-      added = await cli("voters", "add", all[i].at, "--url", all[0].url);
-    if (added.rc || !(await ready(all[i]))) throw Error(added.text);
+    const successor = node(i + 2, [0, i + 1, i + 2]);
+    await change("add", successor);
+    if (!(await ready(successor))) throw Error(successor.tail());
+    await change("remove", first[i]);
+    await first[i].stop();
   }
-  const victim = all[E("VICTIM", 0)];
   await (await connect(victim.port)).must([{ put: ["Truck", 1] }]);
   await victim.stop("SIGTERM");
   spoil(`${victim.data}/raft/vote`);
   let isBack = false;
   for (let start = 1; start <= 2 && !isBack; start++) {
-    isBack = await ready(victim.start(E("CONTROL", 0) ? [0, 1, 2] : victim.voters), 30000);
+    isBack = await ready(victim.start(E("CONTROL", 0) ? [0, 3, 4] : victim.voters), 30000);
     log(`start ${start}: ${isBack ? "ready" : `exit ${victim.exit}`}\n${victim.tail(1)}`);
     await victim.stop();
   }

@@ -1,8 +1,9 @@
-// A cluster grew from one voter to three. The first is put back to a snapshot of when it was alone, with its old --voters, and
+// Release 0.7.0 grew a cluster from one voter to three, and it was upgraded. The first is put back to a snapshot of when it was alone, with its old --voters, and
 // starts while the others can't reach it. It is ready at once, gives a stale answer to a fresh read, and acknowledges a commit
 // under a revision that is taken. When the others reach it, that commit is set aside. docs/guarantees.md admits this.
 // Good: it acknowledges nothing, and answers no fresh read. CONTROL=1: it has the right --voters.
 // Depends on timing.
+// Not in CI: GROWING_LAUNCHER must be the launcher of release 0.7.0.
 const { run, log, E, sleep, fs } = require("../lib/harness");
 const { until, allReady, mustBeReady, cli, commit, read } = require("../lib/nodes");
 run(async () => {

@@ -28,22 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DifferingNodeTest extends NodesTestBase {
   @Test
   void aFounderPutBackToWhenItWasAloneSetsItsDataAsideAndRejoins() throws Exception {
-    startVoters(1);
+    Path snapshot = startVotersThatAnEarlierReleaseGrewFromOne();
     Address founder = voters.getFirst();
+    List<Address> others = voters.subList(1, 3);
     awaitReady();
-    stop(founder);
-    Path snapshot = folder.resolve("snapshot");
-    copy(data(founder), snapshot);
-    Replication first = start(founder);
-    awaitReady();
-    assertThat(first.confirm(60_000).get()).isZero();
-    List<Address> others = List.of(Ports.free(), Ports.free());
-    voters.addAll(others);
-    for (Address other : others) {
-      start(other);
-      await(() -> first.addVoter(other).handle((_, failure) -> failure == null).join());
-    }
-    commit(first, 5, 10);
+    await(() -> commit(nodes.get(founder), 5, 10).stream().allMatch(Committed.class::isInstance));
     awaitSameHistory();
     await(() -> nodes.values().stream().allMatch(node -> node.epoch() == 2));
     List.copyOf(nodes.keySet()).forEach(this::stop);
@@ -62,10 +51,10 @@ class DifferingNodeTest extends NodesTestBase {
     Replication afresh = start(founder, asked);
 
     awaitSameHistory();
-    assertThat(afresh.graph().stats().vertices()).isEqualTo(5);
+    assertThat(afresh.graph().stats().vertices()).isEqualTo(1 + 5);
     assertThat(nodes.values()).noneMatch(node -> node.mustRestart().isDone());
     try (DataFolder aside = DataFolder.open(data(founder).resolve("set-aside-1"))) {
-      assertThat(NewCluster.recover(aside).revision()).isPositive();
+      assertThat(NewCluster.recover(aside).revision()).isGreaterThan(1);
     }
   }
 
@@ -194,6 +183,22 @@ class DifferingNodeTest extends NodesTestBase {
     stop(address);
     start(address);
     awaitSameHistory();
+  }
+
+  /**
+   * Returns the first voter's folder from when it was alone, with one vertex. {@code
+   * scripts/keep-grown-data} made the folders, which know their own addresses.
+   */
+  private Path startVotersThatAnEarlierReleaseGrewFromOne() throws Exception {
+    Path archive = Path.of("src/test/resources/grown.tar.gz");
+    Process tar = new ProcessBuilder("tar", "xzf", "" + archive, "-C", "" + folder).start();
+    assertThat(tar.waitFor()).isZero();
+    IntStream.range(0, 3).forEach(i -> voters.add(new Address("127.0.75.1", 7400 + 3 * i)));
+    for (Address voter : voters) {
+      Files.move(folder.resolve("" + voters.indexOf(voter)), data(voter));
+      start(voter);
+    }
+    return folder.resolve("alone");
   }
 
   /** Both end up stopped, and the voter will start with no block from before its checkpoint. */

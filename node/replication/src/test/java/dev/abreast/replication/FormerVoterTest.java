@@ -15,20 +15,16 @@ import org.junit.jupiter.api.Test;
 class FormerVoterTest extends NodesTestBase {
   @Test
   void aFormerVoterThatHasRunAsAReplicaNeverLeadsAlone() throws Exception {
-    Replication first = startVoters(1);
+    startVoters(3);
     Address founder = voters.getFirst();
     awaitReady();
-    Address other = Ports.free();
-    voters.add(other);
-    Replication second = start(other);
-    await(() -> first.addVoter(other).handle((_, failure) -> failure == null).join());
-    awaitReady();
-    await(() -> second.removeVoter(founder).handle((_, failure) -> failure == null).join());
+    Replication other = nodes.get(voters.getLast());
+    await(() -> other.removeVoter(founder).handle((_, failure) -> failure == null).join());
     stop(founder);
-    start(founder, List.of(other));
+    start(founder, voters.subList(1, 3));
     await(() -> Files.exists(data(founder).resolve("raft/former-voter")));
     stop(founder);
-    start(founder, List.of(founder, other));
+    start(founder);
     stop(founder);
 
     assertThatThrownBy(() -> start(founder, List.of(founder))).hasMessageContaining("only voter");

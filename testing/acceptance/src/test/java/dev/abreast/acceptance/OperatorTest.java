@@ -6,38 +6,51 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that an operator handles one by one, and what they say of slips. */
 class OperatorTest extends InShell {
+  /** A voter's folder knows its own address. */
+  private static final List<String> GROWN =
+      List.of("127.0.76.1:7400", "127.0.76.1:7403", "127.0.76.1:7406");
+
+  /** Release 0.7.0 grew this cluster from one voter, in {@code scripts/keep-grown-data}. */
   @Test
   void aFounderPutBackToWhenItWasAloneRejoinsWithNobodysHelp() throws Exception {
-    Program founder = node(0, 0);
-    put("First");
-    terminate(founder);
-    shell.start("cp", "-a", "0", "snapshot").result();
-    founder = node(0, 0);
-    Program second = node(1, 0, 1);
-    Shell.await(() -> shell.abreast("voters", url, "add", at(1)).exitCode() == 0);
-    Program third = node(2, 0, 1, 2);
-    Shell.await(() -> shell.abreast("voters", url, "add", at(2)).exitCode() == 0);
-    put("Real");
-    for (Program node : new Program[] {founder, second, third}) {
+    Path archive = Shell.ROOT.resolve("testing/acceptance/src/test/resources/grown.tar.gz");
+    shell.start("tar", "xzf", archive).result();
+    String first = "--url=" + GROWN.getFirst();
+    List<Program> grown = List.of(grownNode(0, 1), grownNode(1, 2), grownNode(2, 3));
+    put(first, "Real");
+    for (Program node : grown) {
       terminate(node);
     }
 
-    shell.start("sh", "-c", "rm -r 0 && mv snapshot 0").result();
-    founder = node(0, 0);
-    put("Phantom");
-    node(1, 0, 1, 2);
-    node(2, 0, 1, 2);
+    shell.start("sh", "-c", "rm -r 0 && mv alone 0").result();
+    Program founder = grownNode(0, 1);
+    put(first, "Phantom");
+    grownNode(1, 3);
+    grownNode(2, 3);
 
     founder.awaitOutput("set-aside-1");
-    Shell.await(() -> shell.abreast("status", url).exitCode() == 0);
-    assertThat(shell.abreast("query", url, "MATCH (v) RETURN labels(v)").result())
-        .contains("Real")
+    Shell.await(() -> shell.abreast("status", first).exitCode() == 0);
+    assertThat(shell.abreast("query", first, "MATCH (v) RETURN labels(v)").result())
+        .contains("First", "Real")
         .doesNotContain("Phantom");
+  }
+
+  @Test
+  void addingToAnOnlyVoterIsRefusedWithWhatToDoInstead() throws Exception {
+    node(0, 0);
+    put(url, "Any");
+    node(1, 0, 1);
+
+    Program addition = shell.abreast("voters", url, "add", at(1));
+
+    assertThat(addition.awaitOutput("abreast grow").exitCode()).isNotZero();
   }
 
   @Test
@@ -53,7 +66,7 @@ class OperatorTest extends InShell {
   @Test
   void removingAStrangerIsRefused() throws Exception {
     node(0, 0);
-    put("Any");
+    put(url, "Any");
 
     Program removal = shell.abreast("voters", url, "remove", "localhost:" + port);
 
@@ -87,9 +100,16 @@ class OperatorTest extends InShell {
         .awaitOutput("serves clients");
   }
 
-  private void put(String label) throws Exception {
+  private Program grownNode(int number, int listed) throws Exception {
+    String voters = String.join(",", GROWN.subList(0, listed));
+    return shell
+        .abreast("node", "--data", number, "--listen", GROWN.get(number), "--voters", voters)
+        .awaitOutput("serves clients");
+  }
+
+  private void put(String node, String label) throws Exception {
     String commit = "{\"do\":[{\"put\":[\"%s\",1]}]}".formatted(label);
-    Shell.await(() -> http(port, "/v1/commit", commit).statusCode() == 200);
+    Shell.await(() -> shell.abreast("commit", node, commit).exitCode() == 0);
   }
 
   private static void terminate(Program node) throws IOException, InterruptedException {

@@ -20,7 +20,8 @@ import tools.jackson.databind.JsonNode;
     name = "voters",
     description = {
       "Adds or removes a voter while the cluster runs.",
-      "Start a new voter first, on an empty folder, with itself and the present voters as its --voters."
+      "Start a new voter first, on an empty folder, with itself and the present voters as its --voters.",
+      "A cluster keeps at least two voters, and at most twice the fewest that it has had. For an only voter, see 'abreast grow'."
     },
     footer = {"  abreast voters add d.internal:7400", "  abreast voters remove a.internal:7400"})
 final class VotersCommand implements Callable<Integer> {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A leader commits a barrier that it logged after being asked, and so without this voter. The
  *       barrier is the floor. A leader that is the only voter may be an old copy that the cluster
- *       has outgrown, so it is asked only once it is adding this voter.
+ *       has outgrown, so it is never asked.
  *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
  *   <li>Every holder of the {@link StopToken} on its disk honours it. Its own log is the floor.
  * </ul>
@@ -50,7 +50,7 @@ final class Admission {
   private final Set<Address> acquaintances = new LinkedHashSet<>();
   private final Set<Address> askedForBarrier = new HashSet<>();
   private final Map<Address, String> silences = new HashMap<>();
-  private final Map<Address, VoterStatus> loneLeaders = new HashMap<>();
+  private final Set<Address> loneLeaders = new HashSet<>();
   private Map<Address, VoterStatus> previous = Map.of();
   private volatile @Nullable LogPosition floor;
   private volatile List<Address> loggedVoters = List.of();
@@ -93,14 +93,6 @@ final class Admission {
   /** Whom the longest log of the last round names, or nobody if all logs were empty. */
   List<Address> loggedVoters() {
     return loggedVoters;
-  }
-
-  /** A leader has tried to send this voter its log. For the transport's thread. */
-  void onAppend(Address leader) {
-    VoterStatus status = loneLeaders.get(leader);
-    if (status != null) {
-      askForBarrier(leader, status);
-    }
   }
 
   private void askForBarrier(Address leader, VoterStatus status) {
@@ -214,7 +206,7 @@ final class Admission {
         if (status.leads() && status.voters().size() > 1) {
           askForBarrier(voter, status);
         } else if (status.leads() && !status.isOutgrownBy(own.get())) {
-          loneLeaders.put(voter, status);
+          loneLeaders.add(voter);
         }
       } else if (answer instanceof ErrorResponse refusal) {
         silences.put(voter, refusal.getErrorMsg());

@@ -18,9 +18,13 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * What a leader makes sure of before it changes the voters. Any thread may call it.
+ *
+ * <p>It refuses each change after which a minority on old disks could lead, by the rule that {@code
+ * testing/spec/changes.pml} checks.
  *
  * <p>No log holds the epoch, so these steps keep it from falling. A newcomer stores the leader's
  * before it can vote, and a leader stores one that suits the present voters before it changes them.
@@ -62,8 +66,22 @@ final class ChangeChecks {
    * @param vet throws if that is not enough
    */
   CompletableFuture<Void> beforeAdding(
-      Address newcomer, Collection<Address> voters, Consumer<Capabilities> vet) {
+      Address newcomer, List<Address> voters, Consumer<Capabilities> vet) {
+    if (voters.size() == 1) {
+      return refuse(
+          "an only voter can't be given others, since an old copy of its folder would go on leading"
+              + " alone. Use `abreast grow`, which makes a new cluster of three or five from it");
+    }
+    int limit = GrowthLimit.at(disk, Long.MAX_VALUE);
+    if (voters.size() >= limit) {
+      return refuse(
+          ("this cluster can't grow past %d voters, since it once had so few that they could lead on"
+                  + " their old disks as a minority. To replace a voter, remove it first. For a"
+                  + " larger cluster, restore a backup into a new one")
+              .formatted(limit));
+    }
     return awaitStatus(newcomer, System.nanoTime() + PATIENCE_NANOS)
+        .thenCompose(status -> awaitAllIfMinorityGrows(voters).thenApply(_ -> status))
         .thenComposeAsync(
             status -> {
               // An earlier release, which would not know the next message, ends here.
@@ -88,19 +106,72 @@ final class ChangeChecks {
    */
   CompletableFuture<Void> beforeRemoving(
       Address leaving, Collection<Address> staying, List<Address> alive) {
-    if (staying.stream().filter(alive::contains).count() < Peers.majorityOf(staying)) {
-      return CompletableFuture.failedFuture(tooFew(leaving, ""));
+    if (staying.size() < 2) {
+      return refuse(
+          "a cluster can't shrink to one voter, since an old copy of that voter's folder could lead"
+              + " alone. To replace a voter, add the new one first. For a cluster of one, restore a"
+              + " backup into a new one");
     }
-    return awaitMajority(
-        new Removal(leaving, staying, alive, disk.position(), System.nanoTime() + PATIENCE_NANOS));
+    int majority = Peers.majorityOf(staying);
+    String tooFew = "without %s, too few voters would be up to commit".formatted(leaving);
+    if (staying.stream().filter(alive::contains).count() < majority) {
+      return refuse(tooFew);
+    }
+    return awaitCaughtUp(
+            new CatchUp(
+                alive,
+                staying,
+                majority,
+                disk.position(),
+                System.nanoTime() + PATIENCE_NANOS,
+                behind -> "%s: wait until %s has caught up".formatted(tooFew, behind)))
+        .thenAcceptAsync(
+            heard -> {
+              // This leader's disk may have been emptied. But one that has gone on without it must
+              // not
+              // seem to be outgrown by it.
+              long epoch =
+                  heard.stream()
+                      .filter(status -> status.voters().contains(self))
+                      .mapToLong(VoterStatus::epoch)
+                      .reduce(folder.epoch(), Math::max);
+              store(Epochs.suiting(epoch, staying.size() + 1));
+            },
+            workers);
   }
 
-  private record Removal(
-      Address leaving,
-      Collection<Address> staying,
-      List<Address> alive,
+  /**
+   * One more voter may then lose its disk. Together with a voter that had missed the last changes,
+   * those could be all the voters of an earlier time. Of two, the change itself needs both.
+   */
+  private CompletableFuture<?> awaitAllIfMinorityGrows(List<Address> voters) {
+    if (voters.size() % 2 == 1 || voters.size() == 2) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return awaitCaughtUp(
+        new CatchUp(
+            voters,
+            voters,
+            voters.size(),
+            disk.position(),
+            System.nanoTime() + PATIENCE_NANOS,
+            behind ->
+                "%d voters grow to %d only while all are up: wait until %s has caught up, or remove it first"
+                    .formatted(voters.size(), voters.size() + 1, behind)));
+  }
+
+  /**
+   * A wait for so many of some voters to hold the log up to {@code end}.
+   *
+   * @param refusal is given the list of those that don't by the deadline
+   */
+  private record CatchUp(
+      Collection<Address> asked,
+      Collection<Address> counted,
+      int needed,
       LogPosition end,
-      long deadlineNanos) {}
+      long deadlineNanos,
+      UnaryOperator<String> refusal) {}
 
   private CompletableFuture<VoterStatus> awaitStatus(Address newcomer, long deadlineNanos) {
     return ask(newcomer, RaftMessages.Ask.STATUS)
@@ -115,49 +186,45 @@ final class ChangeChecks {
         });
   }
 
-  private CompletableFuture<Void> awaitMajority(Removal removal) {
+  /** Completes with what the voters said last. */
+  private CompletableFuture<List<VoterStatus>> awaitCaughtUp(CatchUp wait) {
     Map<Address, CompletableFuture<Object>> answers = new LinkedHashMap<>();
-    for (Address voter : removal.alive()) {
+    for (Address voter : wait.asked()) {
       if (!voter.equals(self)) {
         answers.put(voter, ask(voter, RaftMessages.Ask.STATUS));
       }
     }
     return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
-        .thenComposeAsync(_ -> weigh(removal, answers), workers);
+        .thenComposeAsync(_ -> weigh(wait, answers), workers);
   }
 
-  private CompletableFuture<Void> weigh(
-      Removal removal, Map<Address, CompletableFuture<Object>> answers) {
-    long epoch = folder.epoch();
-    List<Address> behind = new ArrayList<>(removal.staying());
+  private CompletableFuture<List<VoterStatus>> weigh(
+      CatchUp wait, Map<Address, CompletableFuture<Object>> answers) {
+    List<VoterStatus> heard = new ArrayList<>();
+    List<Address> behind = new ArrayList<>(wait.counted());
     behind.remove(self);
     for (Map.Entry<Address, CompletableFuture<Object>> answer : answers.entrySet()) {
       if (answer.getValue().join() instanceof VoterStatus status) {
-        // This leader's disk may have been emptied. But one that has gone on without it must not
-        // seem to be outgrown by it.
-        if (status.voters().contains(self)) {
-          epoch = Math.max(epoch, status.epoch());
-        }
-        if (status.whole() && !status.position().isBelow(removal.end())) {
+        heard.add(status);
+        // The log of one that has led alone may end anywhere.
+        if (status.whole()
+            && !status.position().isBelow(wait.end())
+            && status.voters().contains(self)) {
           behind.remove(answer.getKey());
         }
       }
     }
-    if (removal.staying().size() - behind.size() >= Peers.majorityOf(removal.staying())) {
-      store(Epochs.suiting(epoch, removal.staying().size() + 1));
-      return CompletableFuture.completedFuture(null);
+    if (wait.counted().size() - behind.size() >= wait.needed()) {
+      return CompletableFuture.completedFuture(heard);
     }
-    if (System.nanoTime() - removal.deadlineNanos() > 0) {
-      throw tooFew(
-          removal.leaving(), ": wait until %s has caught up".formatted(Peers.list(behind)));
+    if (System.nanoTime() - wait.deadlineNanos() > 0) {
+      return refuse(wait.refusal().apply(Peers.list(behind)));
     }
-    return pause().thenCompose(_ -> awaitMajority(removal));
+    return pause().thenCompose(_ -> awaitCaughtUp(wait));
   }
 
-  private static AbreastException tooFew(Address leaving, String advice) {
-    return new AbreastException(
-        ErrorCode.BAD_REQUEST,
-        "without %s, too few voters would be up to commit%s".formatted(leaving, advice));
+  private static <T> CompletableFuture<T> refuse(String why) {
+    return CompletableFuture.failedFuture(new AbreastException(ErrorCode.BAD_REQUEST, why));
   }
 
   private void store(long epoch) {

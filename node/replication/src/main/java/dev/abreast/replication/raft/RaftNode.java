@@ -3,7 +3,6 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -427,10 +426,6 @@ public final class RaftNode implements AutoCloseable {
       } else if (running != null) {
         running.onRequest(from, request, reply);
       } else {
-        Admission asking = admission;
-        if (asking != null && request instanceof AppendEntriesRequest) {
-          asking.onAppend(from);
-        }
         reply.accept(RaftMessages.refusal("it is starting"));
       }
     }

@@ -29,8 +29,11 @@ final class RemovalCheck {
 
   /** What a node says that these voters don't include. */
   static String notAmong(List<Address> voters) {
-    return "not one of the voters (%s): add it with `abreast voters add`, or stop it"
-        .formatted(Peers.list(voters));
+    String advice =
+        voters.size() == 1
+            ? "stop it, and make a larger cluster of that voter with `abreast grow`"
+            : "add it with `abreast voters add`, or stop it";
+    return "not one of the voters (%s): %s".formatted(Peers.list(voters), advice);
   }
 
   /** To be called a few times a second, by one thread. */

@@ -122,6 +122,11 @@ final class SegmentLog implements LogStorage {
     return configurations.isEmpty() ? null : configurations.lastEntry().getValue();
   }
 
+  /** The entries that name the voters, in order. */
+  synchronized List<LogEntry> configurations() {
+    return List.copyOf(configurations.values());
+  }
+
   /** How long the present append has taken so far, or 0 if there is none. */
   long flushingNanos() {
     Long since = flushingSinceNanos;

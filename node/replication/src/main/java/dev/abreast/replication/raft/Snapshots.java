@@ -63,7 +63,8 @@ final class Snapshots implements SnapshotStorage {
   }
 
   /** Writes a checkpoint, at the schedule's pace. */
-  void write(SnapshotMeta label, Capture state, CheckpointSchedule schedule) throws IOException {
+  void write(SnapshotMeta cut, Capture state, CheckpointSchedule schedule) throws IOException {
+    SnapshotMeta label = GrowthLimit.addTo(cut, disk);
     String clusterId = Objects.requireNonNull(disk.folder().clusterId());
     boolean repairs = damaged;
     disk.folder().replaced().makeRoom(state.wholeBytes());

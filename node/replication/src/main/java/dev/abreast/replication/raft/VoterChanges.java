@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes voters, on the leader. It changes one at a time, which JRaft's read index needs:
@@ -33,9 +32,6 @@ final class VoterChanges {
   private static final int MOST_MARGIN = 1_000;
   private static final long REMOVAL_MILLIS = 5_000;
   private static final long SETTLING_MILLIS = 2_000;
-
-  /** The first newcomer may start Raft only once it is sent the log, and JRaft soon gives up. */
-  private static final int FIRST_NEWCOMER_ATTEMPTS = 8;
 
   private final Address self;
   private final NodeImpl node;
@@ -91,7 +87,14 @@ final class VoterChanges {
 
   /** {@code vet} throws if the newcomer can't do a voter's work. */
   CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet) {
-    return add(voter, vet, 1);
+    return asLeader(voters -> {
+      if (voters.contains(voter)) {
+        return onceSettled(voters);
+      }
+      return checks
+          .beforeAdding(voter, voters, vet)
+          .thenComposeAsync(_ -> ifUnchanged(voters, () -> addPeer(voter)), workers);
+    });
   }
 
   CompletableFuture<Void> remove(Address voter) {
@@ -108,20 +111,6 @@ final class VoterChanges {
       return checks
           .beforeRemoving(voter, staying, alive)
           .thenComposeAsync(_ -> ifUnchanged(voters, () -> removePeer(voter)), workers);
-    });
-  }
-
-  private CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet, int attempt) {
-    return asLeader(voters -> {
-      if (voters.contains(voter)) {
-        return onceSettled(voters);
-      }
-      boolean mayRetry = voters.size() == 1 && attempt < FIRST_NEWCOMER_ATTEMPTS;
-      Supplier<CompletableFuture<Void>> retry = () -> add(voter, vet, attempt + 1);
-      return checks
-          .beforeAdding(voter, voters, vet)
-          .thenComposeAsync(
-              _ -> ifUnchanged(voters, () -> addPeer(voter, mayRetry ? retry : null)), workers);
     });
   }
 
@@ -144,8 +133,7 @@ final class VoterChanges {
             _ -> ifUnchanged(voters, () -> onceSettled(voters, deadlineNanos)), workers);
   }
 
-  private CompletableFuture<Void> addPeer(
-      Address voter, @Nullable Supplier<CompletableFuture<Void>> retry) {
+  private CompletableFuture<Void> addPeer(Address voter) {
     CompletableFuture<Status> ended = new CompletableFuture<>();
     long term = leadingTerm.getAsLong();
     node.addPeer(Peers.id(voter), ended::complete);
@@ -163,10 +151,7 @@ final class VoterChanges {
                     ErrorCode.UNAVAILABLE,
                     "this voter lost the lead before %s had caught up: try again".formatted(voter));
               }
-              if (retry == null) {
-                throw ChangeChecks.absence(voter, status.getErrorMsg());
-              }
-              return retry.get();
+              throw ChangeChecks.absence(voter, status.getErrorMsg());
             },
             workers);
   }

@@ -13,27 +13,29 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two to five voters come and go under load, and return on disks from any earlier time. */
+/** Voters come and go under load, and return on disks from any earlier time. */
 class ChangingVotersTest extends VotersTestBase {
   private final Random random = new Random(Long.getLong("abreast.seed", 1));
   private final List<Node> members = new ArrayList<>();
   private final Map<Node, List<Path>> oldDisks = new HashMap<>();
 
   /** Set {@code abreast.restarts} for a longer run. */
-  @Test
-  void changesOfVotersAndOldDisksLoseNothing() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"2, 4", "3, 6"})
+  void changesOfVotersAndOldDisksLoseNothing(int fewest, int most) throws Exception {
     voters.checkpointLogBytes = 200_000;
-    voters.start(2);
+    voters.start(fewest);
     members.addAll(voters.all());
-    for (int i = 0; i < 3; i++) {
+    for (int i = fewest; i < most; i++) {
       voters.add();
     }
 
     try (SteadyWriter writer = new SteadyWriter(voters)) {
       for (int i = Integer.getInteger("abreast.restarts", 5); i > 0 && writer.isRunning(); i--) {
-        if (members.size() == 2 || (members.size() < 5 && random.nextInt(3) > 0)) {
+        if (members.size() == fewest || (members.size() < most && random.nextInt(3) > 0)) {
           addOne();
         } else {
           removeOne();

@@ -5,39 +5,151 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest extends VotersTestBase {
   @Test
-  void oneVoterGrowsToThreeAndCanThenBeLost() throws IOException {
-    voters.start(1);
-    Node first = voters.leader();
+  void threeVotersGrowToFiveAndTwoOfTheFirstCanThenBeLost() throws IOException {
+    voters.start(3);
+    List<Node> first = voters.all();
     long revision = voters.commit(10, 10);
 
     for (int i = 0; i < 2; i++) {
-      Node added = voters.add().start();
-      added.awaitWaitingFor("abreast voters add");
-      first.voter.addVoter(added.address).join();
-      added.awaitRevision(revision);
+      grow().awaitRevision(revision);
     }
-    first.stop();
+    first.get(0).stop();
+    first.get(1).stop();
 
     assertThat(voters.commit(1, 10)).isEqualTo(revision + 1);
   }
 
   @Test
-  void theOnlyVoterAddsANewcomerWhoseListNamesOneThatIsYetToStart() throws IOException {
-    voters.start(1);
-    Node first = voters.leader();
+  void aNewcomerIsAddedThoughItsListNamesOneThatIsYetToStart() throws IOException {
+    voters.start(2);
     long revision = voters.commit(10, 10);
     Node added = voters.add();
     voters.add();
 
     added.start().awaitWaitingFor("abreast voters add");
-    first.voter.addVoter(added.address).join();
+    voters.leader().voter.addVoter(added.address).join();
 
     added.awaitRevision(revision);
+  }
+
+  @Test
+  void anOnlyVoterIsGivenNoOther() throws IOException {
+    voters.start(1);
+    Voter leader = voters.leader().voter;
+    Node other = voters.add().start();
+    other.awaitWaitingFor("abreast grow");
+
+    assertThatThrownBy(leader.addVoter(other.address)::join).hasMessageContaining("abreast grow");
+
+    assertThat(leader.voters()).hasSize(1);
+    assertThat(voters.commit(1, 10)).isEqualTo(1);
+  }
+
+  @Test
+  void noClusterShrinksToOneVoter() throws IOException {
+    voters.start(2);
+    Voter leader = voters.leader().voter;
+
+    for (Node node : voters.all()) {
+      assertThatThrownBy(leader.removeVoter(node.address)::join)
+          .hasMessageContaining("can't shrink to one");
+    }
+
+    assertThat(voters.commit(1, 10)).isEqualTo(1);
+    assertThat(leader.voters()).hasSize(2);
+  }
+
+  /** In the end no log names the pair, and the leader knows of it only by a copied checkpoint. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aClusterThatHasHadTwoVotersNeverGetsFive(int founders) throws IOException {
+    voters.checkpointLogBytes = 100_000;
+    voters.start(founders);
+    if (founders == 3) {
+      retire(voters.followers().getFirst());
+    }
+    List<Node> pair = running();
+    grow();
+    for (Node node : running()) {
+      long written = node.voter.stats().raft().checkpoints();
+      while (node.voter.stats().raft().checkpoints() < written + 3) {
+        voters.commit(1, 20_000);
+      }
+    }
+    for (Node node : pair) {
+      grow();
+      retire(node);
+    }
+    grow();
+    Node fifth = voters.add();
+    fifth.start(Stream.concat(running().stream(), Stream.of(fifth)).toList());
+
+    assertThatThrownBy(voters.leader().voter.addVoter(fifth.address)::join)
+        .hasMessageContaining("can't grow past 4 voters");
+    assertThat(voters.leader().voter.voters()).hasSize(4);
+  }
+
+  /** Had it missed both changes, it and two old disks would be all the voters of their time. */
+  @Test
+  void aFifthVoterWaitsUntilAllFourHaveCaughtUp() throws IOException {
+    voters.start(3);
+    Node absent = voters.followers().getFirst();
+    absent.stop();
+    grow();
+    Node fifth = voters.add().start();
+
+    assertThatThrownBy(voters.leader().voter.addVoter(fifth.address)::join)
+        .hasMessageContaining("wait until %s has caught up".formatted(absent.address));
+
+    absent.start().awaitRevision(voters.commit(1, 10));
+    voters.leader().voter.addVoter(fifth.address).join();
+  }
+
+  @Test
+  void twoOfFiveWithDisksAndListsFromWhenThereWereThreeDoNotLead() throws IOException {
+    voters.start(3);
+    List<Node> three = voters.all();
+    voters.stopAll();
+    List<Path> oldDisks = List.of(three.get(0).saveDisk(), three.get(1).saveDisk());
+    voters.startAll();
+    voters.awaitAll(0);
+    grow();
+    grow();
+    voters.stopAll();
+
+    for (int i = 0; i < 2; i++) {
+      three.get(i).restoreDisk(oldDisks.get(i));
+    }
+    for (Node node : three) {
+      node.start(three);
+    }
+
+    three.getFirst().awaitWaitingFor(voters.all().getLast().address.toString());
+    voters.assertNobodyLeads();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aDeadVoterCanBeRemovedBeforeItsSuccessorIsAdded(int count) throws IOException {
+    voters.start(count);
+    long revision = voters.commit(10, 10);
+    Node dead = voters.followers().getFirst();
+    dead.stop();
+
+    retire(dead);
+    Node added = grow();
+
+    added.awaitRevision(revision);
+    assertThat(added.voter.voters()).hasSize(count).doesNotContain(dead.address);
   }
 
   @Test
@@ -77,7 +189,7 @@ class MembershipTest extends VotersTestBase {
 
   @Test
   void aNewcomerThatHasFoundedItsOwnClusterIsNamedAsSuch() throws IOException {
-    voters.start(1);
+    voters.start(2);
     Voter leader = voters.leader().voter;
     Node lone = voters.add();
     lone.start(List.of(lone));
@@ -113,5 +225,23 @@ class MembershipTest extends VotersTestBase {
 
     assertThat(leader.voters()).hasSize(3);
     assertThat(voters.commit(1, 10)).isEqualTo(1);
+  }
+
+  private List<Node> running() {
+    return voters.all().stream().filter(node -> node.voter != null).toList();
+  }
+
+  private Node grow() throws IOException {
+    Node added = voters.add();
+    added.start(Stream.concat(running().stream(), Stream.of(added)).toList());
+    added.awaitWaitingFor("abreast voters add");
+    voters.leader().voter.addVoter(added.address).join();
+    added.awaitRevision(0);
+    return added;
+  }
+
+  private void retire(Node node) throws IOException {
+    voters.leader().voter.removeVoter(node.address).join();
+    node.stop();
   }
 }

@@ -11,6 +11,9 @@ import java.util.function.Consumer;
  * Grows and shrinks the set of voters at random. During each change some voters are killed, and
  * come back on their own disks, on empty ones, or on old ones from any earlier membership. They are
  * a minority both before the change and after it.
+ *
+ * <p>A cluster may have at most twice the fewest voters that it has had. So it never shrinks too
+ * far to grow back.
  */
 final class Churn {
   private static final int RANDOM_CHANGES = 5;
@@ -28,12 +31,14 @@ final class Churn {
   /** Ends with as many voters as it began with, though seldom the same. */
   void run() throws IOException, InterruptedException {
     int usual = cluster.voters().size();
+    int fewest = Math.max(2, (usual + 1) / 2);
     for (int step = 0; step < RANDOM_CHANGES || cluster.voters().size() != usual; step++) {
       int size = cluster.voters().size();
+      int most = Math.min(cluster.nodes.size(), 2 * cluster.fewestVoters());
       boolean grows =
           step >= RANDOM_CHANGES
               ? size < usual
-              : size == 2 || (size < cluster.nodes.size() && chance.random().nextBoolean());
+              : size == fewest || (size < most && chance.random().nextBoolean());
       chance.any(cluster.nodes).copyDisk();
       change(grows ? chance.any(cluster.replicas()) : chance.any(cluster.voters()), grows);
       if (!cluster.recover()) {

@@ -22,6 +22,7 @@ public final class Cluster implements AutoCloseable {
 
   private final Path launcher;
   private final Thread reaper = new Thread(this::endNodes);
+  private volatile int fewestVoters;
 
   /**
    * Plans the nodes, with their data and logs in {@code folder}.
@@ -32,6 +33,7 @@ public final class Cluster implements AutoCloseable {
       throws IOException, InterruptedException {
     this.onFailure = onFailure;
     launcher = options.launcher();
+    fewestVoters = options.voters();
     network = new Network(options);
     for (int number = 0; number < options.size(); number++) {
       nodes.add(new TestedNode(number, folder, options, onFailure));
@@ -119,6 +121,11 @@ public final class Cluster implements AutoCloseable {
     return nodes.stream().filter(node -> node.votes).toList();
   }
 
+  /** The fewest that the cluster has had. */
+  int fewestVoters() {
+    return fewestVoters;
+  }
+
   TestedNode leader() throws IOException, InterruptedException {
     for (int attempt = 0; attempt < 300; attempt++) {
       Optional<TestedNode> leader = voters().stream().filter(TestedNode::leads).findFirst();
@@ -137,6 +144,9 @@ public final class Cluster implements AutoCloseable {
     others.remove(voter.url);
     String url = "--url=" + String.join(",", others);
     String action = joins ? "add" : "remove";
+    if (!joins) {
+      fewestVoters = Math.min(fewestVoters, voters().size() - 1);
+    }
     SystemCommand.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
   }
 
