@@ -10,7 +10,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.view.Planner;
 import dev.abreast.view.View;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.Map;
 
 /** A workload's graph in the real store, where no commit may be refused and no query may fail. */

@@ -11,7 +11,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.view.Planner;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.WatchIndex;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import dev.abreast.cypher.value.Order;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.row.Row;
+import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

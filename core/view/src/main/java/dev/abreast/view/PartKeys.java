@@ -1,8 +1,9 @@
 package dev.abreast.view;
 
 import dev.abreast.model.VertexId;
-import dev.abreast.view.operator.PartStep;
+import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.plan.Sharing;
+import dev.abreast.view.terms.ViewKey;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -9,13 +9,15 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.eval.Scratch;
 import dev.abreast.view.hub.Hubs;
-import dev.abreast.view.operator.Censuses;
 import dev.abreast.view.operator.Setting;
 import dev.abreast.view.operator.Surges;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.operator.search.Censuses;
 import dev.abreast.view.plan.Samples;
 import dev.abreast.view.plan.SearchRules;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ public final class Planner {
   private final Setting setting;
   private final Interest interest;
   private final Samples samples = new Samples();
+  private final Censuses censuses = new Censuses();
 
   /** How many views run each planning. */
   private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
@@ -82,8 +85,7 @@ public final class Planner {
             tuning,
             new Hubs(limits.memoryBytes() / 2),
             new Surges(limits.memoryBytes()),
-            new Scratch(limits.memoryBytes()),
-            new Censuses());
+            new Scratch(limits.memoryBytes()));
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
@@ -159,7 +161,7 @@ public final class Planner {
   /** Call this a few times a second. */
   public void tidy(Snapshot newest, long nowMillis) {
     setting.hubs().tidy(newest, nowMillis);
-    setting.censuses().tidy(newest, nowMillis);
+    censuses.tidy(newest, nowMillis);
   }
 
   /**
@@ -216,7 +218,7 @@ public final class Planner {
   }
 
   private Statistics statisticsOf(Snapshot graph) {
-    return new Statistics(graph, samples, interest, setting.tuning());
+    return new Statistics(graph, samples, interest, setting.tuning(), censuses);
   }
 
   Setting setting() {

@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import dev.abreast.view.terms.ViewKey;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

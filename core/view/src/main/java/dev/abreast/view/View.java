@@ -2,7 +2,8 @@ package dev.abreast.view;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.operator.Plan;
+import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.terms.ViewKey;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,7 @@ public interface View {
    * ended. A unit is about one read of the graph, or one row.
    *
    * @throws dev.abreast.model.AbreastException {@code too_expensive} if an evaluation from nothing
-   *     passes the {@link ViewLimits}, or {@code compacted} if a pin was cancelled. The next
+   *     passes the {@code ViewLimits}, or {@code compacted} if a pin was cancelled. The next
    *     advance then starts over.
    */
   boolean proceed(long budget);
@@ -89,7 +90,7 @@ public interface View {
   /** Has it do without parts, from the next time that it starts over. */
   void stopSharing();
 
-  /** Lets its next evaluation from nothing take all the work that {@link ViewLimits} allow. */
+  /** Lets its next evaluation from nothing take all the work that {@code ViewLimits} allow. */
   void allowAnyGrowth();
 
   /**

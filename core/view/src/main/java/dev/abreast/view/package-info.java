@@ -2,13 +2,14 @@
  * Keeps the result of a query exact as the graph changes, at a cost that follows the change.
  *
  * <p>The {@link dev.abreast.view.Planner} names each distinct query and parameters by a {@link
- * dev.abreast.view.ViewKey}, and makes a {@link dev.abreast.view.View} of it. A view says which
- * keys of the graph it waits on, is told when one is touched, and publishes an immutable {@link
- * dev.abreast.view.Result} for each revision that it is advanced to.
+ * dev.abreast.view.terms.ViewKey}, and makes a {@link dev.abreast.view.View} of it. A view says
+ * which keys of the graph it waits on, is told when one is touched, and publishes an immutable
+ * {@link dev.abreast.view.Result} for each revision that it is advanced to.
  *
- * <p>Nothing here owns a thread or a clock. The packages below are not for other modules: {@code
- * plan} turns a query into steps, {@code operator} runs them, {@code eval} computes expressions,
- * and {@code row} holds the rows.
+ * <p>Nothing here owns a thread or a clock. Below this package, {@code plan} turns a query into
+ * steps, {@code pipeline} runs them, {@code operator} holds each kind of step with its state,
+ * {@code eval} computes expressions, and {@code row} holds the rows. No two packages use each
+ * other.
  */
 @NullMarked
 package dev.abreast.view;

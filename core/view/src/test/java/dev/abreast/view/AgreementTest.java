@@ -15,6 +15,8 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.time.Instant;
 import java.util.ArrayList;

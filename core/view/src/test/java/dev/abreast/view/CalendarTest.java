@@ -15,6 +15,7 @@ import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.view.terms.ViewLimits;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.LinkedHashMap;

@@ -12,6 +12,7 @@ import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,8 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Point;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

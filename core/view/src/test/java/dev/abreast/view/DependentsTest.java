@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Member;
+import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

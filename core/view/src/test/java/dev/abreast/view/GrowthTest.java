@@ -9,6 +9,8 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

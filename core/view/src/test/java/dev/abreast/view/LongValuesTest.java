@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

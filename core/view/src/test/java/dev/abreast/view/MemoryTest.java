@@ -11,6 +11,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Rows;
+import dev.abreast.view.terms.ViewLimits;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;

@@ -13,6 +13,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -11,6 +11,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
+import dev.abreast.view.terms.ViewLimits;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -11,6 +11,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;

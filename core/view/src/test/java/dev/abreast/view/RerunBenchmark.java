@@ -6,6 +6,7 @@ import static dev.abreast.view.Warehouse.put;
 import dev.abreast.model.Change;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.Arrays;
 import java.util.List;

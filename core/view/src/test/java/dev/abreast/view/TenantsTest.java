@@ -19,6 +19,7 @@ import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -6,6 +6,8 @@ import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 
 /** Answers a query in each of the ways that must agree, for tests in other packages. */

@@ -15,6 +15,8 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.Vertex;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;

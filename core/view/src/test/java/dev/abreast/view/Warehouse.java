@@ -11,6 +11,8 @@ import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

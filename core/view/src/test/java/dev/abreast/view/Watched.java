@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Router;
 import dev.abreast.view.watch.Routing;

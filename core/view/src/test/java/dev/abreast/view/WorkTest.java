@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

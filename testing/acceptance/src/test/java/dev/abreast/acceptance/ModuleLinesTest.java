@@ -76,6 +76,15 @@ class ModuleLinesTest {
   }
 
   @Test
+  void theViewEnginesPackagesFormNoCycle() {
+    slices()
+        .matching("dev.abreast.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAnyPackage("dev.abreast.view..")));
+  }
+
+  @Test
   void theCoreOwnsNoSocketFileThreadOrRandomness() {
     noClasses()
         .that()

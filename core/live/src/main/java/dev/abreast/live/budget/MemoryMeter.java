@@ -2,7 +2,7 @@ package dev.abreast.live.budget;
 
 import dev.abreast.live.Refusals;
 import dev.abreast.model.AbreastException;
-import dev.abreast.view.operator.Plan;
+import dev.abreast.view.pipeline.Plan;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

@@ -3,7 +3,7 @@ package dev.abreast.live.console;
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.Caller;
 import dev.abreast.model.Member;
-import dev.abreast.view.ViewKey;
+import dev.abreast.view.terms.ViewKey;
 
 /**
  * A member with its name, and the view that serves it.

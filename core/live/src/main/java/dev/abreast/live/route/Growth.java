@@ -1,7 +1,7 @@
 package dev.abreast.live.route;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.operator.Extent;
+import dev.abreast.view.operator.lookup.Extent;
 
 /**
  * What a graph's growth may have added to a view's cost, though its sieves held all of it back. It

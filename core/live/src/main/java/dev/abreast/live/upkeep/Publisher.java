@@ -8,7 +8,7 @@ import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.view.ViewKey;
+import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;

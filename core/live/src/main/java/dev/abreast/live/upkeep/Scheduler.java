@@ -15,7 +15,7 @@ import dev.abreast.live.route.Reconciler;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
-import dev.abreast.view.ViewKey;
+import dev.abreast.view.terms.ViewKey;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;

@@ -14,7 +14,7 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
 import dev.abreast.view.Result;
-import dev.abreast.view.ViewKey;
+import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;

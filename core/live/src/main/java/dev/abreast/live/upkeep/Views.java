@@ -4,7 +4,7 @@ import dev.abreast.live.Context;
 import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
 import dev.abreast.model.Member;
-import dev.abreast.view.ViewKey;
+import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;

@@ -14,7 +14,7 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.view.Planner;
 import dev.abreast.view.View;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

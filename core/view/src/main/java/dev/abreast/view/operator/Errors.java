@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * errors before a boundary and only counts the rest. If those that it kept all go, the view starts
  * over.
  */
-final class Errors {
+public final class Errors {
   private static final int ENTRY_BYTES = 80;
 
   /** The errors that are kept may take this part of a view's memory. */
@@ -27,7 +27,7 @@ final class Errors {
 
   private long beyond;
 
-  void add(Run run, QueryError error, long weight) {
+  public void add(Run run, QueryError error, long weight) {
     if (boundary != null && error.compareTo(boundary) >= 0) {
       beyond = Math.addExact(beyond, weight);
     } else {
@@ -36,7 +36,7 @@ final class Errors {
     run.mustStartOver |= counts.isEmpty() && beyond != 0;
   }
 
-  @Nullable QueryError least() {
+  public @Nullable QueryError least() {
     return counts.isEmpty() ? null : counts.firstKey();
   }
 
@@ -47,7 +47,7 @@ final class Errors {
       counts.remove(error);
     }
     bytes += (counts.size() - size) * bytesOf(error);
-    while (bytes > run.pipeline.setting.limits().memoryBytes() / SHARE && counts.size() > 1) {
+    while (bytes > run.state.setting.limits().memoryBytes() / SHARE && counts.size() > 1) {
       Map.Entry<QueryError, Long> greatest = counts.pollLastEntry();
       boundary = greatest.getKey();
       beyond = Math.addExact(beyond, greatest.getValue());

@@ -4,26 +4,26 @@ import dev.abreast.view.watch.Watches;
 import java.util.function.Supplier;
 
 /** What one view keeps for one step between advances. What lasts only for one is a {@link Task}. */
-abstract class Operator {
+public abstract class Operator {
   /** An advance begins, with the touches in {@code run}. Not called for the first. */
-  void begin(Run run) {}
+  public void begin(Run run) {}
 
   /** The operator's share of an advance. One that has nothing to do is never asked. */
-  abstract Task newTask();
+  public abstract Task newTask();
 
   /** The first time at which the clock alone gives this operator work. */
-  long nextThresholdMillis() {
+  public long nextThresholdMillis() {
     return Long.MAX_VALUE;
   }
 
   /** Ends every watch. It may come at any point of an advance. */
-  void release(Watches watches) {}
+  public void release(Watches watches) {}
 
   /** For a step that keeps nothing. All views can share it. */
-  static Operator keepingNothing(Supplier<Task> tasks) {
+  public static Operator keepingNothing(Supplier<Task> tasks) {
     return new Operator() {
       @Override
-      Task newTask() {
+      public Task newTask() {
         return tasks.get();
       }
     };

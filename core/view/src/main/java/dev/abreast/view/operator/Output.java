@@ -15,21 +15,29 @@ public class Output {
 
   private final @Nullable QueryError error;
   private volatile RowTree rows;
-  private final SortStep step;
+  private final Columns columns;
 
   /** The last that were asked for, since all that take a shared part ask for the same. */
   private volatile @Nullable Changes changes;
 
+  /**
+   * How the rows are laid out.
+   *
+   * @param positions where each column is in a row
+   * @param hasHiddenKeys whether rows are sorted by something that isn't a column
+   */
+  public record Columns(RowOrder order, List<Integer> positions, boolean hasHiddenKeys) {}
+
   private record Changes(RowTree since, List<Row> rows) {}
 
-  Output(@Nullable QueryError error, RowTree rows, SortStep step) {
+  public Output(@Nullable QueryError error, RowTree rows, Columns columns) {
     this.error = error;
     this.rows = rows;
-    this.step = step;
+    this.columns = columns;
   }
 
   protected Output(Output other) {
-    this(other.error, other.rows, other.step);
+    this(other.error, other.rows, other.columns);
   }
 
   /** If there is one, the rows mean nothing. */
@@ -47,17 +55,17 @@ public class Output {
   }
 
   public final RowOrder order() {
-    return step.order;
+    return columns.order();
   }
 
   /** Where a column is in a row, which may also hold sort keys. */
   public final int position(int column) {
-    return step.columns[column];
+    return columns.positions().get(column);
   }
 
   /** Whether rows are sorted by something that isn't a column. */
   public final boolean hasHiddenKeys() {
-    return step.hasHiddenKeys;
+    return columns.hasHiddenKeys();
   }
 
   /** The rows that came and went, with their weights. */

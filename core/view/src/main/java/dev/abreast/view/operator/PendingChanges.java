@@ -1,7 +1,7 @@
 package dev.abreast.view.operator;
 
-import dev.abreast.view.ViewKey;
 import dev.abreast.view.eval.Reads;
+import dev.abreast.view.terms.ViewKey;
 import java.util.Arrays;
 import java.util.Map;
 
@@ -11,7 +11,7 @@ public final class PendingChanges {
   private int size;
 
   /** The parts as the view last knew them, if they may have changed since. */
-  Map<ViewKey, ? extends Output> partsBefore = Map.of();
+  public Map<ViewKey, ? extends Output> partsBefore = Map.of();
 
   public void setParts(Map<ViewKey, ? extends Output> before) {
     partsBefore = before;
@@ -31,19 +31,19 @@ public final class PendingChanges {
     triples[at + 2] = detail;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  long key(int index) {
+  public long key(int index) {
     return triples[index * Reads.STRIDE];
   }
 
-  long mask(int index) {
+  public long mask(int index) {
     return triples[index * Reads.STRIDE + 1];
   }
 
-  long detail(int index) {
+  public long detail(int index) {
     return triples[index * Reads.STRIDE + 2];
   }
 }

@@ -3,17 +3,17 @@ package dev.abreast.view.operator;
 /** A step whose rows go to an operator of the view. */
 public abstract class StatefulStep extends Step {
   /** The empty state of this step, for one view. */
-  abstract Operator start(Run run);
+  public abstract Operator start(Run run);
 
   /**
    * Whether the run's touches or its clock could give the operator work, as far as the plan knows.
    */
-  boolean mayBeWoken(Run run) {
+  public boolean mayBeWoken(Run run) {
     return false;
   }
 
   @Override
-  final void accept(Run run, long weight) {
+  public final void accept(Run run, long weight) {
     run.task(this).accept(run, weight);
   }
 }

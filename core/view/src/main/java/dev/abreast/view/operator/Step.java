@@ -6,20 +6,20 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** One step of a plan. What it does is fixed once the {@link Plan} is made. */
+/** One step of a plan. What it does is fixed once the {@code Plan} is made. */
 public abstract class Step {
   /** In place of the slot of a subquery's scope: the whole query. */
   public static final int NO_SCOPE = -1;
 
-  static final int[] NO_SLOTS = {};
+  public static final int[] NO_SLOTS = {};
 
   private Step[] next = {};
 
   /** Where a view keeps this step's operator. */
-  int stateIndex = -1;
+  public int stateIndex = -1;
 
   /** The slots that hold the row as it arrives. */
-  int[] input = NO_SLOTS;
+  public int[] input = NO_SLOTS;
 
   /** Sends this step's rows to one more step, which comes later in the plan. */
   public final void feed(Step step) {
@@ -32,17 +32,17 @@ public abstract class Step {
     return List.of();
   }
 
-  List<IndexDefinition> indexes() {
+  public List<IndexDefinition> indexes() {
     return List.of();
   }
 
   /** What it computes, once it is prepared. */
-  List<Assignment> assignments() {
+  public List<Assignment> assignments() {
     return List.of();
   }
 
   /** Settles what to compute and keep, given the slots that later steps read. */
-  final void prepare() {
+  public final void prepare() {
     BitSet later = new BitSet();
     for (Step step : next) {
       later.or(slotSet(step.input));
@@ -51,32 +51,32 @@ public abstract class Step {
   }
 
   /** Does the work of {@link #prepare}, and returns the slots that this step must be given. */
-  abstract BitSet require(BitSet later);
+  public abstract BitSet require(BitSet later);
 
   /** Takes the row in the frame. */
-  abstract void accept(Run run, long weight);
+  public abstract void accept(Run run, long weight);
 
   /** Hands the row in the frame to the next steps. */
-  final void emit(Run run, long weight) {
+  public final void emit(Run run, long weight) {
     for (Step step : next) {
       step.accept(run, weight);
     }
   }
 
-  static BitSet without(BitSet slots, BitSet removed) {
+  public static BitSet without(BitSet slots, BitSet removed) {
     BitSet rest = (BitSet) slots.clone();
     rest.andNot(removed);
     return rest;
   }
 
-  static BitSet withScope(BitSet slots, int scope) {
+  public static BitSet withScope(BitSet slots, int scope) {
     if (scope != NO_SCOPE) {
       slots.set(scope);
     }
     return slots;
   }
 
-  static BitSet slotSet(int... slots) {
+  public static BitSet slotSet(int... slots) {
     BitSet set = new BitSet();
     Arrays.stream(slots).forEach(set::set);
     return set;

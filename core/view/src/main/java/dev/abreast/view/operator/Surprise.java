@@ -9,7 +9,7 @@ package dev.abreast.view.operator;
  */
 public record Surprise(Object site, long walked) {
   /** Each is this many times larger than the last of its walk. */
-  static final int GROWTH = 4;
+  public static final int GROWTH = 4;
 
   /** A guess at all that the row leads to. */
   public long fanOut() {

@@ -4,22 +4,22 @@ package dev.abreast.view.operator;
  * The work of one operator in one advance. Queues live here and not in the operator, so that a
  * small advance neither fetches idle operators nor makes old objects point to new ones.
  */
-abstract class Task {
+public abstract class Task {
   /** Whether there are rows to emit before those from upstream. The pipeline reads it. */
-  boolean busy;
+  public boolean busy;
 
   /** Whether there is something to emit once upstream is done. The pipeline reads it. */
-  boolean unflushed;
+  public boolean unflushed;
 
   /** Takes the row in the frame. */
-  abstract void accept(Run run, long weight);
+  public abstract void accept(Run run, long weight);
 
   /** Does one slice of work, while {@link #busy}. */
-  void work(Run run) {}
+  public void work(Run run) {}
 
   /** Does one slice of the flush, while {@link #unflushed}. */
-  void flush(Run run) {}
+  public void flush(Run run) {}
 
   /** The advance ends. */
-  void end(Run run) {}
+  public void end(Run run) {}
 }

@@ -4,14 +4,14 @@ import dev.abreast.view.eval.Frame;
 import org.jspecify.annotations.Nullable;
 
 /** A row in an operator's queue. Queues are short, so only long values in it count as memory. */
-class Waiting {
-  final @Nullable Object[] values;
-  final long weight;
+public class Waiting {
+  public final @Nullable Object[] values;
+  public final long weight;
 
   private final long bytes;
 
   /** Takes these slots of the frame's row. */
-  Waiting(Run run, int[] slots, long weight) {
+  public Waiting(Run run, int[] slots, long weight) {
     long work = run.work();
     this.values = run.capture(slots);
     this.weight = weight;
@@ -19,7 +19,7 @@ class Waiting {
     run.hold(bytes);
   }
 
-  final void leave(Run run) {
+  public final void leave(Run run) {
     run.hold(-bytes);
   }
 }

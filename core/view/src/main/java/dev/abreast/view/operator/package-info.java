@@ -1,5 +1,6 @@
 /**
- * Runs a plan, and keeps the state that turns changes of the graph into changes of its rows.
+ * The state that turns changes of the graph into changes of a plan's rows. This package has what
+ * all steps have in common, and each package below it has one kind of step.
  *
  * <p>A plan is a list of {@link dev.abreast.view.operator.Step}s, which every view of a shape
  * shares. A step that needs state has an {@link dev.abreast.view.operator.Operator} in each view.
@@ -8,7 +9,7 @@
  *
  * <h2>One rule</h2>
  *
- * To advance from revision P to R, the {@link dev.abreast.view.operator.Pipeline} always runs the
+ * To advance from revision P to R, the {@link dev.abreast.view.pipeline.Pipeline} always runs the
  * <em>last</em> operator that has work. So before anything reaches an operator from upstream, it
  * has joined its old input with what changed between P and R. From then on it is wholly at R, and
  * joins every row that comes or goes with R alone. If one commit changes both hops of a path, the

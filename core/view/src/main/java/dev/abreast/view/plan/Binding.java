@@ -3,7 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.graph.Name;
-import dev.abreast.view.operator.LookupStep;
+import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.watch.Load;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.view.operator.Edges;
+import dev.abreast.view.operator.walk.Edges;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

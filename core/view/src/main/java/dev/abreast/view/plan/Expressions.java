@@ -18,7 +18,7 @@ import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.eval.Threshold;
 import dev.abreast.view.eval.Timeline;
 import dev.abreast.view.eval.VertexRef;
-import dev.abreast.view.operator.SeekStep;
+import dev.abreast.view.operator.lookup.SeekStep;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

@@ -14,11 +14,11 @@ import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.eval.Scalars;
-import dev.abreast.view.operator.Condition;
-import dev.abreast.view.operator.Edges;
-import dev.abreast.view.operator.NegativeTerms;
-import dev.abreast.view.operator.SearchStep;
-import dev.abreast.view.operator.StepFormula;
+import dev.abreast.view.operator.search.NegativeTerms;
+import dev.abreast.view.operator.search.SearchStep;
+import dev.abreast.view.operator.search.StepFormula;
+import dev.abreast.view.operator.walk.Condition;
+import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.watch.Load;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -142,7 +142,7 @@ public final class SearchRules {
     return new SearchStep.Cost(
         code,
         Derivations.parameters(cost, flow),
-        new NegativeTerms(edges, isSuspect, fixed, hasOthers));
+        new NegativeTerms(edges, isSuspect, fixed, hasOthers, flow.draft.statistics.censuses));
   }
 
   /** Whether it reads nothing of the graph but the step. It has no clock and no subquery. */

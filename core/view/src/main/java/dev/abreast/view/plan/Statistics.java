@@ -3,8 +3,9 @@ package dev.abreast.view.plan;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.operator.Edges;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.operator.search.Censuses;
+import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.watch.Interest;
 import dev.abreast.view.watch.Relay;
 import java.util.HashMap;
@@ -36,6 +37,7 @@ public final class Statistics {
   private final Samples samples;
   private final Interest interest;
   final Tuning tuning;
+  final Censuses censuses;
   private final Map<Counted, Long> counts = new HashMap<>();
   private final Set<Relay> relays = new HashSet<>();
   private final LabelBasis labels;
@@ -68,7 +70,9 @@ public final class Statistics {
     }
   }
 
-  public Statistics(Snapshot graph, Samples samples, Interest interest, Tuning tuning) {
+  public Statistics(
+      Snapshot graph, Samples samples, Interest interest, Tuning tuning, Censuses censuses) {
+    this.censuses = censuses;
     this.graph = graph;
     this.samples = samples;
     this.interest = interest;

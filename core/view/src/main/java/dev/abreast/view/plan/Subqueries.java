@@ -8,12 +8,12 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalars;
-import dev.abreast.view.operator.ForkStep;
-import dev.abreast.view.operator.JoinStep;
-import dev.abreast.view.operator.SortStep;
 import dev.abreast.view.operator.Step;
-import dev.abreast.view.operator.Subquery;
-import dev.abreast.view.operator.Yields;
+import dev.abreast.view.operator.nested.ForkStep;
+import dev.abreast.view.operator.nested.JoinStep;
+import dev.abreast.view.operator.nested.Yields;
+import dev.abreast.view.operator.sort.SortStep;
+import dev.abreast.view.pipeline.Subquery;
 import java.util.List;
 
 /** Plans a subquery: a fork, the steps of its block, and a join. */

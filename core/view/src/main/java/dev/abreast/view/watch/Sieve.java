@@ -1,5 +1,7 @@
 package dev.abreast.view.watch;
 
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,15 @@ import org.jspecify.annotations.Nullable;
  * immutable, and equal sieves give equal verdicts.
  */
 public final class Sieve {
+  /** The bound of a view that drops nothing. */
+  public static final long NO_BOUND = Long.MAX_VALUE;
+
+  /** A test that needs more than this lets the change through. */
+  public static final ViewLimits LIMITS = new ViewLimits(0, 1 << 16, 1 << 20);
+
+  /** The most that one verdict takes. */
+  public static final long MOST_WORK = Frame.mostWorkAtOnce(LIMITS);
+
   /** The part that all views of a plan share. Any thread may call it. */
   public interface Test {
     /** Whether asking is likely to pay, for an event with these aspects and this many views. */

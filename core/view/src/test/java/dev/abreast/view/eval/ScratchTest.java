@@ -3,7 +3,7 @@ package dev.abreast.view.eval;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -17,7 +17,7 @@ import dev.abreast.model.Rows;
 import dev.abreast.model.Vertex;
 import dev.abreast.view.Planner;
 import dev.abreast.view.View;
-import dev.abreast.view.ViewLimits;
+import dev.abreast.view.terms.ViewLimits;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.util.ArrayList;

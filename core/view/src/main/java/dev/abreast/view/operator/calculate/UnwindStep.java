@@ -1,0 +1,85 @@
+package dev.abreast.view.operator.calculate;
+
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.Waiting;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a row for each element of a list. It keeps nothing. */
+public final class UnwindStep extends StatefulStep {
+  private static final int NO_POSITION = -1;
+
+  private final Code list;
+  private final int element;
+  private int position;
+  private final Operator operator = Operator.keepingNothing(Unwind::new);
+
+  /** The list's code neither fails nor is tracked. */
+  public UnwindStep(Code list, int element) {
+    this(list, element, NO_POSITION);
+  }
+
+  /** The same, with a slot for each element's index. */
+  public UnwindStep(Code list, int element, int position) {
+    this.list = list;
+    this.element = element;
+    this.position = position;
+  }
+
+  @Override
+  public BitSet require(BitSet later) {
+    if (position != NO_POSITION && later.get(position)) {
+      later.clear(position);
+    } else {
+      position = NO_POSITION;
+    }
+    later.clear(element);
+    later.or(list.reads());
+    return later;
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return operator;
+  }
+
+  private final class Unwind extends Task {
+    private final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
+    private @Nullable List<?> elements;
+    private int next;
+
+    @Override
+    public void accept(Run run, long weight) {
+      queue.add(new Waiting(run, input, weight));
+      busy = true;
+    }
+
+    @Override
+    public void work(Run run) {
+      Waiting row = queue.getFirst();
+      run.restore(input, row.values);
+      List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
+      for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {
+        run.charge(1);
+        run.set(element, values.get(next));
+        if (position != NO_POSITION) {
+          run.set(position, (long) next);
+        }
+        emit(run, row.weight);
+      }
+      elements = next < values.size() ? values : null;
+      if (elements == null) {
+        next = 0;
+        queue.removeFirst().leave(run);
+        busy = !queue.isEmpty();
+      }
+    }
+  }
+}

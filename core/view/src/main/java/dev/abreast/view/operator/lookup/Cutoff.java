@@ -1,0 +1,155 @@
+package dev.abreast.view.operator.lookup;
+
+import dev.abreast.view.operator.RankBound;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.sort.Sort;
+import dev.abreast.view.watch.Sieve;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one view's {@link Screen} lets rows through. The bound is set each time that the view
+ * starts over, and stays. The view starts over when too few rows are left within it, or when so
+ * many have come that a new start has been paid for.
+ */
+public final class Cutoff implements RankBound {
+  static final double FIRST_YIELD = 1.5;
+
+  /** One view's needs are passed on to the next only up to this yield. */
+  private static final double MOST_HINTED = 64;
+
+  private static final int MOST_WANTED = 1 << 28;
+  private static final double LEAST_GROWTH = 2;
+  private static final double MOST_GROWTH = 16;
+  private static final double MARGIN = 1.5;
+  private static final double DECAY = 0.95;
+  private static final int CROWDED = 4;
+
+  /** Until passes have taken this share of the limit of work, it saves memory and not passes. */
+  private static final int PATIENT_SHARE = 8;
+
+  /** A new start pays once the rows that came are this share of its work. */
+  private static final int WORK_A_ROW = 16;
+
+  final Screen screen;
+  long bound = Sieve.NO_BOUND;
+
+  /** How many rows the lookup has let through and not taken back. */
+  long admitted;
+
+  /** Whether it began with a larger yield, which other views have needed. */
+  public boolean isHinted;
+
+  /** How many rows the last pass found, if they were too few, and else -1. */
+  private long starvedRows = -1;
+
+  private @Nullable String origin;
+  private double yield;
+  private long mostAdmitted = Long.MAX_VALUE;
+
+  public Cutoff(Screen screen) {
+    this.screen = screen;
+    this.yield = screen.yield;
+    isHinted = yield > FIRST_YIELD;
+  }
+
+  /** That of the run's view, if its plan has a screen. */
+  static @Nullable Cutoff of(Run run) {
+    return (Cutoff) run.state.rankBound;
+  }
+
+  /** The screen lets such a row through only because it might have failed, and not its like. */
+  @Override
+  public boolean excludes(Step ranking, Run run) {
+    return screen.sort.equals(ranking)
+        && screen.rankOf(run, run.get(screen.sort.layout[0])) > bound;
+  }
+
+  public void dropHint() {
+    yield = FIRST_YIELD;
+    screen.yield = FIRST_YIELD;
+    isHinted = false;
+  }
+
+  /**
+   * Has strings ranked {@linkplain dev.abreast.model.TextRanks#around around} the first that is
+   * offered, which tells apart those with a long start in common. No string may have been ranked
+   * since the view started over.
+   */
+  void offerOrigin(Run run, String text) {
+    origin = origin == null ? text : origin;
+    begin(run);
+  }
+
+  /** Gets a frame ready for the screen. */
+  public void begin(Run run) {
+    run.set(screen.origin, origin);
+  }
+
+  public void reset(Run run) {
+    origin = null;
+    begin(run);
+    bound = Sieve.NO_BOUND;
+    admitted = 0;
+    mostAdmitted = Long.MAX_VALUE;
+  }
+
+  /** How many elements to admit. */
+  int wanted(Run run) {
+    return (int) Math.min(MOST_WANTED, Math.ceil(ranking(run).capacity(run) * yield));
+  }
+
+  /** Whether a shortlist of that many is affordable. If not, the view does without a bound. */
+  boolean canShortlist(Run run) {
+    return Shortlist.bytesFor(wanted(run)) <= run.state.setting.limits().memoryBytes() / 2;
+  }
+
+  /** At any point of an advance: whether so many rows have come that the view has to start over. */
+  public boolean isCrowded() {
+    return admitted > mostAdmitted;
+  }
+
+  /** Once an advance has nothing left to do: whether the view has to start over. */
+  public boolean isSpent(Run run) {
+    Sort ranking = ranking(run);
+    if (bound == Sieve.NO_BOUND || ranking.isFull()) {
+      starvedRows = -1;
+      if (run.fromScratch) {
+        settle(run, ranking);
+      }
+      return false;
+    }
+    if (run.fromScratch) {
+      double growth = run.state.isWary ? LEAST_GROWTH : growth(run, ranking);
+      run.hasLeapt |= growth > LEAST_GROWTH;
+      starvedRows = ranking.rows();
+      yield *= growth;
+      screen.yield = Math.min(Math.min(yield, MOST_HINTED), LEAST_GROWTH * screen.yield);
+      run.excusedWork = run.work();
+    } else {
+      run.state.keepMoreSpares();
+    }
+    return true;
+  }
+
+  /** By how much to multiply the candidates after a pass that has found too few rows. */
+  private double growth(Run run, Sort ranking) {
+    // If more candidates have brought no more rows, there may be none. Each pass may be a scan.
+    boolean isStuck =
+        ranking.rows() == starvedRows
+            && run.work() > run.state.setting.limits().work() / PATIENT_SHARE;
+    double lack = MARGIN * ranking.capacity(run) / (ranking.rows() + 1);
+    return isStuck ? MOST_GROWTH : Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
+  }
+
+  private void settle(Run run, Sort ranking) {
+    mostAdmitted = CROWDED * Math.max(admitted, wanted(run)) + run.work() / WORK_A_ROW;
+    if (bound != Sieve.NO_BOUND && ranking.rows() > MARGIN * ranking.capacity(run)) {
+      screen.yield = Math.max(1, DECAY * screen.yield);
+    }
+  }
+
+  private Sort ranking(Run run) {
+    return (Sort) run.operator(screen.sort);
+  }
+}

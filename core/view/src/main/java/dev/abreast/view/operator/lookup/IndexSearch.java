@@ -1,0 +1,248 @@
+package dev.abreast.view.operator.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Interval;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.Ranks;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.lookup.IndexChoice.Index;
+import dev.abreast.view.operator.walk.Walk;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Measure;
+import dev.abreast.view.watch.Region;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a scan of a label through an index, for the frame's row. */
+final class IndexSearch {
+  /** Counting so many entries of an index is a unit of work. */
+  private static final int COUNTED_A_UNIT = 8;
+
+  private final Run run;
+  private final Walk walk;
+  private final SeekStep step;
+  private final Snapshot graph;
+  private final Region region;
+
+  /** With the view's bound, or while the view starts with that of its shortlist. */
+  IndexSearch(Run run, Walk walk, SeekStep step, long bound) {
+    this.run = run;
+    this.walk = walk;
+    this.step = step;
+    graph = run.graph();
+    region = step.sifterOfOneRow().region(run, bound);
+  }
+
+  /** Whether an index is there. If it is not, the node hears that it was missed. */
+  static boolean has(Run run, IndexDefinition index) {
+    boolean has = run.graph().indexes().has(index);
+    if (!has) {
+      run.miss(index);
+    }
+    return has;
+  }
+
+  /** Returns false if the whole label has to be walked. */
+  boolean open(IndexChoice choice, @Nullable Shortlist best) {
+    if (region.equals(Region.Any.NOWHERE)) {
+      walk.cursor.openNothing();
+      return true;
+    }
+    Index filter = usable(choice.filter());
+    Index order = usable(choice.order());
+    if (order == null || (filter != null && !filter.equals(order) && holdsFew(filter, best))) {
+      return filter != null && point(filter, region, false);
+    }
+    Screen screen = requireNonNull(step.screen);
+    if (best == null || !screen.canRank(run)) {
+      return point(order, region, false);
+    }
+    if (screen.sortKey instanceof Nearness nearness) {
+      walk.cursor.openNothing();
+      walk.listed = new Outwards(order, nearness, best);
+    } else {
+      inOrder(order, screen, best);
+    }
+    return true;
+  }
+
+  /** All that the region leaves of an index's first field, or null if the index is of no use. */
+  @Nullable Interval firstInterval(Index index) {
+    if (!index.definition().isOfBoxes()) {
+      return interval(index.measures().getFirst(), region);
+    }
+    List<Interval.Box> boxes = boxes(index, region);
+    return boxes == null
+        ? null
+        : new Interval(
+            boxes.stream().mapToLong(box -> box.across().low()).min().orElse(Long.MAX_VALUE),
+            boxes.stream().mapToLong(box -> box.across().high()).max().orElse(Long.MIN_VALUE));
+  }
+
+  private @Nullable Index usable(@Nullable Index index) {
+    return index != null && has(run, index.definition()) ? index : null;
+  }
+
+  /** Whether its region holds fewer vertices than a walk in order would pass on the way. */
+  private boolean holdsFew(Index filter, @Nullable Shortlist best) {
+    double wanted = best == null ? 1 : best.wanted();
+    double few = Math.sqrt(wanted * (double) graph.estimates().vertices(step.label));
+    if (!point(filter, region, false)) {
+      return false;
+    }
+    long count = 0;
+    while (count <= few && walk.cursor.next()) {
+      count += 1 + walk.cursor.skipSome();
+    }
+    run.charge(count / COUNTED_A_UNIT);
+    return count <= few;
+  }
+
+  private void inOrder(Index order, Screen screen, Shortlist best) {
+    if (!point(order, region, screen.descends())) {
+      graph
+          .indexes()
+          .verticesWithin(order.definition(), Interval.ALL, screen.descends(), walk.cursor)
+          .prefetchVertices();
+    }
+    Load load = order.measures().getFirst().load();
+    Cutoff cutoff = requireNonNull(Cutoff.of(run));
+    boolean isFirst = best.isUnused();
+    walk.listed =
+        own -> {
+          if (!own.cursor.next()) {
+            return false;
+          }
+          own.vertex = own.cursor.vertex();
+          Object key = load.read(graph, own.vertex, Walk.NO_EDGE, null);
+          if (isFirst && key instanceof String text) {
+            cutoff.offerOrigin(run, text);
+          }
+          return screen.rankOf(run, key) <= best.bound();
+        };
+  }
+
+  /** Points the cursor at a region, unless that says nothing about the index's fields. */
+  private boolean point(Index index, Region sought, boolean descends) {
+    List<Interval.Box> boxes = index.definition().isOfBoxes() ? boxes(index, sought) : null;
+    Interval interval = interval(index.measures().getFirst(), sought);
+    Cursor cursor = walk.cursor;
+    if (boxes != null) {
+      graph.indexes().verticesIn(index.definition(), boxes, cursor).prefetchVertices();
+    } else if (!index.definition().isOfBoxes() && interval != null) {
+      graph
+          .indexes()
+          .verticesWithin(index.definition(), interval, descends, cursor)
+          .prefetchVertices();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static @Nullable Interval interval(Measure measure, Region region) {
+    for (Region part : region.conjuncts()) {
+      if (part instanceof Region.Span span && span.measure().equals(measure)) {
+        return span.interval();
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable List<Interval.Box> boxes(Index index, Region region) {
+    Interval across = interval(index.measures().getFirst(), region);
+    Interval down = interval(index.measures().getLast(), region);
+    // The index leaves out a vertex that lacks either property.
+    if (across != null && down != null && Math.max(across.high(), down.high()) < Ranks.NULL) {
+      return List.of(new Interval.Box(across, down));
+    }
+    for (Region part : region.conjuncts()) {
+      List<Region> alternatives = part instanceof Region.Any(var parts) ? parts : List.of(part);
+      List<Interval.Box> boxes = new ArrayList<>();
+      for (Region each : alternatives) {
+        if (each instanceof Region.Area(var x, var y)
+            && index.measures().equals(List.of(x.measure(), y.measure()))) {
+          boxes.add(new Interval.Box(x.interval(), y.interval()));
+        }
+      }
+      if (boxes.size() == alternatives.size()) {
+        return boxes;
+      }
+    }
+    return null;
+  }
+
+  /** Searches ever larger areas around a centre, until one holds all that the shortlist wants. */
+  private final class Outwards implements Walk.Listed {
+    private static final double FIRST_RADIUS = 1.0 / 64;
+    private static final double LAST_RADIUS = 1e15;
+
+    /** After so many vertices, it walks the rest of the label. */
+    private static final int MOST_SEEN = Scale.of(1 << 16, 5);
+
+    private final Index index;
+    private final Nearness nearness;
+    private final Shortlist best;
+    private final IntOpenHashSet seen = new IntOpenHashSet();
+    private double radius = FIRST_RADIUS;
+    private int seenBefore;
+    private boolean isLast;
+
+    Outwards(Index index, Nearness nearness, Shortlist best) {
+      this.index = index;
+      this.nearness = nearness;
+      this.best = best;
+    }
+
+    @Override
+    public boolean advance(Walk own) {
+      while (true) {
+        if (!isLast && seen.size() >= MOST_SEEN) {
+          walkTheRest();
+        }
+        if (own.cursor.next()) {
+          own.vertex = own.cursor.vertex();
+          if (isLast ? !seen.contains(own.vertex) : seen.add(own.vertex)) {
+            return true;
+          }
+        } else if (isLast) {
+          return false;
+        } else {
+          widen();
+        }
+        own.passed++;
+      }
+    }
+
+    private void widen() {
+      radius *= seen.size() > seenBefore ? 2 : 4;
+      seenBefore = seen.size();
+      double bound = Ranks.numberAt(best.bound());
+      isLast = bound <= radius;
+      if (radius > LAST_RADIUS || !point(index, area(isLast ? bound : radius), false)) {
+        walkTheRest();
+      }
+    }
+
+    private Region area(double within) {
+      try {
+        return nearness.region(run, within, true);
+      } catch (QueryError _) {
+        return Region.All.EVERYWHERE;
+      }
+    }
+
+    /** That brings in the vertices whose distance is null too. */
+    private void walkTheRest() {
+      isLast = true;
+      graph.vertices(step.label, walk.cursor).prefetchVertices();
+    }
+  }
+}

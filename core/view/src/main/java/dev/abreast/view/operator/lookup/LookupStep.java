@@ -1,0 +1,287 @@
+package dev.abreast.view.operator.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.nested.Join;
+import dev.abreast.view.operator.nested.JoinStep;
+import dev.abreast.view.operator.walk.Condition;
+import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Sieve;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins each row with the vertices or edges that its <em>source</em> leads to. It tests each, and
+ * reads every property of it that later steps need, so that those don't read the graph at all.
+ */
+public abstract class LookupStep extends StatefulStep {
+  public final Offers offers = new Offers();
+
+  /** Gives a row's source, or null if the row matches nothing. */
+  final Code source;
+
+  /** The label that a vertex found must have, or null for any. */
+  final @Nullable Name label;
+
+  /** The slots that later steps read: all of them, and those that this step writes. */
+  BitSet liveOut = new BitSet();
+
+  int[] output = NO_SLOTS;
+
+  List<Condition> tests = List.of();
+
+  /** Whether no test may run before one that is listed earlier. */
+  boolean keepsOrder;
+
+  /** As in {@link Conditions}. */
+  int stage;
+
+  int earlierMark = Conditions.NO_MARK;
+  int mark = Conditions.NO_MARK;
+
+  /** Whether every row of the query passes through here, once. */
+  public boolean isOnSpine;
+
+  public @Nullable Screen screen;
+
+  /** What the planner calls it, if it could have been planned otherwise. */
+  @Nullable Object site;
+
+  /** All that it reads. */
+  Load[] loads = {};
+
+  private boolean readsEdge;
+  private boolean readsVertexProperty;
+  private boolean prefetches;
+  private boolean isBlind;
+  private boolean isConstrained;
+  private boolean regionReadsRow;
+  private int width;
+  private @Nullable Binder binder;
+  private @Nullable Binder ranker;
+
+  /** Made when first needed, since a one-off read needs few. A race costs only sharing. */
+  private final @Nullable Sifter[] sifters = new Sifter[4];
+
+  /** The EXISTS that this step is part of, if one row settles that. */
+  private @Nullable JoinStep decidedBy;
+
+  LookupStep(Code source, @Nullable Name label) {
+    this.source = source;
+    this.label = label;
+  }
+
+  /** Sets the conditions, and the slots that hold the mark before and after them. */
+  public final void test(
+      int clauseStage, List<Condition> conditions, int markBefore, int markAfter) {
+    stage = clauseStage;
+    tests = conditions;
+    earlierMark = markBefore;
+    mark = markAfter;
+  }
+
+  public final void keepOrderOfTests() {
+    keepsOrder = true;
+  }
+
+  /** Has its {@code Surprise}s reported under this name. */
+  public final void reportAs(Object name) {
+    site = name;
+  }
+
+  /** Notes that a later step follows the edges of the vertices found. */
+  public final void leadOn() {
+    prefetches = true;
+  }
+
+  /** Notes that every row of the query passes through this step, once. */
+  public final void putOnSpine() {
+    isOnSpine = true;
+  }
+
+  /** Notes that this step is part of an EXISTS in which nothing can fail. */
+  public final void stopAtFirstMatchOf(JoinStep exists) {
+    decidedBy = exists;
+  }
+
+  /** Whether each vertex found needs a watch of its own for its properties. */
+  abstract boolean watchesFound();
+
+  /** What brings the changes of the vertices found to the keys of their sources. */
+  abstract List<Relay> relays();
+
+  @Override
+  public BitSet require(BitSet later) {
+    liveOut = (BitSet) later.clone();
+    BitSet written = withScope(offers.among(later), mark);
+    written.and(later);
+    output = written.stream().toArray();
+    for (Condition test : tests) {
+      BitSet reads = test.code().reads();
+      later.or(reads);
+      isConstrained |= test.constraint() != null;
+      regionReadsRow |= test.constraint() != null && !offers.among(reads).equals(reads);
+    }
+    List<Load> needed = offers.loadsFor(later);
+    loads = needed.toArray(Load[]::new);
+    readsEdge = needed.stream().anyMatch(Load::isOfEdge);
+    readsVertexProperty =
+        needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    prefetches |= needed.stream().anyMatch(Load::readsRecord);
+    isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
+    later.andNot(withScope(offers.among(later), mark));
+    later.or(source.reads());
+    return withScope(later, earlierMark);
+  }
+
+  /** Ends planning, once the step has its screen if it is to have one. */
+  public final void finish(int frameWidth) {
+    width = frameWidth;
+    binder = new Binder(this, tests, earlierMark, screen, slotSet(output));
+    ranker = screen == null ? null : new Binder(this, tests, earlierMark, screen, new BitSet());
+  }
+
+  /** Extends the frame's row by an element, and says whether the row goes on. */
+  final boolean bind(Run run, Element element, long bound) {
+    return bindCounted(run, requireNonNull(binder), element, bound);
+  }
+
+  /** The same, but only as far as its {@link Screen#rank} needs. */
+  final boolean bindForRank(Run run, Element element, long bound) {
+    return bindCounted(run, requireNonNull(ranker), element, bound);
+  }
+
+  /** As {@link Binder#bind}, and notes the work if a sieve was to do it. */
+  private static boolean bindCounted(Run run, Binder binder, Element element, long bound) {
+    long workBefore = run.work();
+    boolean goesOn = binder.bind(run, element, bound);
+    if (run.sparedTests != null) {
+      run.sparedTests.add(run, run.work() - workBefore);
+    }
+    return goesOn;
+  }
+
+  /** Whether a view with this bound needs a sieve for each input row. */
+  final boolean siftsByRow(long bound) {
+    return seesElements()
+        && (regionReadsRow || (bound != Sieve.NO_BOUND && !sifterOfAllRows().screens()));
+  }
+
+  /** For the watches on what sources lead to. */
+  final Sifter sifter(long bound) {
+    return siftsByRow(bound) ? sifterOfOneRow() : sifterOfAllRows();
+  }
+
+  final Sifter sifterOfOneRow() {
+    return sifter(0, Sifter.Sees.ELEMENT, true);
+  }
+
+  final Sifter sifterOfFound() {
+    return sifter(1, Sifter.Sees.VERTEX, false);
+  }
+
+  private Sifter sifterOfAllRows() {
+    return seesElements()
+        ? sifter(2, Sifter.Sees.ELEMENT, false)
+        : sifter(3, Sifter.Sees.EDGE, false);
+  }
+
+  /** Whether the keys of its sources report every change to what it reads. */
+  boolean seesElements() {
+    return !watchesFound() || !readsVertexProperty;
+  }
+
+  private Sifter sifter(int index, Sifter.Sees sees, boolean withRow) {
+    Sifter known = sifters[index];
+    if (known == null) {
+      known = new Sifter(this, sees, withRow, width);
+      sifters[index] = known;
+    }
+    return known;
+  }
+
+  /** Whether it matters by which edge a vertex was found. */
+  final boolean readsEdge() {
+    return readsEdge;
+  }
+
+  final boolean readsVertexProperty() {
+    return readsVertexProperty;
+  }
+
+  /** Whether the record of each vertex found is read, here or later. */
+  final boolean prefetches() {
+    return prefetches;
+  }
+
+  /** Whether everything that a source leads to gives the same row. */
+  public final boolean isBlind() {
+    return isBlind;
+  }
+
+  /** Whether it may want only a region of what a source leads to. */
+  final boolean isSelective() {
+    return isConstrained || screen != null;
+  }
+
+  /** Whether a row with no source goes on, with nulls. */
+  public boolean keepsUnmatched() {
+    return false;
+  }
+
+  /** Whether more rows for the frame's row would change nothing. A live view has to count all. */
+  final boolean isDecided(Run run) {
+    return decidedBy != null
+        && run.watches == null
+        && ((Join) run.operator(decidedBy)).hasMatch(run);
+  }
+
+  final boolean admits(Snapshot graph, int vertex) {
+    return label == null || label.equals(graph.label(vertex));
+  }
+
+  /** The aspects that the loads of one kind depend on. */
+  final long mask(Load.Kind kind, Snapshot graph) {
+    long mask = 0;
+    for (Load load : loads) {
+      mask |= load.kind() == kind ? load.mask(graph) : 0;
+    }
+    return mask;
+  }
+
+  /** Such as "eta, due of each Load found", if any property of that kind is read. */
+  final List<String> describeLoads(Load.Kind kind, String subject) {
+    Set<String> names = new LinkedHashSet<>();
+    for (Load load : loads) {
+      if (load.kind() == kind) {
+        names.add(String.valueOf(load.name()));
+      }
+    }
+    return names.isEmpty() ? List.of() : List.of(String.join(", ", names) + " of " + subject);
+  }
+
+  final List<String> describeVertexLoads() {
+    String noun = label == null ? "vertex" : label.text();
+    List<String> parts =
+        new ArrayList<>(
+            describeLoads(
+                Load.Kind.VERTEX_PROPERTY,
+                watchesFound() ? "each " + noun + " found" : "any " + noun + " there"));
+    if (screen != null) {
+      parts.add("only what can reach the ranking");
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,205 @@
+package dev.abreast.view.operator.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Interval;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.lookup.SeekStep.Mode;
+import dev.abreast.view.operator.walk.Walk;
+import dev.abreast.view.watch.Load;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookup of a {@link SeekStep}. Only a seek by id watches the vertices that it finds. The
+ * others hold one watch on a value or on the label, and use an index, if there is one, only to
+ * start.
+ */
+final class Seek extends Lookup {
+  private final SeekStep step;
+
+  Seek(SeekStep step, Run run) {
+    super(step, run, ownMask(step, run.graph()));
+    this.step = step;
+  }
+
+  private static long ownMask(SeekStep step, Snapshot graph) {
+    long mask = step.mask(Load.Kind.VERTEX_PROPERTY, graph);
+    return step.mode == Mode.PROPERTY ? mask | graph.mask(requireNonNull(step.property)) : mask;
+  }
+
+  @Override
+  void keys(Object source, LongConsumer visitor) {
+    if (scans(source)) {
+      visitor.accept(Keys.label(step.label));
+    } else if (step.mode == Mode.ID) {
+      visitor.accept(Keys.vertexId(label(), source));
+    } else if (step.mode == Mode.PROPERTY) {
+      visitor.accept(Keys.indexValue(label(), property(), source));
+    }
+  }
+
+  @Override
+  boolean sharesKeys(Object source) {
+    return scans(source) && step.mode != Mode.SCAN;
+  }
+
+  @Override
+  boolean canChange() {
+    return step.mode != Mode.VISIT || vertexMask != 0;
+  }
+
+  @Override
+  boolean watchesFound(Object source) {
+    return step.watchesFound() && !scans(source);
+  }
+
+  @Override
+  long relayedMask() {
+    return step.mode == Mode.PROPERTY ? sourceMask : 0;
+  }
+
+  @Override
+  boolean open(Run run, Walk walk, Object source, @Nullable Shortlist best) {
+    Snapshot graph = run.graph();
+
+    if (step.mode == Mode.VISIT || (step.mode == Mode.ID && !source.equals(SeekStep.EVERY))) {
+      return true;
+    }
+    if (step.mode == Mode.PROPERTY && !source.equals(SeekStep.EVERY)) {
+      if (IndexSearch.has(run, step.indexOfValues())) {
+        graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
+        return true;
+      }
+      var table = (ValueTable) IndexTable.of(run, step.indexOfValues());
+      if (table.pays(run)) {
+        walk.scans = table.open(run, walk, source);
+        return walk.scans;
+      }
+    }
+    if (!step.choice().equals(IndexChoice.NONE)) {
+      var search = new IndexSearch(run, walk, step, best == null ? bound() : best.bound());
+      if (search.open(step.choice(), best)) {
+        return true;
+      }
+      IndexChoice.Index filter = step.choice().filter();
+      Interval interval = filter == null ? null : search.firstInterval(filter);
+      if (filter != null
+          && interval != null
+          && IndexTable.of(run, filter.definition()) instanceof RangeTable table
+          && table.pays(run)) {
+        return table.open(run, walk, interval);
+      }
+    }
+    walk.scans = true;
+    graph.vertices(step.label, walk.cursor);
+    if (step.prefetches() || step.mode == Mode.PROPERTY) {
+      walk.cursor.prefetchVertices();
+    }
+    return true;
+  }
+
+  @Override
+  boolean advance(Walk walk, Object source, Snapshot graph) {
+    if (step.mode == Mode.ID && !walk.scans) {
+      return findById(walk, source, graph);
+    }
+    if (step.mode == Mode.VISIT) {
+      walk.vertex = (Integer) source;
+      return walk.segments++ == 0;
+    }
+    if (!walk.cursor.next()) {
+      return false;
+    }
+    walk.vertex = walk.cursor.vertex();
+    return true;
+  }
+
+  @Override
+  boolean admits(Object source, Walk walk, Snapshot graph) {
+    return step.mode == Mode.VISIT
+        ? step.admits(graph, walk.vertex)
+        : leadsTo(source, walk.vertex, graph);
+  }
+
+  @Override
+  boolean admitsAll(Walk walk, Snapshot graph) {
+    return step.mode == Mode.VISIT ? step.label == null : step.mode != Mode.PROPERTY || !walk.scans;
+  }
+
+  @Override
+  boolean canCount() {
+    return step.mode == Mode.SCAN;
+  }
+
+  @Override
+  boolean exists(Candidate candidate, Snapshot graph) {
+    return graph.hasVertex(candidate.vertex())
+        && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
+  }
+
+  @Override
+  boolean mayConcern(long key, long mask, long detail) {
+    return !Keys.concernsEdges(key) && (mask & sourceMask) != 0;
+  }
+
+  @Override
+  void follow(Run run, long key, long detail, Suspects suspects) {
+    int vertex = (int) detail;
+    if (!step.admits(run.graph(), vertex)) {
+      return;
+    }
+    suspect(SeekStep.EVERY, vertex, suspects);
+    switch (step.mode) {
+      case SCAN -> {}
+      case VISIT -> suspect(vertex, vertex, suspects);
+      case ID -> suspect(run.graph().id(vertex), vertex, suspects);
+      case PROPERTY -> {
+        Object old = sourceOf(vertex, run.before);
+        Object now = sourceOf(vertex, run.graph());
+        suspect(old, vertex, suspects);
+        suspect(now, vertex, suspects);
+      }
+    }
+  }
+
+  /** With no label, each label of the graph is a segment. A label made meanwhile comes last. */
+  private boolean findById(Walk walk, Object id, Snapshot graph) {
+    List<Name> labels = step.label == null ? graph.labels() : List.of(step.label);
+    walk.vertex = Snapshot.NONE;
+    while (walk.vertex == Snapshot.NONE && walk.segments < labels.size()) {
+      walk.vertex = graph.findVertex(labels.get(walk.segments++), id);
+    }
+    return walk.vertex != Snapshot.NONE;
+  }
+
+  private void suspect(@Nullable Object source, int vertex, Suspects suspects) {
+    if (source != null && hasSource(source)) {
+      suspects.add(new Candidate(source, vertex, Walk.NO_EDGE, step.mode == Mode.VISIT));
+    }
+  }
+
+  private boolean leadsTo(Object source, int vertex, Snapshot graph) {
+    return source.equals(SeekStep.EVERY) || source.equals(sourceOf(vertex, graph));
+  }
+
+  private @Nullable Object sourceOf(int vertex, Snapshot graph) {
+    return SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
+  }
+
+  private boolean scans(Object source) {
+    return (step.mode == Mode.ID && step.label == null) || source.equals(SeekStep.EVERY);
+  }
+
+  private Name label() {
+    return requireNonNull(step.label);
+  }
+
+  private Name property() {
+    return requireNonNull(step.property);
+  }
+}

@@ -1,0 +1,223 @@
+package dev.abreast.view.operator.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
+import dev.abreast.model.CompoundType;
+import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.PendingChanges;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.watch.Relay;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds vertices without following an edge: by label, by id or by a property. */
+public final class SeekStep extends LookupStep {
+  /** What a source is. In any mode but the last, it may also be {@link #EVERY}. */
+  enum Mode {
+    SCAN,
+    ID,
+    PROPERTY,
+
+    /** The handle of a vertex that an earlier step has reached. */
+    VISIT
+  }
+
+  private record Every() {}
+
+  /**
+   * The source that leads to every vertex of the label. It also stands in for a value whose
+   * expression fails, as that error counts for whichever vertices the other conditions accept.
+   */
+  static final Object EVERY = new Every();
+
+  final Mode mode;
+  final @Nullable Name property;
+
+  /** Chosen when first needed, once the step is planned. A race costs only choosing again. */
+  private @Nullable IndexChoice choice;
+
+  private final @Nullable IndexDefinition ofValues;
+  private boolean keepsUnmatched;
+
+  private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
+    super(source, label);
+    this.mode = mode;
+    this.property = property;
+    ofValues =
+        mode == Mode.PROPERTY && label != null && property != null
+            ? IndexDefinition.ofValues(label, property)
+            : null;
+  }
+
+  public static SeekStep scan(@Nullable Name label) {
+    return new SeekStep(Code.pure(_ -> EVERY), Mode.SCAN, label, null);
+  }
+
+  public static SeekStep visit(Code handle, @Nullable Name label) {
+    return new SeekStep(handle, Mode.VISIT, label, null);
+  }
+
+  /** A visit that lets a row go on, with nulls, if its handle is null. */
+  public static SeekStep revisit(Code handle) {
+    SeekStep step = visit(handle, null);
+    step.keepsUnmatched = true;
+    return step;
+  }
+
+  /** Finds the vertices whose id or property equals a value, which is not tracked. */
+  public static SeekStep equalTo(@Nullable Name label, String property, Code value) {
+    boolean byId = property.equals(Entities.ID);
+    Scalar source =
+        frame -> {
+          try {
+            Object key = sourceFor(value.scalar().eval(frame));
+            return !byId || key instanceof Long || key instanceof String || key instanceof Every
+                ? key
+                : null;
+          } catch (QueryError _) {
+            return EVERY;
+          }
+        };
+    return new SeekStep(
+        Code.over(source, value), byId ? Mode.ID : Mode.PROPERTY, label, Name.of(property));
+  }
+
+  @Override
+  boolean watchesFound() {
+    return mode == Mode.ID || mode == Mode.VISIT;
+  }
+
+  @Override
+  boolean seesElements() {
+    return !watchesFound();
+  }
+
+  @Override
+  public boolean keepsUnmatched() {
+    return keepsUnmatched;
+  }
+
+  @Override
+  List<Relay> relays() {
+    return List.of(new Relay.ByValue(requireNonNull(label), requireNonNull(property)));
+  }
+
+  /** The list of distinct values to seek for {@code = value}, or for {@code IN value}. */
+  public static Code valuesToSeek(Code value, boolean anyOf) {
+    Scalar values =
+        frame -> {
+          try {
+            Object given = value.scalar().eval(frame);
+            List<?> list = anyOf ? Lists.orNull(given) : Collections.singletonList(given);
+            return list == null
+                ? null
+                : list.stream()
+                    .map(SeekStep::sourceFor)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
+          } catch (QueryError _) {
+            return EVERY;
+          }
+        };
+    return Code.over(values, value);
+  }
+
+  /** One form for all values that are equal, or null if no property can equal this one. */
+  static @Nullable Object sourceFor(@Nullable Object value) {
+    return value instanceof Every || canBeStored(value) ? Equality.groupKey(value) : null;
+  }
+
+  private static boolean canBeStored(@Nullable Object value) {
+    return switch (value) {
+      case Double real -> !real.isNaN();
+      case Long _, String _, Boolean _ -> true;
+      case List<?> list -> list.stream().allMatch(SeekStep::canBeStored);
+      case null, default -> CompoundType.of(value) != null;
+    };
+  }
+
+  /** The label, if it may find many of its vertices. */
+  public @Nullable Name searchedLabel() {
+    return watchesFound() ? null : label;
+  }
+
+  IndexDefinition indexOfValues() {
+    return requireNonNull(ofValues);
+  }
+
+  IndexChoice choice() {
+    IndexChoice known = choice;
+    if (known == null) {
+      known =
+          mode == Mode.SCAN && label != null
+              ? IndexChoice.of(label, tests, screen)
+              : IndexChoice.NONE;
+      choice = known;
+    }
+    return known;
+  }
+
+  @Override
+  public List<String> watches() {
+    List<String> watches = new ArrayList<>();
+    switch (mode) {
+      case SCAN -> watches.add(describeScan());
+      case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
+      case PROPERTY -> watches.add("that value of " + label + "." + property);
+
+      case VISIT -> {}
+    }
+    watches.addAll(describeVertexLoads());
+    return watches;
+  }
+
+  private String describeScan() {
+    IndexChoice.Index filter = choice().filter();
+    IndexChoice.Index order = choice().order();
+    String all = label == null ? "all vertices" : "all " + label + " vertices";
+    return (filter == null ? all : "that range of " + filter)
+        + (order == null ? "" : " in the order of " + order);
+  }
+
+  @Override
+  public List<IndexDefinition> indexes() {
+    return ofValues != null
+        ? List.of(ofValues)
+        : Stream.of(choice().filter(), choice().order())
+            .filter(Objects::nonNull)
+            .map(index -> index.definition())
+            .toList();
+  }
+
+  @Override
+  public boolean mayBeWoken(Run run) {
+    PendingChanges touches = run.touches;
+    boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
+    for (int i = 0; i < touches.size(); i++) {
+      if (!Keys.concernsEdges(touches.key(i))
+          && (readsProperty || (touches.mask(i) & Keys.EXISTENCE) != 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return new Seek(this, run);
+  }
+}

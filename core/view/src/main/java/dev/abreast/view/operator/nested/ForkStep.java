@@ -1,0 +1,70 @@
+package dev.abreast.view.operator.nested;
+
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Begins a subquery: feeds it one row for each {@link Scope}, and leaves the outer rows with the
+ * {@link JoinStep} that ends it. A scope opens and closes only in the flush, so an outer row that
+ * changes in something the subquery doesn't read doesn't run it again.
+ */
+public final class ForkStep extends StatefulStep {
+
+  private final JoinStep join;
+  private final Operator operator = Operator.keepingNothing(Fork::new);
+  private int[] imports = NO_SLOTS;
+
+  public ForkStep(JoinStep join) {
+    this.join = join;
+  }
+
+  @Override
+  public BitSet require(BitSet later) {
+    later.clear(join.scope);
+    imports = later.stream().toArray();
+    later.or(slotSet(join.outer));
+    return later;
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return operator;
+  }
+
+  private final class Fork extends Task {
+    /** The scopes whose outer rows have changed. */
+    private final List<Scope> changed = new ArrayList<>(2);
+
+    private int flushed;
+
+    @Override
+    public void accept(Run run, long weight) {
+      Scope scope = join.changes(run).acceptOuter(run, run.capture(imports), weight);
+      if (!scope.hasOuterChanges) {
+        scope.hasOuterChanges = true;
+        changed.add(scope);
+        unflushed = true;
+      }
+    }
+
+    @Override
+    public void flush(Run run) {
+      Join.Changes scopes = join.changes(run);
+      for (long end = run.sliceEnd(); run.work() < end && flushed < changed.size(); ) {
+        run.charge(1);
+        Scope scope = changed.get(flushed++);
+        if (scopes.isNeeded(scope) == scope.isNew) {
+          run.restore(imports, scopes.imports(scope));
+          run.set(join.scope, scope.number);
+          emit(run, scope.isNew ? 1 : -1);
+        }
+      }
+      unflushed = flushed < changed.size();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.abreast.view.operator.nested;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ScopeEnd;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.reduce.Listing;
+import java.util.BitSet;
+
+/** Ends a subquery: extends each outer row by what the subquery yields for its scope. */
+public final class JoinStep extends StatefulStep implements ScopeEnd {
+  /** The slot of the {@link Scope}'s number. */
+  final int scope;
+
+  /** What later steps read: of the outer row, and of what is yielded. */
+  int[] outer = NO_SLOTS;
+
+  int[] yielded = NO_SLOTS;
+
+  Yields yields;
+
+  private final BitSet innerSlots;
+
+  /**
+   * Makes the step before the subquery is planned.
+   *
+   * @param innerSlots will hold the slots that the subquery writes, and that of its value
+   */
+  public JoinStep(int scope, BitSet innerSlots) {
+    this.scope = scope;
+    this.innerSlots = innerSlots;
+    this.yields = new Yields.Rows(false);
+  }
+
+  public void setYields(Yields what) {
+    yields = what;
+  }
+
+  @Override
+  public int scopeSlot() {
+    return scope;
+  }
+
+  @Override
+  public void fail(Run run, QueryError error, long weight) {
+    changes(run).fail(run, error, weight);
+  }
+
+  Join.Changes changes(Run run) {
+    return (Join.Changes) run.task(this);
+  }
+
+  @Override
+  public BitSet require(BitSet later) {
+    outer = without(later, innerSlots).stream().toArray();
+    later.and(innerSlots);
+    yielded = later.stream().toArray();
+    BitSet input = yields instanceof Yields.Rows ? later : new BitSet();
+    if (yields instanceof Yields.Collected(Listing listing)) {
+      listing.slots().forEach(input::set);
+    }
+    return withScope(input, scope);
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return new Join(this);
+  }
+}

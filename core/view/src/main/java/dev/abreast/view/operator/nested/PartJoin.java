@@ -1,0 +1,222 @@
+package dev.abreast.view.operator.nested;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.VertexId;
+import dev.abreast.view.eval.VertexRef;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Output;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.row.Row;
+import dev.abreast.view.row.RowBag;
+import dev.abreast.view.row.RowTree;
+import dev.abreast.view.terms.ViewKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator of a {@link PartStep}. It keeps its input rows by part, and nothing of the parts.
+ * The rows of a part that the advance was not given wait, and the view is not whole until they have
+ * been joined in a later one.
+ */
+public final class PartJoin extends Operator {
+  private static final int ENTRY_BYTES = 240;
+  private static final int ROW_BYTES = 128;
+
+  private final PartStep step;
+  private final Map<ViewKey, Entry> entries = new LinkedHashMap<>(2);
+
+  /** The keys of the entries. It is replaced when they change. */
+  private @Nullable List<ViewKey> needed;
+
+  private int waiting;
+  private long weight;
+
+  private static final class Entry {
+    final RowBag rows = new RowBag();
+    boolean isJoined;
+  }
+
+  /**
+   * Input rows with some rows of a part: a list of changes, or a tree that is unpacked bit by bit.
+   */
+  private static final class Product {
+    final List<Row> inputs;
+    final Output part;
+    List<Row> rows;
+    RowTree rest;
+    long done;
+
+    Product(List<Row> inputs, Output part, List<Row> rows, RowTree rest) {
+      this.inputs = inputs;
+      this.part = part;
+      this.rows = rows;
+      this.rest = rest;
+    }
+  }
+
+  PartJoin(PartStep step) {
+    this.step = step;
+  }
+
+  /** The same list for as long as the parts are the same. */
+  public List<ViewKey> parts() {
+    needed = needed == null ? List.copyOf(entries.keySet()) : needed;
+    return needed;
+  }
+
+  public boolean isWhole() {
+    return waiting == 0;
+  }
+
+  /** Whether sharing is right for this view, and likely to pay. */
+  public boolean fits(Tuning tuning) {
+    return !(step.takesOneRow && weight > 1) && entries.size() <= tuning.mostParts();
+  }
+
+  @Override
+  public void begin(Run run) {
+    entries.forEach((key, entry) -> {
+      Output now = run.parts.get(key);
+      Output before = run.touches.partsBefore.get(key);
+      if (now != null && !entry.isJoined) {
+        waiting--;
+        join(run, entry, now);
+        task(run).add(run, new Product(entry.rows.rows(), now, List.of(), now.tree()));
+      } else if (now != null && before != null && !before.equals(now)) {
+        fail(run, before, -1);
+        fail(run, now, 1);
+        task(run)
+            .add(
+                run,
+                new Product(
+                    entry.rows.rows(), now, now.changesSince(before.tree()), RowTree.empty()));
+      }
+    });
+  }
+
+  @Override
+  public Task newTask() {
+    return new Work();
+  }
+
+  private Work task(Run run) {
+    return (Work) run.task(step);
+  }
+
+  private static void join(Run run, Entry entry, Output part) {
+    entry.isJoined = true;
+    fail(run, part, 1);
+  }
+
+  private static void fail(Run run, Output part, long weight) {
+    QueryError error = part.error();
+    if (error != null) {
+      run.fail(Step.NO_SCOPE, error, weight);
+    }
+  }
+
+  private final class Work extends Task {
+    private final ArrayDeque<Product> products = new ArrayDeque<>(2);
+
+    /** The entries that lost their last row, and may get another before the advance ends. */
+    private final List<ViewKey> emptied = new ArrayList<>(0);
+
+    void add(Run run, Product product) {
+      run.hold((long) ROW_BYTES * product.rows.size());
+      products.add(product);
+      busy = true;
+    }
+
+    @Override
+    public void accept(Run run, long change) {
+      VertexId vertex =
+          step.vertex != PartStep.NO_VERTEX && run.get(step.vertex) instanceof VertexRef ref
+              ? ref.id()
+              : null;
+      ViewKey key = step.keys.of(run.arguments(), vertex);
+      Output part = run.parts.get(key);
+      Entry entry = entries.get(key);
+      if (entry == null) {
+        entry = new Entry();
+        entries.put(key, entry);
+        needed = null;
+        run.hold(ENTRY_BYTES);
+        if (part == null) {
+          waiting++;
+        } else {
+          join(run, entry, part);
+        }
+      }
+      @Nullable Object[] values = run.capture(step.carried);
+      entry.rows.add(values, change);
+      run.holdGrowth(entry.rows);
+      weight = Math.addExact(weight, change);
+      if (entry.rows.size() == 0) {
+        emptied.add(key);
+      }
+      if (part != null) {
+        add(run, new Product(List.of(new Row(values, change)), part, List.of(), part.tree()));
+      }
+    }
+
+    @Override
+    public void work(Run run) {
+      Product product = products.getFirst();
+      if (product.rows.isEmpty() && !product.rest.isEmpty()) {
+        RowTree rest = product.rest;
+        long count = rest.endOfCopies(run.state.setting.tuning().slice());
+        product.rows = new ArrayList<>();
+        rest.slice(0, count).forEach(product.rows::add);
+        product.rest = rest.slice(count, rest.size());
+        run.hold((long) ROW_BYTES * product.rows.size());
+      }
+      int inputs = product.inputs.size();
+      long pairs = (long) inputs * product.rows.size();
+      for (long end = run.sliceEnd(); run.work() < end && product.done < pairs; product.done++) {
+        Row input = product.inputs.get((int) (product.done % inputs));
+        Row row = product.rows.get((int) (product.done / inputs));
+        run.restore(step.carried, input.values());
+        for (int i = 0; i < step.columns.length; i++) {
+          run.set(step.columns[i], row.values()[product.part.position(i)]);
+        }
+        run.charge(1);
+        step.emit(run, Math.multiplyExact(input.weight(), row.weight()));
+      }
+      if (product.done == pairs) {
+        run.hold((long) -ROW_BYTES * product.rows.size());
+        product.rows = List.of();
+        product.done = 0;
+        if (product.rest.isEmpty()) {
+          products.removeFirst();
+        }
+      }
+      busy = !products.isEmpty();
+    }
+
+    @Override
+    public void end(Run run) {
+      for (ViewKey key : emptied) {
+        Entry entry = entries.get(key);
+        if (entry != null && entry.rows.size() == 0) {
+          entries.remove(key);
+          needed = null;
+          run.hold(-ENTRY_BYTES);
+          if (entry.isJoined) {
+            fail(run, requireNonNull(run.parts.get(key)), -1);
+          } else {
+            waiting--;
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.abreast.view.operator.nested;
+
+import dev.abreast.model.VertexId;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.terms.ViewKey;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins each row with the rows of a <b>part</b>: another view, which all the views that need it
+ * share. Which part that is may depend on one vertex of the row.
+ */
+public final class PartStep extends StatefulStep {
+  public static final int NO_VERTEX = NO_SCOPE;
+
+  /** Names a part. */
+  public interface Keys {
+    /** The part for a query's arguments, and for a vertex if the step has one. */
+    ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex);
+  }
+
+  final Keys keys;
+
+  /** The slot of the vertex, or {@link #NO_VERTEX}. */
+  final int vertex;
+
+  /** The slot for each of the part's columns. */
+  final int[] columns;
+
+  /** Whether the part stands for the rest of the query only while there is at most one row. */
+  final boolean takesOneRow;
+
+  /** What later steps read of the row. */
+  int[] carried = NO_SLOTS;
+
+  public PartStep(Keys keys, int vertex, int[] columns, boolean takesOneRow) {
+    this.keys = keys;
+    this.vertex = vertex;
+    this.columns = columns;
+    this.takesOneRow = takesOneRow;
+  }
+
+  @Override
+  public List<String> watches() {
+    return List.of("the shared part");
+  }
+
+  @Override
+  public BitSet require(BitSet later) {
+    later.andNot(slotSet(columns));
+    carried = later.stream().toArray();
+    return withScope(later, vertex);
+  }
+
+  @Override
+  public boolean mayBeWoken(Run run) {
+    return true;
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return new PartJoin(this);
+  }
+}

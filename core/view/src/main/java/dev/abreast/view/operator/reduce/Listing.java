@@ -1,0 +1,44 @@
+package dev.abreast.view.operator.reduce;
+
+import dev.abreast.cypher.value.Bounds;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.row.RowOrder;
+import dev.abreast.view.row.RowTree;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How rows become a list, for collect() and for a pattern comprehension.
+ *
+ * @param slots the layout of a sorted row
+ * @param position where in that row the list's element is
+ */
+public record Listing(List<Integer> slots, RowOrder order, int position) {
+  /** The elements of a tree's rows. It fails if the list is too large. */
+  public static List<?> of(RowTree rows, int position, boolean distinct) {
+    List<@Nullable Object> list = new ArrayList<>(rows.entries());
+    Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
+    rows.forEach(row -> {
+      Object value = row.values()[position];
+      if (seen == null || seen.add(Equality.groupKey(value))) {
+        long room = Bounds.ELEMENTS + 1L - list.size();
+        for (long n = Math.min(distinct ? 1 : row.weight(), room); n > 0; n--) {
+          list.add(value);
+        }
+      }
+    });
+    return Bounds.checked(list);
+  }
+
+  @Nullable Object[] capture(Run run) {
+    @Nullable Object[] values = new Object[slots.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = run.get(slots.get(i));
+    }
+    return values;
+  }
+}

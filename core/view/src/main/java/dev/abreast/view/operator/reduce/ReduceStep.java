@@ -1,0 +1,92 @@
+package dev.abreast.view.operator.reduce;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Step;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Gives one row for each group of rows: aggregates, or DISTINCT. */
+public final class ReduceStep extends StatefulStep {
+  private static final Set<Aggregation.Kind> SAFE =
+      EnumSet.of(
+          Aggregation.Kind.COUNT,
+          Aggregation.Kind.MIN,
+          Aggregation.Kind.MAX,
+          Aggregation.Kind.FIRST);
+
+  final int stage;
+  final int errorScope;
+  final Aggregator[] aggregators;
+  final int[] firstWords;
+
+  /** How many of {@link #group} are keys. */
+  final int keyCount;
+
+  /** What tells groups apart: the keys, and then the scope and imports of a subquery. */
+  int[] group;
+
+  final int[] results;
+
+  public ReduceStep(int stage, int[] keys, List<Aggregator> aggregators, int errorScope) {
+    this.stage = stage;
+    this.errorScope = errorScope;
+    this.aggregators = aggregators.toArray(Aggregator[]::new);
+    this.firstWords = Groups.firstWords(this.aggregators);
+    this.keyCount = keys.length;
+    this.group = keys;
+    this.results = aggregators.stream().mapToInt(Aggregator::result).toArray();
+  }
+
+  /**
+   * A step that makes the one group of a reduction with no keys exist even with no rows. It is fed
+   * the row that its block starts from, and comes before this step in the plan.
+   */
+  public Step seed() {
+    return new Step() {
+      @Override
+      public BitSet require(BitSet later) {
+        return slotSet(group);
+      }
+
+      @Override
+      public void accept(Run run, long weight) {
+        ((Reduce.Changes) run.task(ReduceStep.this)).count(run, weight);
+      }
+    };
+  }
+
+  @Override
+  public BitSet require(BitSet later) {
+    BitSet carried = without(withScope(later, errorScope), slotSet(results));
+    group =
+        IntStream.concat(IntStream.of(group), without(carried, slotSet(group)).stream()).toArray();
+    BitSet input = slotSet(group);
+    for (Aggregator aggregator : aggregators) {
+      if (aggregator.argument() != Aggregator.EVERY_ROW) {
+        input.set(aggregator.argument());
+      }
+      Listing listing = aggregator.listing();
+      if (listing != null) {
+        listing.slots().forEach(input::set);
+      }
+    }
+    return input;
+  }
+
+  @Override
+  public Operator start(Run run) {
+    return new Reduce(this);
+  }
+
+  /** Whether an aggregate can fail on some values. */
+  public boolean canFail() {
+    return Arrays.stream(aggregators).anyMatch(each -> !SAFE.contains(each.kind()));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.abreast.view.operator.walk;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.Element;
+import dev.abreast.view.watch.Load;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position among the things that one source leads to, which may lie in several segments. A cursor
+ * has buffers, which would cost a small advance more than its work, so each thread reuses a few.
+ */
+public final class Walk implements Element {
+  public static final long NO_EDGE = -1;
+
+  /** Elements that are known beforehand, and take the place of the cursor's. */
+  public interface Listed {
+    /** Puts a walk on the next, and returns false at the end. */
+    boolean advance(Walk walk);
+  }
+
+  private static final int MAX_SPARES = 8;
+  private static final ThreadLocal<ArrayDeque<Walk>> SPARES =
+      ThreadLocal.withInitial(ArrayDeque::new);
+
+  public final Cursor cursor = new Cursor();
+
+  /** How many segments have been opened. */
+  public int segments;
+
+  /** Whether the records of the vertices will be read, and so are best fetched many at a time. */
+  public boolean prefetches;
+
+  /** How many edges it has passed over since they were last charged for. */
+  public int passed;
+
+  /** Null while it follows its cursor. */
+  public @Nullable Listed listed;
+
+  /** The values of the element, if another view has read them. */
+  public @Nullable Element known;
+
+  /** For a seek: whether it comes to vertices that it must test, for lack of an index. */
+  public boolean scans;
+
+  /** Whether it has given its advance a chance to move to another thread. */
+  public boolean hasPaused;
+
+  /** The number of the hub's copy that it waits for, or 0. */
+  public long awaitedCopy;
+
+  public @Nullable Snapshot graph;
+  public int vertex;
+  public long edge;
+
+  private Walk() {}
+
+  /** A walk that has not begun. */
+  public static Walk take() {
+    Walk spare = SPARES.get().pollLast();
+    return (spare == null ? new Walk() : spare).reset();
+  }
+
+  public Walk reset() {
+    segments = 0;
+    listed = null;
+    known = null;
+    scans = false;
+    hasPaused = false;
+    awaitedCopy = 0;
+    passed = 0;
+    prefetches = false;
+    edge = NO_EDGE;
+    return this;
+  }
+
+  @Override
+  public @Nullable Object read(Load load) {
+    return known != null
+        ? known.read(load)
+        : load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null);
+  }
+
+  /** Gives the walk up, on any thread. */
+  public void giveBack() {
+    reset().graph = null;
+    ArrayDeque<Walk> spares = SPARES.get();
+    if (spares.size() < MAX_SPARES) {
+      spares.add(this);
+    }
+  }
+}

@@ -1,0 +1,381 @@
+package dev.abreast.view.pipeline;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Output;
+import dev.abreast.view.operator.PendingChanges;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.Setting;
+import dev.abreast.view.operator.SparedTests;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Surprise;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
+import dev.abreast.view.operator.lookup.Cutoff;
+import dev.abreast.view.operator.nested.PartJoin;
+import dev.abreast.view.operator.sort.Sort;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.Watches;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The order in which the operators of one view work. For one thread at a time. */
+public final class Pipeline extends ViewState {
+  private static final int ROOMY_BYTES = 1 << 20;
+  private static final int SHRUNK_SHARE = 8;
+
+  /** An advance may take this much work, which is a second or two, and more on a large graph. */
+  private static final long FREE_WORK = 16_000_000;
+
+  private static final long WORK_AN_ELEMENT = 2;
+
+  /** About the work of following up one touch, in the units of a first evaluation. */
+  private static final long TOUCH_WORK = 4;
+
+  private final Plan plan;
+
+  /** Null unless the plan has a {@code Screen}. */
+  private final @Nullable Cutoff cutoff;
+
+  /** The advance in progress. If one is left unfinished, the state is of no revision. */
+  private @Nullable Run run;
+
+  private long work;
+  private long fullWork;
+
+  /** The size of the plan's {@code Extent} when it last started over. */
+  private long fullExtent;
+
+  /** The work of the advances by which the state has grown, which starting over may take again. */
+  private long growthWork;
+
+  /** Whether its next advance, or this one, does work in place of its sieves. */
+  private boolean isBurdened;
+
+  /** Whether its view has had a result, after which sieves may have held changes back. */
+  private boolean isRunning;
+
+  private long lastClockMillis;
+  private long mostMemoryBytes;
+
+  private boolean mayHaveChanged;
+
+  /** The large values that an advance which has paused still has in its row. */
+  private long rowBytes;
+
+  /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
+  public Pipeline(
+      Plan plan, @Nullable Object[] arguments, Setting setting, @Nullable Watches watches) {
+    Cutoff own = plan.screen == null ? null : new Cutoff(plan.screen);
+    super(plan.stateful, plan.width, arguments, setting, watches, own);
+    this.plan = plan;
+    this.cutoff = own;
+  }
+
+  /** As {@link dev.abreast.view.View#begin}. */
+  public void begin(
+      @Nullable Snapshot from,
+      Snapshot to,
+      long clockMillis,
+      PendingChanges touches,
+      Map<ViewKey, ? extends Output> parts) {
+    // What has expired is forgotten, so the state is of no use at an earlier time.
+    boolean exact =
+        from != null
+            && watches != null
+            && run == null
+            && operators.length > 0
+            && clockMillis >= lastClockMillis;
+    lastClockMillis = clockMillis;
+    work = work();
+    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
+    run = next;
+    if (cutoff != null) {
+      cutoff.begin(next);
+    }
+    mayHaveChanged = false;
+    next.mustStartOver = !exact || hasShrunk() || isCheaperToStartOver(touches.size(), to);
+    if (isBurdened) {
+      next.sparedTests = new SparedTests(touches.size(), true);
+    }
+    if (!next.mustStartOver) {
+      for (StatefulStep step : plan.stateful) {
+        if (step.mayBeWoken(next)) {
+          next.operator(step).begin(next);
+        }
+      }
+    }
+  }
+
+  /** As {@link dev.abreast.view.View#proceed}. */
+  public boolean proceed(long budget) {
+    Run current = run;
+    if (current == null) {
+      return true;
+    }
+    long startWork = current.work();
+    beginSurge();
+    current.enterScratch(setting.scratch());
+    try {
+      while (workOneSlice(current)) {
+        current.beginSlice();
+        current.charge(1);
+        if (current.work() - current.excusedWork > mostWork(current.graph())) {
+          throw tooMuchWork(current.graph());
+        }
+        if (current.work() - startWork >= budget) {
+          rowBytes = current.leaveScratch() ? current.bytes() : rowBytes;
+          return false;
+        }
+      }
+    } catch (AbreastException stopped) {
+      current.abandon();
+      throw stopped;
+    } catch (ArithmeticException _) {
+      current.abandon();
+      throw new AbreastException(
+          ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted");
+    } finally {
+      var _ = current.leaveScratch();
+      endSurge();
+    }
+    end(current);
+    return true;
+  }
+
+  /** Takes the place of another plan's pipeline in one view. */
+  public void succeed(Pipeline other) {
+    growthWork = other.growthWork;
+    isBurdened = other.isBurdened;
+    isRunning = other.isRunning;
+    isWary = other.isWary;
+  }
+
+  /** Whether its ranking has more than doubled its candidates in one pass of this advance. */
+  public boolean hasLeapt() {
+    return run != null && run.hasLeapt;
+  }
+
+  /** Has its ranking, and those of its successors, do no more than double their candidates. */
+  public void stopLeaping() {
+    isWary = true;
+  }
+
+  /** Whether its ranking began with as many candidates as other views have needed. */
+  public boolean isHinted() {
+    return cutoff != null && cutoff.isHinted;
+  }
+
+  /** Has its ranking, and those of later views, begin with few candidates. */
+  public void dropHint() {
+    if (cutoff != null) {
+      cutoff.dropHint();
+    }
+  }
+
+  /** As {@link dev.abreast.view.View#allowAnyGrowth}. */
+  public void allowAnyGrowth() {
+    // Half, so that sums with it cannot overflow.
+    growthWork = Long.MAX_VALUE / 2;
+  }
+
+  /** As {@link dev.abreast.view.View#takeOverTests}. */
+  public void takeOverTests() {
+    isBurdened = true;
+  }
+
+  /** Where an advance goes. */
+  public record Target(Snapshot graph, long clockMillis, Map<ViewKey, ? extends Output> parts) {}
+
+  /** That of the advance in progress, if there is one. */
+  public @Nullable Target target() {
+    return run == null ? null : new Target(run.graph(), run.clockMillis(), run.parts);
+  }
+
+  /** The latest of the advance in progress that has not been taken, if any. */
+  public @Nullable Surprise takeSurprise() {
+    Surprise surprise = run == null ? null : run.surprise;
+    if (run != null) {
+      run.surprise = null;
+    }
+    return surprise;
+  }
+
+  /** Those that the unfinished advance has had to do without. */
+  public List<IndexDefinition> missedIndexes() {
+    return run == null ? List.of() : run.missedIndexes;
+  }
+
+  /** Whether the advance that has just ended came as far as the result. */
+  public boolean mayHaveChanged() {
+    return mayHaveChanged;
+  }
+
+  /** The shared parts that it needs, as of the advance that has just ended. */
+  public List<ViewKey> parts() {
+    PartJoin join = partJoin();
+    return join == null ? List.of() : join.parts();
+  }
+
+  /** Whether that advance was given all of them. If not, its output means nothing. */
+  public boolean isWhole() {
+    PartJoin join = partJoin();
+    return join == null || join.isWhole();
+  }
+
+  /** If not, the view has to start over with a plan that shares nothing. */
+  public boolean canShare() {
+    PartJoin join = partJoin();
+    return join == null || join.fits(setting.tuning());
+  }
+
+  private @Nullable PartJoin partJoin() {
+    return plan.part == null || operators.length == 0
+        ? null
+        : (PartJoin) operators[plan.part.stateIndex];
+  }
+
+  /** A query that takes far more work than reading the whole graph has run away. */
+  private long mostWork(Snapshot graph) {
+    return run == null || run.work() <= FREE_WORK
+        ? FREE_WORK
+        : FREE_WORK
+            + (run.fromScratch ? growthWork : 0)
+            + WORK_AN_ELEMENT * (graph.estimates().vertices(null) + graph.estimates().edges(null));
+  }
+
+  private AbreastException tooMuchWork(Snapshot graph) {
+    return new AbreastException(
+        ErrorCode.TOO_EXPENSIVE,
+        "the query takes more than "
+            + mostWork(graph)
+            + " steps; start it from an id or a selective property, or shorten its paths");
+  }
+
+  /** As of the advance that has just ended. */
+  public Output output() {
+    return ((Sort) operators[operators.length - 1]).output(leastError());
+  }
+
+  public long nextThresholdMillis() {
+    long millis = Long.MAX_VALUE;
+    for (Operator operator : operators) {
+      millis = Math.min(millis, operator.nextThresholdMillis());
+    }
+    return millis;
+  }
+
+  public long work() {
+    return work + (run == null ? 0 : run.work());
+  }
+
+  @Override
+  public long fullWork() {
+    return run != null && run.fromScratch ? Math.max(fullWork, run.work()) : fullWork;
+  }
+
+  public long memoryBytes() {
+    return heldBytes() + roundingBytes() + rowBytes;
+  }
+
+  /** Drops the state, and ends its watches. */
+  public void clear() {
+    dropOperators();
+    mostMemoryBytes = 0;
+  }
+
+  @Override
+  public void fail(Run current, QueryError error, long weight) {
+    super.fail(current, error, weight);
+    mayHaveChanged = true;
+  }
+
+  /** What its sieves have held back is not in fullWork, so it errs on the side of following. */
+  private boolean isCheaperToStartOver(int touches, Snapshot graph) {
+    if (isBurdened
+        || touches <= setting.tuning().fewTouches()
+        || touches * TOUCH_WORK <= fullWork) {
+      return false;
+    }
+    long unseen = plan.extent().sizeIn(graph.estimates()) - fullExtent - touches;
+    return unseen * Sieve.MOST_WORK < setting.limits().work();
+  }
+
+  /** Tables keep their room when rows leave, so a view that has lost most of many starts over. */
+  private boolean hasShrunk() {
+    return mostMemoryBytes > ROOMY_BYTES && heldBytes() < mostMemoryBytes / SHRUNK_SHARE;
+  }
+
+  /** Returns false if there was nothing left to do. */
+  private boolean workOneSlice(Run current) {
+    if (current.mustStartOver || (cutoff != null && cutoff.isCrowded())) {
+      startOver(current);
+      return true;
+    }
+    Task firstUnflushed = null;
+    for (int i = current.tasks.length - 1; i >= 0; i--) {
+      Task task = current.tasks[i];
+      if (task != null && task.busy) {
+        task.work(current);
+        return true;
+      }
+      firstUnflushed = task != null && task.unflushed ? task : firstUnflushed;
+    }
+    if (firstUnflushed == null) {
+      current.mustStartOver = cutoff != null && cutoff.isSpent(current);
+      return current.mustStartOver;
+    }
+    firstUnflushed.flush(current);
+    return true;
+  }
+
+  private void startOver(Run current) {
+    current.dropTables();
+    clear();
+    if (watches != null && !current.fromScratch) {
+      fullExtent = plan.extent().sizeIn(current.graph().estimates());
+      current.sparedTests = isRunning ? new SparedTests(fullExtent, isBurdened) : null;
+    }
+    current.mustStartOver = false;
+    current.fromScratch = true;
+    if (cutoff != null) {
+      cutoff.reset(current);
+    }
+    Arrays.fill(current.tasks, null);
+    startOperators(current);
+    plan.start.accept(current, 1);
+  }
+
+  private void end(Run current) {
+    // A handle that was deleted after the old revision may be reused once that has left history.
+    if (!current.fromScratch && !current.before.isReadable()) {
+      throw new AbreastException(
+          ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
+    }
+    current.dropTables();
+    for (Task task : current.tasks) {
+      if (task != null) {
+        task.end(current);
+      }
+    }
+    mayHaveChanged |= current.fromScratch || current.tasks[plan.last.stateIndex] != null;
+    mostMemoryBytes = Math.max(mostMemoryBytes, heldBytes());
+    fullWork = current.fromScratch ? current.work() : fullWork;
+    growthWork =
+        current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
+    work += current.work();
+    run = null;
+    isBurdened = false;
+    isRunning |= isWhole();
+    rowBytes = 0;
+  }
+}

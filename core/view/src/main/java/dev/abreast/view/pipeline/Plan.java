@@ -1,0 +1,98 @@
+package dev.abreast.view.pipeline;
+
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.lookup.Extent;
+import dev.abreast.view.operator.lookup.LookupStep;
+import dev.abreast.view.operator.lookup.Screen;
+import dev.abreast.view.operator.lookup.SortKey;
+import dev.abreast.view.operator.nested.PartStep;
+import dev.abreast.view.operator.sort.SortStep;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a query, ready to run. It is immutable, and any number of views share it. */
+public final class Plan {
+  private static final int BYTES_A_STEP = 1000;
+  private static final int BYTES_A_STEP_AND_SLOT = 4;
+  private static final int BYTES_A_CHAR = 8;
+  private static final int SCREENS_TRIED = 16;
+
+  final Step start;
+  final StatefulStep[] stateful;
+  final SortStep last;
+  final @Nullable Screen screen;
+  final @Nullable PartStep part;
+
+  /** How many slots a frame has. The last is the screen's. */
+  final int width;
+
+  private final List<IndexDefinition> indexes;
+  private final Extent extent;
+  private final long bytes;
+
+  /**
+   * Finishes planning.
+   *
+   * @param steps each before those that it feeds. The first is given one empty row, and the last is
+   *     a {@link SortStep} that holds the result
+   * @param chars the length of the steps as text, which stands for the size of their expressions
+   * @param slopes what is known of the values in some slots
+   */
+  public Plan(List<Step> steps, int width, int chars, Map<Integer, List<SortKey>> slopes) {
+    steps.reversed().forEach(Step::prepare);
+    this.screen = screenOf(steps, slopes);
+    if (screen != null) {
+      screen.lookup.screen = screen;
+      screen.origin = width;
+    }
+    for (Step step : steps) {
+      if (step instanceof LookupStep lookup) {
+        lookup.finish(width + 1);
+      }
+    }
+    this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
+    this.start = steps.getFirst();
+    this.last = (SortStep) steps.getLast();
+    this.width = width + 1;
+    this.stateful =
+        steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
+    for (int i = 0; i < stateful.length; i++) {
+      stateful[i].stateIndex = i;
+    }
+    this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
+    this.extent = new Extent(steps);
+    this.bytes =
+        steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)
+            + (long) BYTES_A_CHAR * chars;
+  }
+
+  /** That of the first lookup which can have one, since a row is best dropped early. */
+  private static @Nullable Screen screenOf(List<Step> steps, Map<Integer, List<SortKey>> slopes) {
+    for (int i = 0, tried = 0; i < steps.size() && tried < SCREENS_TRIED; i++) {
+      if (steps.get(i) instanceof LookupStep lookup && lookup.isOnSpine && !lookup.isBlind()) {
+        tried++;
+        Screen screen = Screen.of(lookup, steps.subList(i + 1, steps.size()), slopes);
+        if (screen != null) {
+          return screen;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** An estimate of the heap that it takes, from half to ten times the truth. */
+  public long bytes() {
+    return bytes;
+  }
+
+  public Extent extent() {
+    return extent;
+  }
+
+  public List<IndexDefinition> indexes() {
+    return indexes;
+  }
+}
