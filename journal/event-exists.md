@@ -1,0 +1,39 @@
+# "Event exists" in an overloaded control room
+
+## The suspicion
+
+When the control room's workload overloaded a cluster, with answers 90 s late, 109 commits got `query_failed` because the Event that
+they create existed. Outcomes are kept for about a minute. So a resend might have applied a commit twice, or have run again and
+reported an applied commit as failed.
+
+## By reading
+
+A commit with a writer and a seq is looked up before anything of it runs. When an outcome leaves the table, its writer's record keeps the
+highest seq that was forgotten, for a day. Any seq up to that one gets `outcome_forgotten`, and is never run.
+
+The workload has another way to that error. One commit in 200 is a double booking that is meant to be refused, because its driver is
+hauling. It names the oldest load of a queue, and that load's Event. If it overtakes, or is overtaken by, a commit that is over 5,000
+places away, the driver may be free. It then applies, and the commit that was meant to take that load finds its Event.
+
+## By trial
+
+Release 0.7.0 ran three voters with 500,000 edges and 200,000 commits of seed 31, from eight writer names on one connection.
+
+| Run | Resends | `guard_failed` | `query_failed` | Of those, another line had made the Event |
+| --- | ---: | ---: | ---: | ---: |
+| in order, 12 in flight | 0 | 949 | 0 | |
+| one writer 60,000 places late, 12 in flight | 0 | 23,483 | 80 | 80 |
+| in order, 500 in flight, each transient refusal sent again after 100 ms | not counted | 3,042 | 25 | 25 |
+| one writer 60,000 places late, 500 in flight | not counted | 26,873 | 82 | 82 |
+
+So overtaking alone gives the error, with no resend at all. After the last run, all 200,000 commits were sent again through another node,
+three times, with other commits in between:
+
+| Pause before the pass | First outcome | `outcome_forgotten` | Any other answer | New revisions |
+| --- | ---: | ---: | ---: | ---: |
+| 20 s | 200,000 | 0 | 0 | 0 |
+| 30 s more | 23,517 | 176,483 | 0 | 0 |
+| 30 s more | 0 | 200,000 | 0 | 0 |
+
+No commit applied twice, and none that had applied was reported as failed. The original run's record was not kept, so its 109 commits
+were not traced one by one. The load generator sends no `follows`, which is why its resends overtake each other.
