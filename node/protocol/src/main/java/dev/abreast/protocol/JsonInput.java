@@ -17,13 +17,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamContext;
-import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * A JSON parser whose refusals name the field at fault. Each method that reads a value starts on
@@ -31,9 +26,9 @@ import tools.jackson.core.util.JsonRecyclerPools;
  */
 final class JsonInput {
   /** Queries may wrap their parameters in more lists, so answers nest deeper than requests. */
-  static final JsonFactory REQUESTS = factory(64);
+  static final Parsers REQUESTS = new Parsers(64);
 
-  static final JsonFactory RESPONSES = factory(500);
+  static final Parsers RESPONSES = new Parsers(500);
 
   private static final int SHOWN_CHARS = 60;
 
@@ -58,38 +53,25 @@ final class JsonInput {
     this.charge = charge;
   }
 
-  private static JsonFactory factory(int depth) {
-    return JsonFactory.builder()
-        .recyclerPool(JsonRecyclerPools.threadLocalPool())
-        .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-        .streamReadConstraints(
-            StreamReadConstraints.builder()
-                .maxNestingDepth(depth)
-                .maxStringLength(Limits.PUSH_BYTES)
-                .maxNameLength(Limits.REQUEST_BYTES)
-                .build())
-        .build();
-  }
-
   /**
    * Reads a text that holds exactly one value.
    *
    * @throws AbreastException {@code bad_request} or {@code too_large}
    */
   static <T extends @Nullable Object> T read(
-      JsonFactory factory, byte[] json, int offset, int length, Function<JsonInput, T> reader) {
-    return read(factory, json, offset, length, MemoryCharge.NONE, reader);
+      Parsers parsers, byte[] json, int offset, int length, Function<JsonInput, T> reader) {
+    return read(parsers, json, offset, length, MemoryCharge.NONE, reader);
   }
 
   /** The same, and tells {@code charge} of each list, map and string that is made. */
   static <T extends @Nullable Object> T read(
-      JsonFactory factory,
+      Parsers parsers,
       byte[] json,
       int offset,
       int length,
       MemoryCharge charge,
       Function<JsonInput, T> reader) {
-    try (var parser = factory.createParser(ObjectReadContext.empty(), json, offset, length)) {
+    try (var parser = parsers.open(json, offset, length)) {
       var in = new JsonInput(parser, charge);
       if (parser.nextToken() == null) {
         throw new AbreastException(ErrorCode.BAD_REQUEST, "the message is empty");

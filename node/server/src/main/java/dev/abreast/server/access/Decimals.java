@@ -12,8 +12,6 @@ public final class Decimals {
   public static final String TOO_LONG =
       "a claim has a decimal too long to be exact; make it a string";
 
-  private static final JsonFactory JSON = new JsonFactory();
-
   /** Some libraries write these with nanoseconds, and they identify nobody. */
   private static final Set<String> TIMES = Set.of("/iat", "/nbf", "/exp", "/auth_time");
 
@@ -21,7 +19,8 @@ public final class Decimals {
 
   /** Whether reading this JSON, which must be well formed, rounds none of its decimals. */
   public static boolean areExactIn(byte[] json) {
-    try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
+    // A factory that was shared would keep the names of all tokens' claims.
+    try (JsonParser parser = new JsonFactory().createParser(ObjectReadContext.empty(), json)) {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         if (token == JsonToken.VALUE_NUMBER_FLOAT
             && !TIMES.contains(parser.streamReadContext().pathAsPointer().toString())
