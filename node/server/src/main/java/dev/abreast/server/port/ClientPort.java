@@ -15,8 +15,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -129,16 +127,8 @@ public final class ClientPort implements AutoCloseable {
     if (records != null) {
       channel.pipeline().addLast(records);
     }
-    channel
-        .pipeline()
-        .addLast(
-            readControl,
-            new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS),
-            new HttpReads(readControl),
-            new HttpServerCodec(
-                new HttpDecoderConfig().setMaxHeaderSize(HttpConnection.HEADER_BYTES)),
-            new BodyAggregator(backend.gate()),
-            new HttpConnection(backend, routes, thread, readControl));
+    channel.pipeline().addLast(readControl, new IdleStateHandler(0, 0, IDLE_HTTP_SECONDS));
+    HttpConnection.addTo(channel.pipeline(), backend, routes, thread, readControl);
   }
 
   /**

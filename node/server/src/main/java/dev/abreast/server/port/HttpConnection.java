@@ -13,9 +13,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpContentException;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers one connection's HTTP requests in turn, until one of them opens a WebSocket. */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Browsers send every cookie of the host, which may serve much else. */
-  static final int HEADER_BYTES = 32 << 10;
+  private static final int HEADER_BYTES = 32 << 10;
 
   private static final Pattern RETRY_KEY = Pattern.compile("[A-Za-z0-9-]{1,64}");
 
@@ -43,18 +46,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final List<Route> routes;
   private final SocketThread thread;
   private final ReadControl readControl;
+  private final HttpReads reads;
   private final Queue<FullHttpRequest> waiting = new ArrayDeque<>();
   private @Nullable CompletableFuture<Reply> running;
 
   /** How much of the answer was unsent when the connection was last looked at. */
   private long lastUnsentBytes;
 
-  HttpConnection(
+  /** Adds the handlers that speak HTTP to the end of a pipeline. */
+  static void addTo(
+      ChannelPipeline pipeline,
+      Backend backend,
+      List<Route> routes,
+      SocketThread thread,
+      ReadControl readControl) {
+    var connection = new HttpConnection(backend, routes, thread, readControl);
+    pipeline.addLast(
+        connection.reads,
+        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HEADER_BYTES)),
+        new BodyAggregator(backend.gate()),
+        connection);
+  }
+
+  private HttpConnection(
       Backend backend, List<Route> routes, SocketThread thread, ReadControl readControl) {
     this.backend = backend;
     this.routes = routes;
     this.thread = thread;
     this.readControl = readControl;
+    reads = new HttpReads(readControl);
   }
 
   @Override
@@ -102,11 +122,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void next(ChannelHandlerContext context) {
-    FullHttpRequest request = running == null ? waiting.poll() : null;
-    readControl.setPaused(!waiting.isEmpty());
-    if (request == null) {
-      return;
+    if (running == null && !waiting.isEmpty()) {
+      start(context, waiting.remove());
     }
+    reads.setPaused(!waiting.isEmpty());
+  }
+
+  private void start(ChannelHandlerContext context, FullHttpRequest request) {
     String origin = request.headers().get(HttpHeaderNames.ORIGIN);
     boolean readable = request.decoderResult().isSuccess();
     boolean isHandshake = readable && path(request).equals(Protocol.WEBSOCKET_PATH);

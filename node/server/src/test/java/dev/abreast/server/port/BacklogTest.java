@@ -14,7 +14,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -265,14 +264,8 @@ class BacklogTest extends WithBackend {
   private EmbeddedChannel http() {
     EmbeddedChannel channel = open(null);
     ReadControl control = channel.pipeline().get(ReadControl.class);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpReads(control),
-            new HttpServerCodec(),
-            new BodyAggregator(backend.gate()),
-            new HttpConnection(
-                backend, List.of(), new SocketThread(channel.eventLoop(), backend), control));
+    var thread = new SocketThread(channel.eventLoop(), backend);
+    HttpConnection.addTo(channel.pipeline(), backend, List.of(), thread, control);
     return channel;
   }
 

@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -23,13 +24,13 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,7 @@ class HttpConnectionTest extends WithBackend {
   private final Beginnings beginnings = new Beginnings(BEGINNINGS_BYTES);
   private final Backlogs backlogs = new Backlogs(BACKLOGS_BYTES);
   private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
+  private final List<String> bodies = new ArrayList<>();
   private final List<EmbeddedChannel> channels = new ArrayList<>();
 
   @AfterEach
@@ -63,6 +65,32 @@ class HttpConnectionTest extends WithBackend {
     var _ = channel.close();
 
     assertThat(replies.getFirst()).isCancelled();
+  }
+
+  @Test
+  void pipelinedRequestsAreAnsweredInTurnAndNoMoreAreReadMeanwhile() {
+    EmbeddedChannel channel = post(0, 0);
+    int count = 300;
+    String request = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 3\r\n\r\n%03d";
+    String all = IntStream.range(0, count).mapToObj(request::formatted).collect(joining());
+    // A read may end within a line, and another may follow before the connection is stopped.
+    channel.writeInbound(
+        Unpooled.copiedBuffer(all.substring(0, 10_000), US_ASCII),
+        Unpooled.copiedBuffer(all.substring(10_000), US_ASCII));
+
+    for (int i = 0; i <= count; i++) {
+      assertThat(replies).hasSize(i + 1);
+      assertThat(channel.config().isAutoRead()).isEqualTo(i == count);
+      replies.getLast().complete(Reply.json(new byte[0]));
+      channel.runPendingTasks();
+      while (unsent(channel).remove()) {
+        channel.runPendingTasks();
+      }
+    }
+
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(bodies.subList(1, count + 1))
+        .isEqualTo(IntStream.range(0, count).mapToObj("%03d"::formatted).toList());
   }
 
   @Test
@@ -246,7 +274,8 @@ class HttpConnectionTest extends WithBackend {
     var thread = new SocketThread(channel.eventLoop(), backend);
     var control = new ReadControl(channel, shares, beginnings, thread);
     Route.Endpoint waits =
-        _ -> {
+        body -> {
+          bodies.add(new String(body.bytes(), US_ASCII));
           replies.add(new CompletableFuture<>());
           return replies.getLast();
         };
@@ -258,12 +287,9 @@ class HttpConnectionTest extends WithBackend {
               public void flush(ChannelHandlerContext context) {}
             },
             new Backlog(channel, backlogs, control, null, thread),
-            control,
-            new HttpReads(control),
-            new HttpServerCodec(),
-            new BodyAggregator(backend.gate()),
-            new HttpConnection(
-                backend, List.of(new Route(HttpMethod.POST, "/", null, waits)), thread, control));
+            control);
+    List<Route> routes = List.of(new Route(HttpMethod.POST, "/", null, waits));
+    HttpConnection.addTo(channel.pipeline(), backend, routes, thread, control);
     String head = "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + length + "\r\n\r\n";
     channel.writeInbound(Unpooled.copiedBuffer(head, US_ASCII));
     send(channel, sent);
