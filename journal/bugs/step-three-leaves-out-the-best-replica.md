@@ -14,13 +14,14 @@ A printed commit carries the epoch that its node last heard of, and not its own.
 
 ## Fix
 
-**The code is unchanged; it is a known issue.** It is a regression of [the fix for an outgrown voter](recover-picks-the-outgrown-voter.md). That fix stays, since the old steps chose wrongly in silence and had the right folder emptied, while here the folder is refused aloud and a copy is kept.
-The manual now has the operator compare the data if the later folder printed `left out`. To try: store with the epoch the revision at which it was heard.
+The steps are gone. `recover` compares all folders itself, and refuses unless one is proved to hold the others, so there is no step to skip either.
+A replica now notes the digest that it reached, which lets the best folder be chosen here. If 0.7.0 wrote the folders, nothing links them,
+and the command refuses and names both. See [the design](../recovery.md).
 
 ## Test
 
-`testing/known-issues/recovery/step-three-leaves-out-the-best-replica.js` shows it, with the steps that a program can take.
+`ChoiceTest`, and `RecoveryTest.aReplicaWhoseDiskFailedIsComparedByTheHeadThatItReached`.
 
 ## Cost
 
-None.
+`--holding` is gone. Some sets of folders that the manual ranked are now refused until the operator picks one.

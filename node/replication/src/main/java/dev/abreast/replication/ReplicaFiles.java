@@ -3,6 +3,7 @@ package dev.abreast.replication;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Head;
 import dev.abreast.model.AbreastException;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Capture;
@@ -61,7 +62,7 @@ final class ReplicaFiles implements AutoCloseable {
   private @Nullable StoredGraph stored;
   private List<Block> batch = new ArrayList<>();
   private long batchBytes;
-  private volatile long reached;
+  private volatile Head reached = Head.EMPTY;
   private volatile boolean hasGap;
 
   /**
@@ -112,7 +113,7 @@ final class ReplicaFiles implements AutoCloseable {
     if (replayed.gap() != null) {
       LOG.info("The feed will make up for a gap in the files: {}", replayed.gap());
     }
-    reached = graph.revision();
+    reached = graph.head();
     flushSoon();
     return graph;
   }
@@ -121,7 +122,7 @@ final class ReplicaFiles implements AutoCloseable {
   void record(Block block, long applyNanos) {
     batch.add(block);
     batchBytes += block.bytes().length;
-    reached = block.lastRevision();
+    reached = block.head();
     if (batchBytes >= BATCH_BYTES) {
       append();
     }
@@ -131,7 +132,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   private void checkpointIfDue() {
     if (stored != null && schedule.begin(hasGap, false)) {
-      startCheckpoint(reached);
+      startCheckpoint(reached.revision());
     }
   }
 

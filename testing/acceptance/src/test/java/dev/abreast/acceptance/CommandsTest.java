@@ -210,15 +210,27 @@ class CommandsTest extends InShell {
   }
 
   @Test
-  void recoverStartsANewClusterFromOneVoter() throws Exception {
+  void recoverComparesFoldersAndSummariesAndStartsANewCluster() throws Exception {
     var cluster = shell.cluster(port);
     putTruck(1, "saved");
     shell.abreast("query", url, TRUCKS).result();
+    shell.abreast("query", "--url", Shell.address(port + 3), TRUCKS).result();
     String before = json(http(port, "/v1/status", null).body()).path("cluster").asString();
     cluster.process().destroy();
     cluster.exitCode();
-    assertThat(shell.abreast("recover", "--data", "data/voter-1").result())
-        .contains("at revision 1")
+    String summary = shell.abreast("recover", "--data", "data/voter-2", "--summary").result();
+    Files.writeString(shell.folder.resolve("b.json"), summary);
+    Files.writeString(shell.folder.resolve("cut.json"), summary.substring(0, summary.length() / 2));
+    Files.createDirectory(shell.folder.resolve("empty"));
+    assertThat(shell.abreast("recover", "--data", "data/voter-1", "--with", "cut.json").exitCode())
+        .isEqualTo(2);
+    assertThat(shell.abreast("recover", "--data", "empty", "--with", "b.json").exitCode())
+        .isEqualTo(3);
+    assertThat(
+            shell
+                .abreast("recover", "--data", "data/voter-1", "data/voter-3", "--with", "b.json")
+                .result())
+        .contains("data/voter-1 now starts", "at revision 1", "b.json:data/voter-2")
         .doesNotContain(before);
     shell.loneVoter("data/voter-1", port).awaitOutput("serves clients");
     assertThat(shell.abreast("query", url, "--timeout", 60, TRUCKS).result()).contains("saved");

@@ -1,13 +1,17 @@
 package dev.abreast.cli;
 
 import dev.abreast.replication.storage.DataFolder;
-import dev.abreast.replication.voter.Milestone;
+import dev.abreast.replication.voter.Choice;
+import dev.abreast.replication.voter.History;
 import dev.abreast.replication.voter.NewCluster;
-import java.io.Closeable;
+import dev.abreast.replication.voter.Recovery;
+import dev.abreast.replication.voter.Survey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,17 +20,41 @@ import picocli.CommandLine.Option;
 @Command(
     name = "recover",
     description = {
-      "After a majority of the voters is lost for good, makes one stopped node's data the start of a new cluster.",
-      "Commits that this node never received are lost, and clients must connect afresh."
+      "After a majority of the voters is lost for good, compares the stopped nodes' folders, and makes the one that holds every acknowledged commit the start of a new cluster.",
+      "If their histories fork or can't be compared, it shows that and changes nothing."
     },
-    footer = "  abreast recover --data /var/lib/abreast")
+    footer = {
+      "  abreast recover --data voter-2 --data replica-1",
+      "  abreast recover --data /var/lib/abreast --summary > b.json",
+      "  abreast recover --data /var/lib/abreast --with b.json --with c.json"
+    })
 final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       required = true,
+      arity = "1..*",
       paramLabel = "DIR",
-      description = "The stopped node's data folder.")
-  private Path data;
+      description = "A stopped node's data folder. Give all that are left on this machine.")
+  private List<Path> data;
+
+  @Option(
+      names = "--summary",
+      description = "Only print what the folders hold, for --with on another machine.")
+  private boolean printsSummary;
+
+  @Option(
+      names = "--with",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "The summary of another machine's folders. Give one for each that has any.")
+  private List<Path> summaries = new ArrayList<>();
+
+  @Option(
+      names = "--choose",
+      paramLabel = "DIR",
+      description =
+          "After a refusal, go on from this folder, and give up the commits that only the others have.")
+  private @Nullable Path picked;
 
   /**
    * Recovers a folder that this release replays otherwise than it ran; there is no figure for that.
@@ -50,62 +78,83 @@ final class RecoverCommand implements Callable<Integer> {
           "Stop before a log entry that this voter has set aside, without trying it. If another voter acknowledged it, those commits are lost.")
   private boolean withoutSetAside;
 
-  @Option(
-      names = "--holding",
-      paramLabel = "COMMIT",
-      description =
-          "Refuse a folder that lacks this commit. Give the highest confirmed one that was printed for a copy of any folder, leaving out those of a lone voter that the cluster had outgrown.")
-  private @Nullable String holding;
-
   @Override
   public Integer call() throws IOException {
-    Milestone required = holding == null ? null : Milestone.parse(holding);
-    if (!Files.isDirectory(data)) {
-      throw new NoSuchFileException(data.toString());
+    if (printsSummary && (picked != null || !summaries.isEmpty())) {
+      throw new IllegalArgumentException("--summary goes with neither --with nor --choose");
     }
-    try (DataFolder folder = DataFolder.open(ClusterFiles.requireNodeFolder(data));
-        Closeable _ = folder::returnToOwner) {
-      NewCluster cluster = NewCluster.recover(folder, acceptsReplay, withoutSetAside, required);
-      cluster.leftOut().forEach(part -> System.err.println("abreast: left out: " + part));
-      if (cluster.endsAsReplica()) {
-        System.err.printf(
-            "abreast: this is a replica's data. If the replica was killed or lost power, or its"
-                + " disk refused writes, it may"
-                + " have served commits after revision %d that left no trace in its files. Compare"
-                + " with a voter's folder, if there is one.%n",
-            cluster.revision());
+    for (Path folder : data) {
+      if (!Files.isDirectory(ClusterFiles.requireNodeFolder(folder))) {
+        throw new NoSuchFileException(folder.toString());
       }
-      if (cluster.setAside() != 0) {
-        System.err.printf(
-            "abreast: log entry %d was set aside, but it applies here, so it is kept. If the new"
-                + " cluster halts, recover from the old files with --without-set-aside.%n",
-            cluster.setAside());
+    }
+    List<Survey> others = new ArrayList<>();
+    for (Path file : summaries) {
+      others.add(SummaryFile.read(file));
+    }
+    try (Recovery recovery = new Recovery(acceptsReplay, withoutSetAside)) {
+      Survey survey = recovery.survey(data);
+      if (printsSummary) {
+        System.out.println(SummaryFile.format(survey));
+        return Exit.OK;
       }
-      if (withoutSetAside && cluster.leftOut().isEmpty()) {
-        System.err.println("abreast: this folder's log has no set-aside entry to leave out.");
+      for (Survey other : others) {
+        survey = survey.plus(other);
       }
-      for (Path kept : folder.keptBeforeRecovery()) {
-        System.err.printf("abreast: %s has the files from before a recovery.%n", kept);
-      }
-      for (Path kept : folder.replaced().list()) {
-        System.err.printf("abreast: %s has the files from before a copy of the graph.%n", kept);
-      }
-      System.out.printf(
-          "%s now starts cluster %s, at revision %d. Its last term was %d, and its last"
-              + " confirmed commit is %s.%n"
-              + "Its epoch is %d, and its last commit is %s. If the epochs of the folders differ,"
-              + " follow \"A majority is lost\" in the manual before you compare terms.%n"
-              + "Start a voter on it, even if it was a"
-              + " replica's (for 'abreast cluster', rename it to voter-1), and every other node on"
-              + " an empty folder.%n",
-          data,
-          cluster.clusterId(),
-          cluster.revision(),
-          cluster.term(),
-          cluster.confirmed(),
-          cluster.last().epoch(),
-          cluster.last());
+      Choice choice = recovery.choose(survey, picked);
+      report(recovery.found(choice), recovery.homeOf(choice), choice, survey);
       return Exit.OK;
+    } catch (Choice.RefusedException refusal) {
+      warn(String.valueOf(refusal.getMessage()));
+      return Exit.REFUSED;
     }
+  }
+
+  private void report(NewCluster cluster, DataFolder home, Choice choice, Survey survey)
+      throws IOException {
+    System.out.printf(
+        "%s now starts cluster %s, at revision %d.%n"
+            + "Start a voter on it, even if it was a replica's (for 'abreast cluster', rename it to"
+            + " voter-1), and every other node on an empty folder.%n",
+        home.path(), cluster.clusterId(), cluster.revision());
+    if (survey.histories().size() == 1) {
+      warn(
+          "no other folder with commits was given, so nothing shows that this one has them all. If"
+              + " another is left, run this command again with it before you start any node.");
+    } else {
+      for (History history : survey.histories()) {
+        String verdict = history.equals(choice.history()) ? "Chose " : "Compared ";
+        System.out.println(verdict + Table.plain(history.toString()) + ".");
+      }
+    }
+    survey.empty().forEach(reason -> warn("passed over: " + reason));
+    choice.doubts().forEach(doubt -> warn("given up, so keep the other folder: " + doubt));
+    for (History history : survey.histories()) {
+      history.leftOut().forEach(part -> warn("left out of " + history.name() + ": " + part));
+    }
+    if (cluster.endsAsReplica()) {
+      warn(
+          ("this is a replica's data. If the replica was killed or lost power, or its disk refused"
+                  + " writes, it may have served commits after revision %d that left no trace in"
+                  + " its files.")
+              .formatted(cluster.revision()));
+    }
+    if (cluster.setAside() != 0) {
+      warn(
+          ("log entry %d was set aside, but it applies here, so it is kept. If the new cluster"
+                  + " halts, recover from the old files with --without-set-aside.")
+              .formatted(cluster.setAside()));
+    }
+    if (withoutSetAside && cluster.leftOut().isEmpty()) {
+      warn("this folder's log has no set-aside entry to leave out.");
+    }
+    for (Path kept : home.keptBeforeRecovery()) {
+      warn(kept + " has the files from before a recovery.");
+    }
+  }
+
+  /** The text may quote a summary. */
+  private static void warn(String text) {
+    System.err.println("abreast: " + Table.plainLines(text));
   }
 }

@@ -44,6 +44,8 @@ public final class Founding {
    * @param witnessed a revision that the node had reached as a voter, or 0
    * @param isFounding whether the folder starts a cluster, and has logged nothing in it
    * @param isLogMissing whether a voter's checkpoint has no trace of the log that went on from it
+   * @param voters how many voters the log names, or 0
+   * @param hasVoterFiles whether the node has ever started as a voter
    * @param setAside the index of an entry that was set aside and that the machine holds, or 0
    */
   public record Replayed(
@@ -52,6 +54,8 @@ public final class Founding {
       long witnessed,
       boolean isFounding,
       boolean isLogMissing,
+      int voters,
+      boolean hasVoterFiles,
       long setAside) {}
 
   /** An entry that the operator has set aside has failed again, and left the machine unusable. */
@@ -105,8 +109,12 @@ public final class Founding {
     List<String> leftOut = new ArrayList<>();
     boolean isMadeUpFor = false;
     boolean isLogMissing = false;
+    int voters = 0;
     long setAside = 0;
-    LogPosition end = loaded.get();
+    boolean hasVoterFiles = Files.isDirectory(RaftDisk.filesOf(folder));
+    // Opening a voter's files creates them, and the folder may go on as a replica's.
+    LogPosition end =
+        !hasVoterFiles && folder.checkpoints().isEmpty() ? LogPosition.NONE : loaded.get();
     if (end != null) {
       var _ = observer.onState(true);
     } else {
@@ -115,6 +123,8 @@ public final class Founding {
         end = replayLog(disk, machine, checked, halting, observer, leftOut);
         isMadeUpFor = disk.damage() == null && !disk.log().last().equals(LogPosition.NONE);
         isLogMissing = isLogMissing(disk);
+        Membership membership = disk.membership();
+        voters = membership == null ? 0 : membership.everyone().size();
         long marked = setAsideIndex(folder);
         setAside = marked <= end.index() ? marked : 0;
       }
@@ -129,6 +139,8 @@ public final class Founding {
           witness.revision(),
           end.equals(LogPosition.FOUNDING),
           isLogMissing,
+          voters,
+          hasVoterFiles,
           setAside);
     }
   }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Head;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A segment is named after its first revision, and holds a header and then each block after its
  * length. Blocks carry their own checksums. Segments may overlap, since a replica gets again all
  * that follows a gap. A file beside their folder holds a revision that the replica has reached, so
- * that the loss of the newest segment shows too.
+ * that the loss of the newest segment shows too. Since release 0.8.0 it goes on with the rest of
+ * that head, and the head of the last block that was saved on the way there.
  */
 public final class BlockLog {
   static final String REACHED_FILE = "reached";
@@ -41,10 +43,13 @@ public final class BlockLog {
   /** Left to the kernel, half a minute's blocks would go out at once, and stall other flushes. */
   private static final int MAX_UNFLUSHED_BYTES = 256 << 10;
 
+  private static final int REACHED_BYTES = 6 * Long.BYTES;
+
   private final Path folder;
   private final Path reachedFile;
   private @Nullable FileChannel segment;
   private long unflushedBytes;
+  private Head appended = Head.EMPTY;
 
   /**
    * What a replay found.
@@ -123,6 +128,7 @@ public final class BlockLog {
     try {
       FileChannel channel = segment != null ? segment : begin(blocks.getFirst().firstRevision());
       Disk.write(channel, records.flip(), channel.size());
+      appended = blocks.getLast().head();
       unflushedBytes += records.limit();
       if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
         flushSegment();
@@ -134,13 +140,30 @@ public final class BlockLog {
     }
   }
 
-  /** Makes the appended blocks durable, and records a revision that the replica has reached. */
-  public void flush(long revision) throws IOException {
+  /** Makes the appended blocks durable, and records how far the replica has got since them. */
+  public void flush(Head head) throws IOException {
     flushSegment();
-    if (revision > reached()) {
-      byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(revision).array();
-      Disk.replace(reachedFile, REACHED.header(fields));
+    if (head.revision() > reached()) {
+      ByteBuffer fields = ByteBuffer.allocate(REACHED_BYTES);
+      for (Head each : List.of(head, appended)) {
+        fields.putLong(each.revision()).putLong(each.timeMillis()).putLong(each.digest());
+      }
+      Disk.replace(reachedFile, REACHED.header(fields.array()));
     }
+  }
+
+  /**
+   * The head that the replica is known to have gone on to from the end of its files, or null. A
+   * folder that has this head holds all that these files do, however far ahead its checkpoint is.
+   */
+  public @Nullable Head reachedFrom(Head end) throws IOException {
+    ByteBuffer fields = readReached();
+    if (fields.remaining() < REACHED_BYTES) {
+      return null;
+    }
+    Head reached = new Head(fields.getLong(), fields.getLong(), fields.getLong());
+    Head from = new Head(fields.getLong(), fields.getLong(), fields.getLong());
+    return from.equals(end) && reached.revision() > end.revision() ? reached : null;
   }
 
   /** Closes the segment, so that the next block will start a new one. */
@@ -164,6 +187,7 @@ public final class BlockLog {
   }
 
   public void clear() throws IOException {
+    appended = Head.EMPTY;
     endSegment();
     deleteThrough(Long.MAX_VALUE);
     Files.deleteIfExists(reachedFile);
@@ -187,10 +211,14 @@ public final class BlockLog {
   }
 
   private long reached() throws IOException {
+    return readReached().getLong();
+  }
+
+  private ByteBuffer readReached() throws IOException {
     try (FileChannel channel = FileChannel.open(reachedFile)) {
-      return REACHED.readHeader(reachedFile, channel, 0).getLong();
+      return REACHED.readHeader(reachedFile, channel, 0);
     } catch (NoSuchFileException | DamagedFileException e) {
-      return 0;
+      return ByteBuffer.allocate(Long.BYTES);
     }
   }
 

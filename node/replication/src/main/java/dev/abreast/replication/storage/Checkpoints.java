@@ -193,7 +193,7 @@ public final class Checkpoints {
     return number;
   }
 
-  boolean isEmpty() throws IOException {
+  public boolean isEmpty() throws IOException {
     return Disk.list(folder, FINISHED).isEmpty();
   }
 

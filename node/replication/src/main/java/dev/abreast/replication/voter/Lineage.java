@@ -5,26 +5,34 @@ import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.FileFormat;
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an operator compares folders by. A recovery folds the log into one checkpoint, where commits
- * that never committed look like any others. So it saves this, for a second recovery to go by.
+ * The part of a {@link History} that outlasts a recovery. That folds the log into one checkpoint,
+ * where commits that never committed look like any others. So it saves this, for a second recovery
+ * to go by.
  *
- * @param confirmed the last revision that is known to have committed
- * @param term that of the last log entry, or 0 if the history ends in a replica's files
- * @param digests the digest at the end of each block, from the first that is known to the last
+ * @param digests from the confirmed revision to the last
  */
-record Lineage(Milestone confirmed, long term, Long2LongSortedMap digests) {
+record Lineage(int cluster, long term, SortedMap<Long, Long> digests) {
   private static final FileFormat FORMAT = new FileFormat(0x41424c4e, 1);
   private static final int FIELD_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+
+  /** The folder's epoch will be read with it, so a history that has none names no cluster. */
+  static Lineage of(History history) {
+    return new Lineage(
+        history.epoch() == 0 ? 0 : history.cluster(),
+        history.term(),
+        history.digests().subMap(history.confirmed(), history.last() + 1));
+  }
 
   /** The lineage that a recovery saved for this head, or null. */
   static @Nullable Lineage read(DataFolder folder, Head head) throws IOException {
@@ -36,49 +44,29 @@ record Lineage(Milestone confirmed, long term, Long2LongSortedMap digests) {
       if (Disk.checksum(pairs) != fields.getInt()) {
         return null;
       }
-      Long2LongSortedMap digests = new Long2LongAVLTreeMap();
+      SortedMap<Long, Long> digests = new TreeMap<>();
       while (pairs.hasRemaining()) {
         digests.put(pairs.getLong(), pairs.getLong());
       }
-      long first = digests.firstLongKey();
-      Milestone confirmed = new Milestone(first, fields.getLong(), fields.getInt(), folder.epoch());
-      long last = digests.lastLongKey();
-      return last == head.revision() && digests.get(last) == head.digest()
-          ? new Lineage(confirmed, fields.getLong(), digests)
+      // The confirmed revision's digest comes first.
+      fields.position(fields.position() + Long.BYTES);
+      return digests.lastEntry().equals(Map.entry(head.revision(), head.digest()))
+          ? new Lineage(fields.getInt(), fields.getLong(), digests)
           : null;
     } catch (NoSuchFileException | DamagedFileException e) {
       return null;
     }
   }
 
-  /** Saves all but the digests before the confirmed revision. The folder keeps its epoch. */
   void write(DataFolder folder) throws IOException {
-    Long2LongSortedMap tail = digests.tailMap(confirmed.revision());
-    ByteBuffer pairs = ByteBuffer.allocate(tail.size() * 2 * Long.BYTES);
-    tail.long2LongEntrySet()
-        .forEach(pair -> pairs.putLong(pair.getLongKey()).putLong(pair.getLongValue()));
+    ByteBuffer pairs = ByteBuffer.allocate(digests.size() * 2 * Long.BYTES);
+    digests.forEach((revision, digest) -> pairs.putLong(revision).putLong(digest));
     ByteBuffer fields = ByteBuffer.allocate(FIELD_BYTES);
     fields.putInt(pairs.flip().limit()).putInt(Disk.checksum(pairs));
-    fields.putLong(confirmed.digest()).putInt(confirmed.cluster()).putLong(term);
+    fields.putLong(digests.firstEntry().getValue()).putInt(cluster).putLong(term);
     ByteBuffer header = FORMAT.header(fields.array());
     Disk.replace(
         folder.lineageFile(),
         ByteBuffer.allocate(header.limit() + pairs.limit()).put(header).put(pairs).flip());
-  }
-
-  /** The end of this history, which may never have committed. */
-  Milestone last() {
-    long revision = digests.lastLongKey();
-    return new Milestone(revision, digests.get(revision), confirmed.cluster(), confirmed.epoch());
-  }
-
-  /** Whether this history is known to hold a commit of another folder. */
-  boolean holds(Milestone committed) {
-    long revision = committed.revision();
-    // All that comes before the first digest has committed, and a cluster commits one history,
-    // unless a voter that it has outgrown goes on alone.
-    return revision < digests.firstLongKey()
-        ? confirmed.mayShareClusterWith(committed) && !confirmed.isOutgrownBy(committed)
-        : digests.containsKey(revision) && digests.get(revision) == committed.digest();
   }
 }

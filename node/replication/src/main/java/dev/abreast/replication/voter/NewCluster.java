@@ -1,20 +1,19 @@
 package dev.abreast.replication.voter;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * A data folder that has been made the start of a new cluster. Start its node as one of any list of
  * voters, and the others on empty folders.
  *
  * @param revision the revision that the new cluster goes on from
- * @param confirmed the last revision that is known to have committed in the old cluster
- * @param last the end of the history that the folder held, which may never have committed
- * @param term the old cluster's term in which the log ended, or 0 if no log came last
  * @param leftOut what the folder holds, or once held, that the new cluster may lack
  * @param setAside the index of a log entry that was set aside and that the new cluster holds, or 0.
  *     It may halt a voter, which can have less memory than the recovery had
@@ -22,14 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     commit after it has served it, so a crash can lose some and leave no sign of them
  */
 public record NewCluster(
-    String clusterId,
-    long revision,
-    Milestone confirmed,
-    Milestone last,
-    long term,
-    List<String> leftOut,
-    long setAside,
-    boolean endsAsReplica) {
+    String clusterId, long revision, List<String> leftOut, long setAside, boolean endsAsReplica) {
   /**
    * Founds a cluster on {@linkplain Salvage all that a stopped node holds}. If anything is left
    * out, or a set-aside entry is not, the old files are {@linkplain DataFolder#keepBeforeRecovery
@@ -38,7 +30,7 @@ public record NewCluster(
    * @throws IOException if no intact file holds the first commit
    */
   public static NewCluster recover(DataFolder folder) throws IOException {
-    return recover(folder, false, false, null);
+    return recover(folder, false, false);
   }
 
   /**
@@ -46,45 +38,15 @@ public record NewCluster(
    *
    * @param acceptsReplay whether to go on if the log now leads to other data than the voter had
    * @param withoutSetAside whether to stop before an entry that was set aside, without trying it
-   * @param required a revision that another folder has confirmed, and that this one must hold
    */
-  public static NewCluster recover(
-      DataFolder folder,
-      boolean acceptsReplay,
-      boolean withoutSetAside,
-      @Nullable Milestone required)
+  static NewCluster recover(DataFolder folder, boolean acceptsReplay, boolean withoutSetAside)
       throws IOException {
     try (Salvage salvage = new Salvage(folder, acceptsReplay, withoutSetAside)) {
       Salvage.Found found = salvage.read();
-      List<String> leftOut = found.leftOut();
-      Lineage lineage = found.lineage();
-      if (salvage.graph().revision() == 0) {
-        throw new IOException(
-            (leftOut.isEmpty() ? folder.path() + " holds no data" : String.join("; ", leftOut))
-                + ". Recover from another node's folder, or restore a backup");
+      if (found.history().last() == 0) {
+        throw nothingToRecover(List.of(whyEmpty(found.history())));
       }
-      if (required != null && !lineage.holds(required)) {
-        throw new IOException(
-            "%s reaches revision %d, but %s"
-                .formatted(
-                    folder.path(),
-                    salvage.graph().revision(),
-                    lack(lineage.confirmed(), required)));
-      }
-      if (!leftOut.isEmpty() || found.setAside() != 0) {
-        folder.keepBeforeRecovery();
-      }
-      lineage.write(folder);
-      String clusterId = found(folder, salvage.graph());
-      return new NewCluster(
-          clusterId,
-          salvage.graph().revision(),
-          lineage.confirmed(),
-          lineage.last(),
-          lineage.term(),
-          leftOut,
-          found.setAside(),
-          found.endsAsReplica());
+      return found(folder, salvage, found, false);
     }
   }
 
@@ -96,20 +58,37 @@ public record NewCluster(
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
     String clusterId = found(folder, graph);
-    Milestone last = Milestone.of(graph.head(), folder);
-    return new NewCluster(clusterId, graph.revision(), last, last, 0, List.of(), 0, false);
+    return new NewCluster(clusterId, graph.revision(), List.of(), 0, false);
   }
 
-  private static String lack(Milestone own, Milestone required) {
-    if (own.isOutgrownBy(required)) {
-      return "is from when the cluster had one voter, and is not known to hold the commit %s, from after it had grown. Leave this folder and its confirmed commit out of the comparison, and keep it"
-          .formatted(required);
+  /**
+   * Founds a cluster on what a salvage has read.
+   *
+   * @param replaces whether that came from elsewhere, so that the folder's own files must be kept
+   */
+  static NewCluster found(DataFolder folder, Salvage salvage, Salvage.Found found, boolean replaces)
+      throws IOException {
+    History history = found.history();
+    if (replaces || !history.leftOut().isEmpty() || found.setAside() != 0) {
+      folder.keepBeforeRecovery();
     }
-    String advice =
-        own.mayShareClusterWith(required)
-            ? "so it would lose acknowledged commits. Recover from another node's folder"
-            : "which is of another cluster. One of the two folders may be from before an earlier recovery. Compare only the folders of the cluster that ran last";
-    return "lacks the confirmed commit %s, %s".formatted(required, advice);
+    Lineage.of(history).write(folder);
+    return new NewCluster(
+        found(folder, salvage.graph()),
+        history.last(),
+        history.leftOut(),
+        found.setAside(),
+        found.endsAsReplica());
+  }
+
+  static String whyEmpty(History history) {
+    return Stream.concat(Stream.of(history.name() + " holds no data"), history.leftOut().stream())
+        .collect(joining("; "));
+  }
+
+  static IOException nothingToRecover(List<String> reasons) {
+    return new IOException(
+        String.join(". ", reasons) + ". Recover from another node's folder, or restore a backup");
   }
 
   private static String found(DataFolder folder, Graph graph) throws IOException {

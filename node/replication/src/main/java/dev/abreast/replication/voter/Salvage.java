@@ -1,10 +1,13 @@
 package dev.abreast.replication.voter;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Disk;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.io.IOException;
@@ -43,11 +46,10 @@ final class Salvage implements AutoCloseable {
   /**
    * What a folder turned out to hold.
    *
-   * @param leftOut what the graph may lack
    * @param setAside the index of an entry that was set aside and that the graph holds, or 0
    * @param endsAsReplica whether its last commits come from a replica's files
    */
-  record Found(Lineage lineage, List<String> leftOut, long setAside, boolean endsAsReplica) {}
+  record Found(History history, long setAside, boolean endsAsReplica) {}
 
   Salvage(DataFolder folder, boolean acceptsReplay, boolean withoutSetAside) throws IOException {
     this.halting = withoutSetAside ? Founding.setAsideIndex(folder) : Long.MAX_VALUE;
@@ -97,11 +99,32 @@ final class Salvage implements AutoCloseable {
           "any commits after revision %d, since the log that goes on from the checkpoint is missing"
               .formatted(revision));
     }
+    Head unsaved = blocks.reachedFrom(graph().head());
+    if (unsaved != null) {
+      digests.put(unsaved.revision(), unsaved.digest());
+    }
     Lineage saved = log.isFounding() ? Lineage.read(folder, graph().head()) : null;
-    Milestone last = Milestone.of(confirmed, folder);
     boolean endsAsReplica = revision > withoutBlocks || (term == 0 && !log.isFounding());
-    return new Found(
-        saved != null ? saved : new Lineage(last, term, digests), leftOut, setAside, endsAsReplica);
+    // A lone voter's commits are no majority's, whatever it has heard. And a replica that is being
+    // made a voter stores the leader's epoch before their histories have been compared.
+    boolean isUnproven = log.voters() == 1 || (endsAsReplica && log.hasVoterFiles());
+    long epoch = isUnproven && folder.epoch() % 2 == 0 ? 0 : folder.epoch();
+    History history =
+        new History(
+            folder.path().toString(),
+            saved != null ? saved.cluster() : clusterHash(),
+            epoch,
+            saved != null ? saved.term() : term,
+            saved != null ? saved.digests().firstKey() : confirmed.revision(),
+            revision,
+            saved != null ? saved.digests() : digests,
+            leftOut);
+    return new Found(history, setAside, endsAsReplica);
+  }
+
+  private int clusterHash() {
+    String clusterId = folder.clusterId();
+    return clusterId == null ? 0 : Disk.checksum(UTF_8.encode(clusterId));
   }
 
   Graph graph() {

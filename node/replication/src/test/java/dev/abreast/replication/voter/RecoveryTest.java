@@ -2,6 +2,7 @@ package dev.abreast.replication.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -17,14 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a recovery makes of a folder that a replica has written, or that is damaged. */
+/** What a recovery makes of several folders, of a replica's, and of a damaged one. */
 class RecoveryTest extends VotersTestBase {
   private final StoredGraph replica = new StoredGraph(new Graph());
   private Node node;
@@ -71,142 +72,129 @@ class RecoveryTest extends VotersTestBase {
 
   /** A voter that has not witnessed the end of its log can't tell whether that committed. */
   @Test
-  void aLongerLogIsRefusedIfItLacksACommitThatAnotherFolderConfirms() throws IOException {
+  void aLogThatForksFromAReplicaIsRefusedEvenOnceItHasBeenRecovered() throws Exception {
     node.start();
     voters.awaitAll(voters.commit(3, 10));
-    List.copyOf(node.blocks).forEach(replica.graph()::replay);
-    voters.awaitAll(voters.commit(20, 10));
-    node.stop();
-    Milestone ownEnd = milestone(node.blocks.getLast());
-    assertThat(recover(node.saveDisk()).confirmed()).isEqualTo(ownEnd);
-    Files.delete(node.path.resolve("raft/witness"));
-    Milestone elsewhere = Milestone.parse(milestone(follow(5).getLast()).toString());
-
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
-          .withMessageContaining("lacks the confirmed commit 8-");
-      NewCluster recovered = NewCluster.recover(folder, false, false, ownEnd);
-      assertThat(recovered.revision()).isEqualTo(23);
-      assertThat(recovered.confirmed().revision()).isZero();
-    }
-  }
-
-  @Test
-  void aFolderThatWasRecoveredIsJudgedAsItWasBefore() throws IOException {
-    node.start();
-    voters.awaitAll(voters.commit(3, 10));
-    List.copyOf(node.blocks).forEach(replica.graph()::replay);
+    List<Block> shared = List.copyOf(node.blocks);
     voters.awaitAll(voters.commit(20, 10));
     node.stop();
     Files.delete(node.path.resolve("raft/witness"));
-    Milestone inTail = milestone(node.blocks.get(node.blocks.size() - 2));
-    Milestone elsewhere = milestone(follow(5).getLast());
-    NewCluster first = recover(node.path);
+    shared.forEach(replica.graph()::replay);
+    Path other = Files.createDirectory(node.path.resolveSibling("other"));
+    store(other, shared);
+    store(other, follow(5));
+    History before = survey(node.path).histories().getFirst();
+    assertThat(before.confirmed()).isZero();
+    assertThat(before.term()).isPositive();
 
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
-          .withMessageContaining("lacks the confirmed commit 8-");
-      assertThat(NewCluster.recover(folder, false, false, inTail))
-          .usingRecursiveComparison()
-          .ignoringFields("clusterId")
-          .isEqualTo(first);
-    }
+    assertRefused("fork after revision 3", node.path, other);
+    recover(node.path);
+
+    assertThat(survey(node.path).histories())
+        .singleElement()
+        .usingRecursiveComparison()
+        .ignoringFields("cluster")
+        .isEqualTo(before);
+    assertRefused("fork after revision 3", node.path, other);
   }
 
   @Test
-  void aCommitOfOneClusterIsNotTakenToBeInTheCheckpointOfAnother() throws IOException {
+  void aLoneVoterIsNotTakenForOneOfSeveralByTheEpochThatItHasHeardOf() throws Exception {
     node.start();
     voters.awaitAll(voters.commit(10, 10));
     node.stop();
-    Milestone elsewhere = milestone(follow(5).getLast());
-    recover(node.path);
-    node.start();
-    voters.commit(1, 10);
-    node.stop();
+    raiseEpoch(node.path, 2);
 
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, false, elsewhere))
-          .withMessageContaining("lacks the confirmed commit 5-")
-          .withMessageContaining("of another cluster");
-      assertThat(NewCluster.recover(folder).confirmed().revision()).isEqualTo(11);
-    }
+    assertThat(survey(node.path).histories().getFirst().epoch()).isZero();
   }
 
   @Test
-  void anOutgrownHistoryIsNotTakenToHoldACommitThatItCannotCompare() throws IOException {
-    List<Block> shared = follow(3);
-    store(shared);
-    raiseEpoch(node.path, 1);
-    Path grown = node.saveDisk();
-    try (Graph other = new Graph();
-        DataFolder folder = DataFolder.open(grown)) {
-      shared.forEach(other::replay);
-      BlockLog log = new BlockLog(folder);
-      log.append(
-          List.of(other.apply(0, List.of(CommitCodec.encode(voters.nextCommit(7)))).block()));
-      log.flush(4);
-      log.endSegment();
-      folder.raiseEpoch(2);
-    }
-    store(follow(5));
-    Milestone later = Milestone.parse(recover(grown).last().toString());
-    assertThat(later.revision()).isEqualTo(4);
+  void aReplicasEpochCountsUnlessItMayHaveComeWithAPromotion() throws Exception {
+    store(follow(3));
+    raiseEpoch(node.path, 2);
+    assertThat(survey(node.path).histories().getFirst().epoch()).isEqualTo(2);
 
-    assertIsOutgrownBy(later);
-    assertThat(recover(node.path).confirmed().epoch()).isEqualTo(1);
-    assertIsOutgrownBy(later);
+    Files.createDirectory(node.path.resolve("raft"));
+
+    assertThat(survey(node.path).histories().getFirst().epoch()).isZero();
   }
 
   /** A node can hear of an epoch long before it has the commits that were made in it. */
   @Test
-  void anEarlierEpochIsTakenIfItHoldsAllThatALaterOneDoes() throws IOException {
+  void theFolderThatHoldsAllOthersIsChosenAndTheyAreLeftAsTheyAre() throws Exception {
     store(follow(3));
     raiseEpoch(node.path, 1);
     Path behind = node.saveDisk();
     raiseEpoch(behind, 2);
     store(follow(5));
-    Milestone later = recover(behind).last();
+    Survey before = survey(behind);
 
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThat(NewCluster.recover(folder, false, false, later).revision()).isEqualTo(8);
-    }
-  }
+    assertThat(recoverAmong(null, behind, node.path, behind).revision()).isEqualTo(8);
 
-  @ParameterizedTest
-  @CsvSource({"1, ''", "1, -1", "2, -3", "3, -2", "0, -2"})
-  void anyOtherHistoryHoldsTheEarlierCommitsOfItsCluster(long epoch, String ending)
-      throws IOException {
-    List<Block> blocks = follow(5);
-    store(blocks);
-    String early = milestone(blocks.getFirst()).toString().replaceFirst("-0$", ending);
-    raiseEpoch(node.path, epoch);
-    recover(node.path);
-
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThat(NewCluster.recover(folder, false, false, Milestone.parse(early)).revision())
-          .isEqualTo(5);
-    }
+    assertThat(survey(behind)).isEqualTo(before);
+    node.start().awaitRevision(8);
   }
 
   @Test
-  void aLaterLeadersLogHasAHigherTermAndAReplicaHasNone() throws IOException {
-    node.start();
-    voters.awaitAll(voters.commit(3, 10));
-    List.copyOf(node.blocks).forEach(replica.graph()::replay);
-    node.stop();
-    Path earlier = node.saveDisk();
-    node.start();
-    voters.commit(1, 10);
-    node.stop();
-    Path later = node.saveDisk();
-    node.restoreDisk(earlier);
-    store(follow(5));
+  void aReplicaWhoseDiskFailedIsComparedByTheHeadThatItReached() throws Exception {
+    Path behind = Files.createDirectory(node.path.resolveSibling("behind"));
+    Path unknown = Files.createDirectory(node.path.resolveSibling("unknown"));
+    List<Block> saved = follow(3);
+    store(unknown, saved);
+    try (DataFolder folder = DataFolder.open(behind)) {
+      BlockLog log = new BlockLog(folder);
+      log.append(saved);
+      log.flush(follow(5).getLast().head());
+      log.endSegment();
+      folder.raiseEpoch(2);
+    }
+    checkpoint();
+    store(follow(2));
+    raiseEpoch(node.path, 1);
 
-    assertThat(recover(earlier).term()).isPositive().isLessThan(recover(later).term());
-    assertThat(recover(node.path).term()).isZero();
+    assertRefused("can't be compared", unknown, node.path);
+    assertThat(recoverAmong(null, behind, node.path).revision()).isEqualTo(10);
+  }
+
+  @Test
+  void aKeptFolderThatHoldsMoreTakesItsNodesPlace() throws Exception {
+    List<Block> blocks = follow(5);
+    store(blocks.subList(0, 2));
+    store(Files.createDirectory(node.path.resolve("before-copy-7")), blocks);
+
+    assertThat(recoverAmong(null, node.path).revision()).isEqualTo(5);
+
+    node.start().awaitRevision(5);
+    assertThat(node.graph.head()).isEqualTo(replica.graph().head());
+  }
+
+  @Test
+  void aKeptFolderThatForksIsRefusedUntilASideIsPickedAndTheOtherIsKept() throws Exception {
+    node.start();
+    voters.awaitAll(voters.commit(10, 10));
+    node.stop();
+    List<Block> shared = node.blocks.subList(0, 1);
+    shared.forEach(replica.graph()::replay);
+    Path aside = Files.createDirectory(node.path.resolve("set-aside-1"));
+    store(aside, shared);
+    store(aside, follow(20));
+
+    assertRefused("fork after revision " + shared.getLast().lastRevision(), node.path);
+    NewCluster recovered = recoverAmong(aside, node.path);
+
+    assertThat(recovered.revision()).isEqualTo(replica.graph().revision());
+    assertThat(recover(node.path.resolve("before-recovery-1")).revision()).isEqualTo(10);
+  }
+
+  @Test
+  void aKeptFolderThatCannotBeReadIsNotPassedOver() throws Exception {
+    store(follow(5));
+    Path aside = Files.createDirectory(node.path.resolve("set-aside-1"));
+    store(aside, follow(1));
+
+    try (DataFolder _ = DataFolder.open(aside)) {
+      assertRefused("set-aside-1 can't be read", node.path);
+    }
   }
 
   @ParameterizedTest
@@ -227,13 +215,10 @@ class RecoveryTest extends VotersTestBase {
   @Test
   void aReplicasLogThatIsGoneIsNamed() throws IOException {
     follow(5);
-    try (DataFolder folder = DataFolder.open(node.path);
-        Capture state = replica.capture(false)) {
-      folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
-    }
+    checkpoint();
     Path intact = node.saveDisk();
     try (DataFolder folder = DataFolder.open(intact)) {
-      new BlockLog(folder).flush(5);
+      new BlockLog(folder).flush(replica.graph().head());
     }
 
     assertThat(recover(intact).leftOut()).isEmpty();
@@ -300,10 +285,7 @@ class RecoveryTest extends VotersTestBase {
   void aDamagedIncrementLeavesTheCheckpointBeforeIt() throws IOException {
     for (int commits : List.of(100, 1)) {
       follow(commits);
-      try (DataFolder folder = DataFolder.open(node.path);
-          Capture state = replica.capture(false)) {
-        folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
-      }
+      checkpoint();
     }
     node.corrupt("2.checkpoint", Files.size(files("checkpoints").get(1)) - 1);
 
@@ -335,10 +317,7 @@ class RecoveryTest extends VotersTestBase {
       store(follow(5));
     } else {
       follow(5);
-      try (DataFolder folder = DataFolder.open(node.path);
-          Capture state = replica.capture(false)) {
-        folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
-      }
+      checkpoint();
       node.corrupt(".checkpoint", 0);
     }
     List<Path> before = files(subfolder);
@@ -365,9 +344,9 @@ class RecoveryTest extends VotersTestBase {
   }
 
   private void assertWhole(long revision) throws IOException {
+    assertThat(survey(node.path).histories().getFirst().confirmed()).isEqualTo(revision);
     NewCluster recovered = recover(node.path);
     assertThat(recovered.revision()).isEqualTo(revision);
-    assertThat(recovered.confirmed().revision()).isEqualTo(revision);
     assertThat(recovered.leftOut()).isEmpty();
     assertThat(node.path.resolve("before-recovery-1")).doesNotExist();
   }
@@ -379,11 +358,17 @@ class RecoveryTest extends VotersTestBase {
     assertThat(node.path.resolve("before-recovery-1")).exists();
   }
 
-  private void assertIsOutgrownBy(Milestone later) throws IOException {
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      assertThatIOException()
-          .isThrownBy(() -> NewCluster.recover(folder, false, false, later))
-          .withMessageContaining("from when the cluster had one voter");
+  private void assertRefused(String reason, Path... folders) throws IOException {
+    Survey before = survey(folders);
+    assertThatThrownBy(() -> recoverAmong(null, folders))
+        .isInstanceOf(Choice.RefusedException.class)
+        .hasMessageContaining(reason);
+    assertThat(survey(folders)).isEqualTo(before);
+  }
+
+  private static Survey survey(Path... folders) throws IOException {
+    try (Recovery recovery = new Recovery(false, false)) {
+      return recovery.survey(List.of(folders));
     }
   }
 
@@ -393,9 +378,10 @@ class RecoveryTest extends VotersTestBase {
     }
   }
 
-  private Milestone milestone(Block block) throws IOException {
-    try (DataFolder folder = DataFolder.open(node.path)) {
-      return Milestone.of(block.head(), folder);
+  private void checkpoint() throws IOException {
+    try (DataFolder folder = DataFolder.open(node.path);
+        Capture state = replica.capture(false)) {
+      folder.checkpoints().save("old", new byte[0], state, true, _ -> true);
     }
   }
 
@@ -408,12 +394,16 @@ class RecoveryTest extends VotersTestBase {
     return blocks;
   }
 
-  /** Writes a segment, as one run of a replica does. */
   private void store(List<Block> blocks) throws IOException {
-    try (DataFolder folder = DataFolder.open(node.path)) {
+    store(node.path, blocks);
+  }
+
+  /** Writes a segment, as one run of a replica does. */
+  private static void store(Path path, List<Block> blocks) throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
       BlockLog log = new BlockLog(folder);
       log.append(blocks);
-      log.flush(blocks.getLast().lastRevision());
+      log.flush(blocks.getLast().head());
       log.endSegment();
     }
   }
@@ -426,6 +416,14 @@ class RecoveryTest extends VotersTestBase {
     voters.forgetHistory();
     try (DataFolder folder = DataFolder.open(path)) {
       return NewCluster.recover(folder);
+    }
+  }
+
+  private NewCluster recoverAmong(@Nullable Path picked, Path... folders)
+      throws IOException, Choice.RefusedException {
+    voters.forgetHistory();
+    try (Recovery recovery = new Recovery(false, false)) {
+      return recovery.found(recovery.choose(recovery.survey(List.of(folders)), picked));
     }
   }
 }

@@ -44,7 +44,7 @@ class ReplayTest extends VotersTestBase {
     try (DataFolder folder = DataFolder.open(only.path)) {
       assertThatThrownBy(() -> NewCluster.recover(folder))
           .isInstanceOf(ReplayDiffersException.class);
-      assertThat(NewCluster.recover(folder, true, false, null).revision()).isEqualTo(10);
+      assertThat(NewCluster.recover(folder, true, false).revision()).isEqualTo(10);
     }
 
     only.start();

@@ -53,7 +53,7 @@ class UnfoundedSetAsideTest extends VotersTestBase {
     Path kept = node.path.resolve("before-recovery-1");
     assertThat(kept).exists();
     try (DataFolder folder = DataFolder.open(kept)) {
-      NewCluster recovered = NewCluster.recover(folder, false, true, null);
+      NewCluster recovered = NewCluster.recover(folder, false, true);
       assertThat(recovered.revision()).isEqualTo(3);
       assertThat(recovered.setAside()).isZero();
       assertThat(recovered.leftOut()).singleElement().asString().contains("set aside");
