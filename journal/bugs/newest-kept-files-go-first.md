@@ -14,11 +14,11 @@ On a disk with no hard links and room for one kept folder, a second copy kept no
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: delete the oldest folder that nobody has opened, and try again.
+The files are moved by renaming, which needs neither hard links nor room. [Keeping histories](../keeping-histories.md) has the design.
 
 ## Test
 
-`testing/known-issues/recovery/newest-kept-files-go-first.js` shows it.
+`KeptHistoriesTest.aMoveThatWasCutShortIsFinishedWhenTheFolderIsOpened` covers the move.
 
 ## Cost
 

@@ -14,11 +14,11 @@ It copied its old files to keep them, and took the lack of room for a fault.
 
 ## Fix
 
-If that fails on a disk that is short of room, it warns and goes on, as it would have deleted them next. Any other failure still stops it.
+At first it warned and went on without the old files, which [could lose a last copy](newest-kept-files-go-first.md). It now moves them, which takes no room.
 
 ## Test
 
-`ReplacedFilesTest.onlyALackOfRoomLetsACopyGoOnWithoutKeepingTheOldFiles`.
+`KeptHistoriesTest`.
 
 ## Cost
 

@@ -14,11 +14,11 @@ One flush failed while a replica kept its files, on a disk of 300 MiB with hard 
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: give up only if the copying of a file lacked room.
+No failure lets a copy go on without the old files. [Keeping histories](../keeping-histories.md) has the design.
 
 ## Test
 
-`testing/known-issues/recovery/one-io-error-drops-kept-files.js` shows it.
+`KeptHistoriesTest.aCopyDoesNotGoOnUnlessTheOldFilesAreKeptHoweverFullTheDiskIs`.
 
 ## Cost
 

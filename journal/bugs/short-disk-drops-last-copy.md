@@ -14,12 +14,12 @@ Nothing tells a replica [which of those folders matters](clock-put-back-hides-a-
 
 ## Fix
 
-**None; it is what that fix left.** Keeping every folder would stop replicas that have lost nothing.
+A node deletes a kept folder only with proof that several voters hold its commits. [Keeping histories](../keeping-histories.md) has the design.
 
 ## Test
 
-`testing/known-issues/recovery/short-disk-drops-last-copy.js` shows it.
+`KeptHistoriesTest.aFullDiskCostsNoFolderThatTheVotersAreNotKnownToHold`.
 
 ## Cost
 
-None.
+The operator of a cluster with one voter deletes the kept folders.

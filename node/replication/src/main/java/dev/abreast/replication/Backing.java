@@ -2,6 +2,7 @@ package dev.abreast.replication;
 
 import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.voter.Voter;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What stands behind a node's feed and writes its graph: Raft, or a replica's apply thread. */
@@ -12,6 +13,11 @@ sealed interface Backing extends AutoCloseable permits VoterBacking, ReplicaBack
 
   /** Null on a replica. */
   @Nullable Voter voter();
+
+  /** Completes once closing would lose nothing that only the graph in memory holds. */
+  default CompletableFuture<Void> whenStored() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   /** Stops writing the graph, and closes it. */
   @Override

@@ -17,7 +17,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,8 @@ import org.slf4j.LoggerFactory;
 final class ReplicaBacking implements Backing, ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaBacking.class);
   private static final long REFUSED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int ATTEMPTS_PER_MESSAGE = 60;
 
   private final GraphOptions graphOptions;
   private final DataFolder folder;
@@ -41,6 +46,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   private final Worker applier = new Worker("replica-apply");
   private final AtomicLong unappliedBytes = new AtomicLong();
   private volatile @Nullable String clusterId;
+  private volatile boolean isClosing;
   private @Nullable CheckpointDraft copy;
   private long copyBytes;
   private boolean hasStopped;
@@ -116,11 +122,20 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   @Override
   public void appendCopy(byte[] chunk, Runnable written) {
     applier.execute(() -> {
-      if (copy == null) {
-        copy = folder.checkpoints().begin(Objects.requireNonNull(clusterId), new byte[0]);
+      folder.kept().makeRoom(chunk.length);
+      try {
+        if (copy == null) {
+          copy = folder.checkpoints().begin(Objects.requireNonNull(clusterId), new byte[0]);
+        }
+        copy.write(ByteBuffer.wrap(chunk));
+      } catch (IOException e) {
+        closeCopy();
+        completeFiles();
+        throw new IOException(
+            "Cannot write a copy of the graph to %s: %s.%s"
+                .formatted(folder.path(), e.getMessage(), folder.kept().adviceOnRoom()),
+            e);
       }
-      folder.replaced().makeRoom(chunk.length);
-      copy.write(ByteBuffer.wrap(chunk));
       copyBytes += chunk.length;
       network.execute(written);
     });
@@ -139,6 +154,9 @@ final class ReplicaBacking implements Backing, ReplicaStore {
         stopAsOutgrown();
         return;
       }
+      if (!completeFiles()) {
+        return;
+      }
       // The old graph goes first, since a node need not have the memory for two.
       replace(new Graph(graphOptions), _ -> {});
       files.replaceWith(Objects.requireNonNull(copy), copyBytes);
@@ -148,8 +166,26 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   }
 
   @Override
+  public void onVouched(long epoch) {
+    whileFollowing(() -> files.onVouched(epoch));
+  }
+
+  @Override
+  public CompletableFuture<Void> whenStored() {
+    CompletableFuture<Void> stored = new CompletableFuture<>();
+    applier.execute(() -> {
+      if (completeFiles()) {
+        stored.complete(null);
+      }
+    });
+    return stored;
+  }
+
+  @Override
   public void close() {
+    isClosing = true;
     abandonCopy();
+    applier.execute(this::completeFiles);
     applier.close();
     host.graph().close();
     files.close();
@@ -175,6 +211,38 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       network.execute(() -> feed.onDiverged(String.valueOf(e.getMessage()), List.of()));
     }
     return !hasStopped;
+  }
+
+  /**
+   * Waits until the files hold all of the graph, whose newest commits may be nowhere else. Returns
+   * false if they still don't when the node is told to stop.
+   */
+  private boolean completeFiles() {
+    for (long attempt = 0; !hasStopped; attempt++) {
+      try {
+        files.complete();
+        break;
+      } catch (IOException e) {
+        boolean isLast = isClosing;
+        if (attempt % ATTEMPTS_PER_MESSAGE == 0 || isLast) {
+          LOG.error(
+              "This replica has commits up to revision {} that are not in {}, and can't write"
+                  + " them: {}. {}{}",
+              host.graph().revision(),
+              folder.path(),
+              e.getMessage(),
+              isLast
+                  ? "It stops without them."
+                  : "They may be the last copy, so it waits. Free or mend the disk.",
+              folder.kept().adviceOnRoom());
+        }
+        if (isLast) {
+          return false;
+        }
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
+    return true;
   }
 
   private void whileFollowing(Runnable task) {

@@ -12,7 +12,9 @@ import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.KeepReason;
 import dev.abreast.replication.storage.StoredGraph;
+import dev.abreast.replication.storage.Voucher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * blocks are tried again each second, and a checkpoint makes up for any that had to be dropped.
  *
  * <p>These files may be all that is left for a recovery. So blocks go to the kernel at once, and to
- * the disk within about a second, and a start deletes only what is of no use.
+ * the disk within about a second, and whatever the graph does not go on from is {@linkplain
+ * DataFolder#kept kept} before it is replaced.
  */
 final class ReplicaFiles implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
@@ -64,6 +67,9 @@ final class ReplicaFiles implements AutoCloseable {
   private long batchBytes;
   private volatile Head reached = Head.EMPTY;
   private volatile boolean hasGap;
+  private volatile boolean isClosingGap;
+  private volatile boolean mayHaveVotersCheckpoint;
+  private long vouchedEpoch;
 
   /**
    * Opens the files.
@@ -95,7 +101,7 @@ final class ReplicaFiles implements AutoCloseable {
     DamagedFileException damage =
         folder.checkpoints().readNewestIntact(checkpoint -> load(checkpoint, watch));
     if (damage != null) {
-      // It may be readable later, and the last copy. The next checkpoint replaces it.
+      mayHaveVotersCheckpoint = true;
       LOG.warn("{}. What it held will come from the feed.", damage.getMessage());
     }
     stored = Objects.requireNonNullElseGet(stored, () -> new StoredGraph(new Graph(options)));
@@ -112,6 +118,10 @@ final class ReplicaFiles implements AutoCloseable {
     schedule.onApplied(replayed.bytes(), System.nanoTime() - startNanos);
     if (replayed.gap() != null) {
       LOG.info("The feed will make up for a gap in the files: {}", replayed.gap());
+    }
+    if (damage != null || replayed.gap() != null) {
+      // What could not be read may be readable later.
+      folder.kept().keep(KeepReason.GAP);
     }
     reached = graph.head();
     flushSoon();
@@ -132,7 +142,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   private void checkpointIfDue() {
     if (stored != null && schedule.begin(hasGap, false)) {
-      startCheckpoint(reached.revision());
+      write(checkpointWriter, cutCheckpoint(reached.revision(), false));
     }
   }
 
@@ -142,21 +152,54 @@ final class ReplicaFiles implements AutoCloseable {
     flushSoon();
   }
 
+  /** The leader of several voters has confirmed the loaded graph's history, in this epoch. */
+  void onVouched(long epoch) {
+    if (epoch != vouchedEpoch) {
+      vouchedEpoch = epoch;
+      write(logWriter, () -> Voucher.write(folder, epoch));
+    }
+  }
+
+  /**
+   * Returns once the files hold all of the loaded graph, which is about to be given up. That takes
+   * a checkpoint if blocks have been dropped, or are still refused.
+   */
+  void complete() throws IOException {
+    append();
+    if (isClosingGap) {
+      checkpointWriter.await(() -> {});
+    }
+    logWriter.await(() -> {
+      if (!backlog.retry()) {
+        hasGap = true;
+      }
+    });
+    if (hasGap) {
+      checkpointWriter.await(() -> {});
+      checkpointWriter.await(cutCheckpoint(reached.revision(), true));
+    }
+  }
+
   /**
    * Waits for the writers, which is quick once the graph is closed, and swaps in a peer's copy. The
    * old files are kept, since they may hold commits that the copy lacks.
    */
   void replaceWith(CheckpointDraft copy, long copyBytes) throws IOException {
-    append();
-    checkpointWriter.awaitIdle();
-    write(logWriter, this::finishLog);
-    logWriter.awaitIdle();
-    folder.replaced().keep();
+    checkpointWriter.await(() -> {});
+    folder.kept().trim(copyBytes);
+    logWriter.await(() -> {
+      log.endSegment();
+      log.flush(reached);
+      keepVotersLog();
+      if (folder.kept().wouldMove(KeepReason.COPY)) {
+        folder.kept().keep(KeepReason.COPY);
+      }
+      backlog.forgetThrough(Long.MAX_VALUE);
+      log.clear();
+      reached = Head.EMPTY;
+    });
+    vouchedEpoch = 0;
     copy.commit();
-    write(logWriter, () -> backlog.forgetThrough(Long.MAX_VALUE));
-    write(logWriter, log::clear);
-    logWriter.awaitIdle();
-    folder.replaced().trim(copyBytes);
   }
 
   @Override
@@ -171,6 +214,15 @@ final class ReplicaFiles implements AutoCloseable {
   private void load(Checkpoint checkpoint, LongConsumer watch) throws IOException {
     stored = StoredGraph.load(checkpoint, options, watch);
     schedule.onCut(checkpoint.fileBytes());
+    mayHaveVotersCheckpoint = checkpoint.label().length > 0;
+  }
+
+  /** A former voter's log may go further than its blocks, and needs the voter's checkpoint. */
+  private void keepVotersLog() throws IOException {
+    if (mayHaveVotersCheckpoint && folder.kept().wouldMove(KeepReason.DEMOTION)) {
+      folder.kept().keep(KeepReason.DEMOTION);
+    }
+    mayHaveVotersCheckpoint = false;
   }
 
   private void finishLog() throws IOException {
@@ -219,40 +271,45 @@ final class ReplicaFiles implements AutoCloseable {
         });
   }
 
-  private void startCheckpoint(long revision) {
+  /** Marks the present state, and returns the task that saves it. */
+  private Worker.Task cutCheckpoint(long revision, boolean atFullSpeed) {
     append();
     boolean closesGap = hasGap;
+    isClosingGap = closesGap;
     hasGap = false;
     write(logWriter, backlog::endSegment);
     Capture state = Objects.requireNonNull(stored).capture(false);
     schedule.onCut(state.wholeBytes());
     String clusterId = Objects.requireNonNull(folder.clusterId());
-    write(
-        checkpointWriter,
-        () -> {
-          boolean saved = false;
-          try (state) {
-            folder.replaced().makeRoom(state.wholeBytes());
-            schedule.save(clusterId, new byte[0], state, false);
-            saved = true;
-            write(logWriter, () -> backlog.forgetThrough(revision));
-            write(logWriter, () -> log.deleteThrough(revision));
-          } finally {
-            schedule.end(saved);
-            if (closesGap && !saved) {
-              hasGap = true;
-              flushSoon();
-            }
-          }
-        });
+    return () -> {
+      boolean saved = false;
+      try (state) {
+        keepVotersLog();
+        folder.kept().makeRoom(state.wholeBytes());
+        schedule.save(clusterId, new byte[0], state, atFullSpeed);
+        saved = true;
+        write(logWriter, () -> backlog.forgetThrough(revision));
+        write(logWriter, () -> log.deleteThrough(revision));
+      } finally {
+        if (closesGap && !saved) {
+          hasGap = true;
+          flushSoon();
+        }
+        isClosingGap = false;
+        schedule.end(saved);
+      }
+    };
   }
 
-  private static void write(Worker writer, Worker.Task task) {
+  private void write(Worker writer, Worker.Task task) {
     writer.execute(() -> {
       try {
         task.run();
       } catch (IOException | AbreastException e) {
-        LOG.warn("Cannot save the graph, so a restart may have to copy it: {}", e.getMessage());
+        LOG.warn(
+            "Cannot save the graph, so a restart may have to copy it: {}.{}",
+            e.getMessage(),
+            folder.kept().adviceOnRoom());
       }
     });
   }

@@ -192,7 +192,8 @@ final class RunningNode implements Replication {
     return host.diverged()
         .thenApply(found -> withOwnList(found.voters()))
         .applyToEither(host.listedAsVoter(), voters -> voters)
-        .applyToEither(host.awaitedAsVoter(), voters -> voters);
+        .applyToEither(host.awaitedAsVoter(), voters -> voters)
+        .thenCompose(voters -> backing.whenStored().thenApply(_ -> voters));
   }
 
   private List<Address> withOwnList(List<Address> voters) {

@@ -3,6 +3,7 @@ package dev.abreast.replication;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -36,23 +37,32 @@ final class Worker implements AutoCloseable {
 
   /** Queues the task, unless the worker is closed. */
   void execute(Task task) {
-    executor.execute(() -> {
-      try {
-        task.run();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e.getMessage(), e);
-      }
-    });
+    executor.execute(() -> run(task));
   }
 
-  /** Waits for the tasks queued so far. */
-  void awaitIdle() {
-    CompletableFuture.runAsync(() -> {}, executor).join();
+  /** Runs the task after those queued so far, and throws what it throws. */
+  void await(Task task) throws IOException {
+    try {
+      CompletableFuture.runAsync(() -> run(task), executor).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw new IOException(failure.getMessage(), failure);
+      }
+      throw e;
+    }
   }
 
   /** Finishes the queued tasks. */
   @Override
   public void close() {
     executor.close();
+  }
+
+  private static void run(Task task) {
+    try {
+      task.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 }

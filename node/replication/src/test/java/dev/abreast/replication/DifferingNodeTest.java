@@ -142,9 +142,9 @@ class DifferingNodeTest extends NodesTestBase {
   void aVoterThatDoesNotGetToMoveItsFilesHasNoStrike() throws Exception {
     Address wrong = startVotersOfWhichOneHasOtherRows();
     nodes.get(wrong).mustRestart().get();
-    Files.createSymbolicLink(data(wrong).resolve("set-aside-1"), folder.resolve("nothing"));
+    Files.createSymbolicLink(data(wrong).resolve("set-aside-draft"), folder.resolve("nothing"));
 
-    assertThatThrownBy(() -> stop(wrong)).hasMessageContaining("set-aside-1");
+    assertThatThrownBy(() -> stop(wrong)).hasMessageContaining("set-aside-draft");
 
     assertThat(data(wrong).resolve("outvoted-once")).doesNotExist();
   }

@@ -152,6 +152,35 @@ class ReplicaFilesTest {
         assertThat(graph.revision()).isZero();
       }
       assertThat(unreadable).exists();
+      assertThat(path.resolve("before-repair-1").resolve(path.relativize(unreadable))).exists();
+    }
+  }
+
+  @Test
+  void aGraphIsGivenUpOnlyOnceTheFilesHoldTheBlocksThatWereDropped() throws Exception {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph()) {
+      folder.adopt("cluster");
+      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, _ -> {});
+          Graph graph = files.load(_ -> {})) {
+        Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
+        Files.delete(path.resolve("checkpoints"));
+        for (int i = 0; i < 3; i++) {
+          Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block();
+          graph.replay(block);
+          files.record(block, 0);
+          files.endBatch();
+        }
+        assertThatThrownBy(files::complete).isInstanceOf(IOException.class);
+
+        Files.delete(obstacle);
+        Files.createDirectory(path.resolve("checkpoints"));
+        files.complete();
+      }
+      try (var again = open(folder);
+          Graph loaded = again.load(_ -> {})) {
+        assertThat(loaded.head()).isEqualTo(voter.head());
+      }
     }
   }
 }

@@ -148,8 +148,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (withoutSetAside && cluster.leftOut().isEmpty()) {
       warn("this folder's log has no set-aside entry to leave out.");
     }
-    for (Path kept : home.keptBeforeRecovery()) {
-      warn(kept + " has the files from before a recovery.");
+    for (Path kept : home.kept().list()) {
+      warn(kept + " has earlier files of this node.");
     }
   }
 

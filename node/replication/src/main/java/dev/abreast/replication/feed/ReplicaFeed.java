@@ -230,6 +230,10 @@ public final class ReplicaFeed extends Feed {
     } else if (news.leader() != null) {
       host.onListedAsReplica();
     }
+    // An only voter may have raised the epoch for a growth that it never made.
+    if (verified() && news.leader() != null && voters().size() > 1 && host.epoch() % 2 == 0) {
+      store.onVouched(host.epoch());
+    }
     if (copy != null) {
       copy.onTick();
     }

@@ -16,6 +16,9 @@ public interface ReplicaStore {
   /** The size of the blocks given to {@link #apply} that are still queued. */
   long unappliedBytes();
 
+  /** The leader of several voters has confirmed the graph's history. It is told again and again. */
+  default void onVouched(long epoch) {}
+
   /** Adds to the checkpoint that is arriving, or starts one. */
   void appendCopy(byte[] chunk, Runnable written);
 

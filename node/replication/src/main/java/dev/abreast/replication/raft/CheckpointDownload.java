@@ -148,10 +148,11 @@ final class CheckpointDownload extends SnapshotCopier {
       // This code makes JRaft stop the node. On a disk that is too small, no retry would end.
       setError(
           RaftError.EIO,
-          "Cannot write the leader's checkpoint of %d MiB to the disk of %s: %s",
+          "Cannot write the leader's checkpoint of %d MiB to the disk of %s: %s.%s",
           (offer.chunks() * Checkpoint.CHUNK_BYTES) >> 20,
           disk.folder().path(),
-          e.getMessage());
+          e.getMessage(),
+          disk.folder().kept().adviceOnRoom());
     } finally {
       ended.countDown();
     }
@@ -178,7 +179,7 @@ final class CheckpointDownload extends SnapshotCopier {
           return refusal.getErrorMsg();
         }
         ByteBuffer bytes = ((GetFileResponse) answer).getData().asReadOnlyByteBuffer();
-        disk.folder().replaced().makeRoom(bytes.remaining());
+        disk.folder().kept().makeRoom(bytes.remaining());
         draft.write(bytes);
       }
       draft.commit();

@@ -3,11 +3,13 @@ package dev.abreast.replication.raft;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.KeepReason;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +33,7 @@ final class RaftDisk implements Closeable {
   private final Witness witness;
   private final @Nullable String damage;
   private long firstDamagedCheckpoint;
+  private boolean hasReplicasCheckpoint;
   private volatile @Nullable SnapshotMeta checkpoint;
   private volatile boolean repaired;
 
@@ -69,6 +72,7 @@ final class RaftDisk implements Closeable {
     while (true) {
       try (Checkpoint newest = folder.checkpoints().newestBelow(firstDamagedCheckpoint)) {
         SnapshotMeta label = newest == null ? null : labelOf(newest);
+        hasReplicasCheckpoint = newest != null && label == null;
         if (newest != null && label != null) {
           if (!newest.clusterId().equals(folder.clusterId())) {
             throw new IOException(
@@ -151,9 +155,26 @@ final class RaftDisk implements Closeable {
     }
   }
 
-  /** Drops what can't be used, having first recorded the loss. */
+  /**
+   * Keeps the log if it came from an only voter. That one acknowledged commits by itself, and may
+   * have lost them since, so Raft's reasons for cutting a log don't hold for this one.
+   */
+  void keepLogOfOnlyVoter(Address self) throws IOException {
+    Membership members = membership();
+    if (members != null && members.everyone().size() == 1 && !members.everyone().contains(self)) {
+      folder.kept().keep(KeepReason.JOINING);
+    }
+  }
+
+  /**
+   * Drops what can't be used, having first recorded the loss. What the node got as a replica is
+   * kept, since the voters' word covers only their logs.
+   */
   void repair() throws IOException {
     vote.setWhole(isWhole());
+    if (hasReplicasCheckpoint || folder.kept().wouldMove(KeepReason.RETURN)) {
+      folder.kept().keep(checkpoint == null ? KeepReason.PROMOTION : KeepReason.RETURN);
+    }
     folder.checkpoints().deleteFrom(checkpoint == null ? 0 : firstDamagedCheckpoint);
     appliedMark.dropIfUnknown();
     log.repair();

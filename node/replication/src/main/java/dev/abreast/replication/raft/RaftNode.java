@@ -304,6 +304,7 @@ public final class RaftNode implements AutoCloseable {
   private void takePart(RaftDisk disk, Admission asking, RestartRules.Admit terms)
       throws IOException, InterruptedException {
     setAside.end();
+    disk.keepLogOfOnlyVoter(config.self());
     disk.repair();
     disk.appliedMark().start(Math.max(terms.floor().index(), disk.position().index()));
     disk.witness().start();

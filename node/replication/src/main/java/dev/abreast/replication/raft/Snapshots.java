@@ -67,7 +67,7 @@ final class Snapshots implements SnapshotStorage {
     SnapshotMeta label = GrowthLimit.addTo(cut, disk);
     String clusterId = Objects.requireNonNull(disk.folder().clusterId());
     boolean repairs = damaged;
-    disk.folder().replaced().makeRoom(state.wholeBytes());
+    disk.folder().kept().makeRoom(state.wholeBytes());
     disk.folder().pauses().save();
     schedule.save(clusterId, label.toByteArray(), state, repairs);
     disk.onCheckpoint(label);

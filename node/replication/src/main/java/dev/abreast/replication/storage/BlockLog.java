@@ -1,7 +1,6 @@
 package dev.abreast.replication.storage;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.abreast.graph.Block;
@@ -196,7 +195,11 @@ public final class BlockLog {
 
   private FileChannel begin(long revision) throws IOException {
     Path file = folder.resolve("%018d.blocks".formatted(revision));
-    FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+    // An earlier segment of this name may have a second one, in a kept folder.
+    if (Files.isRegularFile(file)) {
+      Files.delete(file);
+    }
+    FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE);
     segment = channel;
     Disk.write(channel, FORMAT.header(new byte[0]), 0);
     Disk.syncFolder(folder);

@@ -14,7 +14,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,18 +32,16 @@ public final class DataFolder implements Closeable {
   private static final String LINEAGE = "lineage";
   private static final String PAUSES = "pauses";
   private static final String RESTORING = "restoring";
-  private static final String SET_ASIDE = "set-aside-";
-  private static final String BEFORE_RECOVERY = "before-recovery-";
 
-  /** The vote goes first: without it, whatever a crash leaves here does not count as whole. */
-  private static final List<String> HISTORY =
-      List.of("raft", "blocks", BlockLog.REACHED_FILE, "checkpoints", LINEAGE, PAUSES);
+  static final List<String> HISTORY =
+      List.of(
+          "raft", "blocks", BlockLog.REACHED_FILE, Voucher.FILE, "checkpoints", LINEAGE, PAUSES);
 
   private final Path path;
   private final FileChannel lock;
   private final Checkpoints checkpoints;
   private final Pauses pauses;
-  private final ReplacedFiles replaced;
+  private final KeptHistories kept;
   private volatile @Nullable String clusterId;
   private volatile long epoch;
 
@@ -58,8 +55,9 @@ public final class DataFolder implements Closeable {
     ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
     clusterId = identity == null ? null : UTF_8.decode(identity).toString();
     epoch = readHighestEpoch();
+    kept = new KeptHistories(this);
+    kept.finishAny();
     pauses = new Pauses(path.resolve(PAUSES));
-    replaced = new ReplacedFiles(this);
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -145,8 +143,8 @@ public final class DataFolder implements Closeable {
     return pauses;
   }
 
-  public ReplacedFiles replaced() {
-    return replaced;
+  public KeptHistories kept() {
+    return kept;
   }
 
   /** Where a recovery notes what it knew of the history that it has put into one checkpoint. */
@@ -238,27 +236,9 @@ public final class DataFolder implements Closeable {
   /**
    * Moves the history into a folder inside this one, and returns that. This one still belongs to
    * its cluster, so a voter can't found another on it. It must be closed next.
-   *
-   * <p>Only the first and the newest such folders are kept, or a faulty machine would fill its
-   * disk.
    */
-  public synchronized Path setAside() throws IOException {
-    Path aside = path.resolve(SET_ASIDE + 1);
-    if (Files.exists(aside)) {
-      aside = path.resolve(SET_ASIDE + 2);
-      Disk.deleteTree(aside);
-    }
-    Disk.createFolder(aside);
-    if (clusterId != null) {
-      Disk.replace(aside.resolve("identity"), IDENTITY.header(clusterId.getBytes(UTF_8)));
-    }
-    for (String name : HISTORY) {
-      if (Files.exists(path.resolve(name))) {
-        Disk.rename(path.resolve(name), aside.resolve(name));
-        Disk.syncFolder(path);
-      }
-    }
-    return aside;
+  public Path setAside() throws IOException {
+    return kept.keep(KeepReason.DIFFERS);
   }
 
   /** Throws unless a backup could be restored here. */
@@ -285,31 +265,21 @@ public final class DataFolder implements Closeable {
   }
 
   /** Keeps the history, as it is now, in a new folder inside this one. */
-  public synchronized void keepBeforeRecovery() throws IOException {
-    int number = 1;
-    while (Files.exists(path.resolve(BEFORE_RECOVERY + number))) {
-      number++;
-    }
-    linkHistory(path.resolve(BEFORE_RECOVERY + "draft"), path.resolve(BEFORE_RECOVERY + number));
+  public void keepBeforeRecovery() throws IOException {
+    kept.keep(KeepReason.RECOVERY);
   }
 
-  /**
-   * Gives the history a second home, which is called {@code draft} until it is whole. That is a
-   * data folder of its own, which stays as it is when this one's files are deleted or replaced.
-   */
-  synchronized void linkHistory(Path draft, Path home) throws IOException {
-    Disk.deleteTree(draft);
-    Disk.createFolder(draft);
-    for (String name : Stream.concat(Stream.of("identity"), HISTORY.stream()).toList()) {
-      Disk.linkTree(path.resolve(name), draft.resolve(name));
-    }
-    Disk.syncFolder(draft);
-    Disk.rename(draft, home);
+  void writeEpochTo(Path other) throws IOException {
+    byte[] fields = ByteBuffer.allocate(Long.BYTES).putLong(epoch).array();
+    Disk.replace(other.resolve(EPOCH_FILES.getFirst()), EPOCH.header(fields));
   }
 
-  /** The folders that {@link #keepBeforeRecovery} has made. */
-  public List<Path> keptBeforeRecovery() throws IOException {
-    return Disk.list(path, BEFORE_RECOVERY + "\\d+");
+  /** Makes another folder a data folder of this cluster, if that is known. */
+  void writeIdentityTo(Path other) throws IOException {
+    String id = clusterId;
+    if (id != null) {
+      Disk.replace(other.resolve("identity"), IDENTITY.header(id.getBytes(UTF_8)));
+    }
   }
 
   /**

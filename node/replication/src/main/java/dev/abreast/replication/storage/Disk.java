@@ -141,25 +141,38 @@ public final class Disk {
     }
   }
 
+  /** Renames a file into another folder, which is created if it is missing, durably. */
+  static void move(Path from, Path to) throws IOException {
+    createFolder(parent(to));
+    rename(from, to);
+    syncFolder(parent(from));
+  }
+
   /**
-   * Gives a file, or each finished one in a folder, a second name, if it is there. Where the file
-   * system has no hard links, it makes a copy.
+   * Copies a file, or each finished one in a folder, if it is there.
+   *
+   * @param mayLink whether a hard link will do, where the file system has them
    */
-  static void linkTree(Path from, Path to) throws IOException {
+  static void duplicateTree(Path from, Path to, boolean mayLink) throws IOException {
     if (Files.isDirectory(from)) {
       createFolder(to);
       for (Path file : list(from, ".*(?<!\\.draft)")) {
-        linkTree(file, to.resolve(file.getFileName()));
+        duplicateTree(file, to.resolve(file.getFileName()), mayLink);
       }
       syncFolder(to);
-    } else if (Files.exists(from)) {
-      try {
-        Files.createLink(to, from);
-      } catch (FileSystemException | UnsupportedOperationException e) {
-        try (FileChannel copy = FileChannel.open(Files.copy(from, to), WRITE)) {
-          copy.force(true);
-        }
+    } else if (Files.exists(from) && !(mayLink && link(from, to))) {
+      try (FileChannel copy = FileChannel.open(Files.copy(from, to), WRITE)) {
+        copy.force(true);
       }
+    }
+  }
+
+  private static boolean link(Path from, Path to) throws IOException {
+    try {
+      Files.createLink(to, from);
+      return true;
+    } catch (FileSystemException | UnsupportedOperationException _) {
+      return false;
     }
   }
 

@@ -9,6 +9,8 @@ import java.nio.file.Path;
  * voter's files stay for a recovery, and don't show that.
  */
 public final class FormerVoterMark {
+  static final String FILE = "former-voter";
+
   private static final FileFormat FORMAT = new FileFormat(0x41424656, 1);
 
   private final Path voterFiles;
@@ -16,7 +18,7 @@ public final class FormerVoterMark {
 
   public FormerVoterMark(DataFolder folder) {
     voterFiles = folder.path().resolve("raft");
-    file = voterFiles.resolve("former-voter");
+    file = voterFiles.resolve(FILE);
   }
 
   /** Whether the folder is a voter's, which no leader has been heard to do without. */

@@ -9,7 +9,9 @@
  * raft/                      a voter's log, term and vote
  * blocks/                    the blocks that a replica has applied since its checkpoint
  * restoring                  there while a backup is being restored
+ * vouched                    there once several voters are known to hold a replica's history
  * set-aside-N/               a history that turned out not to be the cluster's
+ * before-*-N/                a history that the node has given up for another reason
  * </pre>
  *
  * <p>Every file carries a version and checksums. Bytes that fail their checksum are never handed

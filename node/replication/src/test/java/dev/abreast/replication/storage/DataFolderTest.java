@@ -55,7 +55,7 @@ class DataFolderTest {
   }
 
   @Test
-  void onlyTheFirstAndTheNewestHistoriesAreKeptAside() throws IOException {
+  void everyHistoryThatIsSetAsideStays() throws IOException {
     for (byte label = 1; label <= 3; label++) {
       try (DataFolder folder = DataFolder.open(path)) {
         assertThat(folder.checkpoints().latest()).isNull();
@@ -71,7 +71,7 @@ class DataFolderTest {
         kept.add(checkpoint.label()[0]);
       }
     }
-    assertThat(kept).containsExactly((byte) 1, (byte) 3);
+    assertThat(kept).containsExactly((byte) 1, (byte) 2, (byte) 3);
   }
 
   @Test

@@ -1,0 +1,229 @@
+package dev.abreast.replication.storage;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The histories that a node has given up, each in a data folder of its own inside the node's. Any
+ * of them may hold the last copy of commits that an only voter has lost.
+ *
+ * <p>So a node replaces files only with a history that is known to go on from them, or else after
+ * {@link #keep} has returned. It deletes a kept folder only if a {@link Voucher} shows that a
+ * majority holds its commits. The others are the operator's. Any thread may call it.
+ */
+public final class KeptHistories {
+  /** Room for the log until the next checkpoint of a small graph. */
+  static final long SPARE_BYTES = 2 * CheckpointSchedule.LEAST_LOG_BYTES;
+
+  /** The spare folders may take one byte for this many that are free. */
+  private static final int FREE_BYTES_PER_KEPT_BYTE = 4;
+
+  private static final String NAMES =
+      Arrays.stream(KeepReason.values())
+          .map(why -> why.prefix)
+          .collect(joining("|", "(", ")\\d{1,18}"));
+  private static final Logger LOG = LoggerFactory.getLogger(KeptHistories.class);
+
+  private final DataFolder data;
+  private final Path root;
+  private final LongSupplier freeBytes;
+
+  KeptHistories(DataFolder data) {
+    this(data, () -> freeBytesAt(data.path().toFile()));
+  }
+
+  KeptHistories(DataFolder data, LongSupplier freeBytes) {
+    this.data = data;
+    this.freeBytes = freeBytes;
+    root = data.path();
+  }
+
+  /**
+   * Puts the history into a new folder, and returns that. Nothing may be writing to its files. If
+   * this is cut short, the next call finishes it, and so does opening the data folder.
+   *
+   * @throws IOException if the files are not kept, and so must not be replaced
+   */
+  public synchronized Path keep(KeepReason why) throws IOException {
+    Path draft = draftOf(why);
+    try {
+      if (!Files.exists(markOf(why))) {
+        // Without the mark, a draft has nothing that the data folder lacks.
+        Disk.deleteTree(draft);
+        data.writeIdentityTo(Disk.createFolder(draft));
+        for (String part : why.linked) {
+          Disk.duplicateTree(root.resolve(part), draft.resolve(part), true);
+        }
+        for (String part : why.copied) {
+          Disk.duplicateTree(root.resolve(part), draft.resolve(part), false);
+        }
+        Disk.replace(markOf(why), ByteBuffer.allocate(0));
+      }
+      return finish(why);
+    } catch (IOException e) {
+      throw new IOException(
+          ("Cannot keep the files of %s in %s (%s). They may hold the last copy of acknowledged"
+                  + " commits, so the node does not replace them. Free or mend the disk, or move"
+                  + " the whole folder elsewhere and start on an empty one.%s")
+              .formatted(root, draft.getFileName(), e, adviceOnRoom()),
+          e);
+    }
+  }
+
+  /** Whether the data folder has a file that would leave it for this reason. */
+  public boolean wouldMove(KeepReason why) throws IOException {
+    for (String part : why.moved) {
+      if (!filesOf(part).isEmpty()) {
+        return true;
+      }
+    }
+    return Files.exists(markOf(why));
+  }
+
+  /** The folders, by rising number. */
+  public List<Path> list() throws IOException {
+    return Disk.list(root, NAMES).stream().sorted(comparingLong(KeptHistories::numberOf)).toList();
+  }
+
+  /** What to add to the message about a failed write: nothing, or sentences after a space. */
+  public String adviceOnRoom() {
+    try {
+      List<String> held =
+          list().stream().filter(kept -> !isSpare(kept)).map(Path::toString).toList();
+      return held.isEmpty()
+          ? ""
+          : (" If the disk is full, move these to another: %s. The node never deletes them, since"
+                  + " they may hold the last copy of commits that the cluster has lost.")
+              .formatted(String.join(", ", held));
+    } catch (IOException | UncheckedIOException _) {
+      return "";
+    }
+  }
+
+  /** Deletes spare folders for as long as the disk lacks room to write this much. */
+  public void makeRoom(long bytes) {
+    if (freeBytes.getAsLong() < bytes + SPARE_BYTES) {
+      trim(bytes);
+    }
+  }
+
+  /** The same, and also for as long as the spare folders take more than their share. */
+  public synchronized void trim(long bytes) {
+    Path trash = root.resolve("deleted-draft");
+    try {
+      Disk.deleteTree(trash);
+      List<Path> spare = list().stream().filter(this::isSpare).toList();
+      long keptBytes = 0;
+      for (Path kept : spare) {
+        keptBytes += sizeOf(kept);
+      }
+      for (int i = 0; i < spare.size() && isShort(bytes, keptBytes); i++) {
+        LOG.warn("Deleting {} for its room. The voters hold its commits.", spare.get(i));
+        keptBytes -= sizeOf(spare.get(i));
+        Disk.rename(spare.get(i), trash);
+        Disk.deleteTree(trash);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot delete a folder that is no longer needed: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * To be called before anything reads the data folder, part of whose history may be in a draft.
+   */
+  void finishAny() throws IOException {
+    for (KeepReason why : KeepReason.values()) {
+      if (Files.exists(markOf(why))) {
+        keep(why);
+      }
+    }
+  }
+
+  private Path finish(KeepReason why) throws IOException {
+    Path draft = draftOf(why);
+    for (String part : why.moved) {
+      for (Path file : filesOf(part)) {
+        Disk.move(file, draft.resolve(root.relativize(file)));
+      }
+    }
+    // An epoch that the node has merely heard of would claim a history for these files.
+    if (why == KeepReason.RECOVERY || isSpare(draft)) {
+      data.writeEpochTo(draft);
+    }
+    long last =
+        Disk.list(root, why.prefix + "\\d{1,18}").stream()
+            .mapToLong(KeptHistories::numberOf)
+            .max()
+            .orElse(0);
+    Path kept = root.resolve(why.prefix + (last + 1));
+    Disk.rename(draft, kept);
+    Files.delete(kept.resolve(markOf(why).getFileName()));
+    LOG.info(
+        "This node's earlier files are kept in {}. They matter only if the cluster has lost"
+            + " commits. {}",
+        kept,
+        isSpare(kept)
+            ? "They are deleted when the disk is needed."
+            : "They stay until you delete them.");
+    return kept;
+  }
+
+  /** A checkpoint that is still being written, and a former voter's mark, are not history. */
+  private List<Path> filesOf(String part) throws IOException {
+    Path path = root.resolve(part);
+    if (!Files.exists(path)) {
+      return List.of();
+    }
+    return part.endsWith("/")
+        ? Disk.list(path, "(?!" + FormerVoterMark.FILE + "$).*(?<!\\.draft)")
+        : List.of(path);
+  }
+
+  private Path draftOf(KeepReason why) {
+    return root.resolve(why.prefix + "draft");
+  }
+
+  /** Says that files may have begun to move. */
+  private Path markOf(KeepReason why) {
+    return draftOf(why).resolve("moving-" + why);
+  }
+
+  /** A folder that differs, or that a command or a node has opened, is never spare. */
+  private boolean isSpare(Path kept) {
+    return Voucher.covers(kept, data)
+        && !kept.getFileName().toString().startsWith(KeepReason.DIFFERS.prefix)
+        && !Files.exists(kept.resolve(DataFolder.LOCK));
+  }
+
+  private boolean isShort(long wantedBytes, long keptBytes) {
+    return freeBytes.getAsLong()
+        < Math.max(wantedBytes + SPARE_BYTES, keptBytes * FREE_BYTES_PER_KEPT_BYTE);
+  }
+
+  private static long numberOf(Path kept) {
+    String name = kept.getFileName().toString();
+    return Long.parseLong(name.substring(name.lastIndexOf('-') + 1));
+  }
+
+  private static long sizeOf(Path folder) throws IOException {
+    return Disk.tree(folder).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  /** A file system that doesn't say how large it is gives no reason to delete anything. */
+  private static long freeBytesAt(File folder) {
+    long free = folder.getUsableSpace();
+    return free == 0 && folder.getTotalSpace() == 0 ? Long.MAX_VALUE : free;
+  }
+}
