@@ -10,10 +10,10 @@ A node that was too small, or ran an older release, stalled for under 3 s during
 The leader asked the node once what it could do, and took silence for a yes.
 
 ## Fix
-The leader asks for up to 3 s, and adds no node that has not answered and passed. It checks again before each further attempt to add the node.
+The leader asks for up to 3 s, and adds no node that has not answered and passed.
 
 ## Test
-`VoterChangeTest.aNewcomerThatDoesNotSayWhatItCanDoIsNotAdded`.
+`VoterChangeTest.aNewcomerThatDoesNotSayWhatItCanDoIsNotAdded` and `aNewcomerThatAnswersLateIsVettedAllTheSame`.
 
 ## Cost
 Adding a node that is not running fails after 3 s, where it failed at once.

@@ -10,13 +10,11 @@ One old disk led alone. The other got a barrier from it, and voted while the onl
 A barrier was taken from any voter that said that it led. From an only voter, it proves nothing about a larger cluster.
 
 ## Fix
-An only voter is asked for a barrier just when it sends the asker its log, which means that an operator is adding it, and never if the asker
-has a later epoch. The epoch alone was not enough, since an emptied voter has none. The first newcomer may now start Raft only when it is
-added, which can take longer than JRaft waits, so the leader tries again while the newcomer answers.
+An only voter is never asked for a barrier, since it [takes no other voters](../refused-changes-of-voters.md). Comparing epochs was not enough,
+since an emptied voter has none.
 
 ## Test
-`testing/spec/minority.pml` with `TRUSTS_LONE_BARRIER`, and `LoneVoterTest.itsBarrierAdmitsNobodyWhomItIsNotAdding`. `MembershipTest` adds
-such a newcomer.
+`testing/spec/minority.pml` with `TRUSTS_LONE_BARRIER`, and `LoneVoterTest.itsBarrierAdmitsNobody`.
 
 ## Cost
-If the only voter runs 0.3.0 and the newcomer's list names a node that is down, `voters add` may have to be run twice. Not measured.
+An only voter of an earlier release can't add a newcomer of this one whose list names a node that is down.

@@ -61,11 +61,11 @@ hidden byte a, b, n, spare, size, faults;
 #define HAS_ROOM (COUNT(VOTES) < most)
 #endif
 
-/* A minority gains a voter whenever an even number of them does. */
+/* A minority gains a voter whenever an even number of them does. Of two, the change needs both. */
 #ifdef SOME_CAUGHT_UP
 #define ARE_CAUGHT_UP true
 #else
-#define ARE_CAUGHT_UP (COUNT(VOTES) % 2 == 1 || COUNT(VOTES | HOLDS) == COUNT(VOTES))
+#define ARE_CAUGHT_UP (COUNT(VOTES) % 2 == 1 || COUNT(VOTES) == 2 || COUNT(VOTES | HOLDS) == COUNT(VOTES))
 #endif
 
 #define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && ARE_CAUGHT_UP)

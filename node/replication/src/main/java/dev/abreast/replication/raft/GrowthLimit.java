@@ -53,8 +53,11 @@ final class GrowthLimit {
     return after(after(limit, members.outgoing().size()), members.voters().size());
   }
 
-  /** A cluster that an earlier release took past the limit can still replace its voters. */
-  private static int after(int limit, int voters) {
+  /**
+   * The limit once the cluster has had so many voters. If an earlier release took it past the
+   * limit, it can still replace its voters, or go from two to three.
+   */
+  static int after(int limit, int voters) {
     return voters == 0
         ? limit
         : Math.clamp(limit, Math.max(voters + voters % 2, 4), Math.max(2 * voters, 4));

@@ -83,7 +83,7 @@ class LoneVoterTest extends PlayedVotersTestBase {
   }
 
   @Test
-  void itsBarrierAdmitsNobodyWhomItIsNotAdding() throws Exception {
+  void itsBarrierAdmitsNobody() throws Exception {
     Played lone = playLoneLeader(4);
     lone.position = new LogPosition(1, 2);
     lone.barrier = new LogPosition(1, 3);

@@ -108,6 +108,26 @@ class VoterChangeTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void aNewcomerThatAnswersLateIsVettedAllTheSame() throws Exception {
+    startAsLeader();
+    Played newcomer = newcomer();
+    newcomer.obeys = _ -> true;
+    newcomer.up = false;
+    CompletableFuture<Void> added =
+        node.addVoter(
+            newcomer.address,
+            _ -> {
+              throw new IllegalArgumentException("it is unfit");
+            });
+
+    newcomer.awaitRounds(2);
+    newcomer.up = true;
+
+    assertThatThrownBy(added::join).hasMessageContaining("it is unfit");
+    assertThat(newcomer.requests).isEmpty();
+  }
+
+  @Test
   void aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved() throws Exception {
     startAsLeader();
     catchUp(second);

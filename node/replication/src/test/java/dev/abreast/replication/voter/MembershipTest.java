@@ -3,6 +3,7 @@ package dev.abreast.replication.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -197,6 +198,18 @@ class MembershipTest extends VotersTestBase {
 
     assertThatThrownBy(leader.addVoter(lone.address)::join)
         .hasMessageContaining("belongs to cluster " + lone.clusterId());
+  }
+
+  @Test
+  void aNewcomerThatIsTooSmallForTheGraphIsRefused() throws IOException {
+    voters.start(3);
+    voters.commit(30, 100_000);
+    Node small = voters.add();
+    small.options = new GraphOptions(60_000, 1 << 20, 1 << 20);
+    small.start();
+
+    assertThatThrownBy(voters.leader().voter.addVoter(small.address)::join)
+        .hasMessageContaining("is too small");
   }
 
   @Test
