@@ -33,7 +33,30 @@ class ReleasedDataTest extends InShell {
     shell
         .abreast("node", "--data", "data", "--listen", ADDRESS, "--voters", ADDRESS)
         .awaitOutput("serves clients");
-    String node = "--url=" + ADDRESS;
+    assertRemembersAll(release, "--url=" + ADDRESS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aLoneVotersFolderGrowsWhole(Path release) throws Exception {
+    shell.start("tar", "xzf", release.resolve("data.tar.gz")).result();
+    Files.move(shell.folder.resolve("data"), shell.folder.resolve("lone"));
+    String voters = String.join(",", at(0), at(1), at(2));
+    shell.abreast("grow", "--data", "lone", "--to", "data/voter-1", "--voters", voters).result();
+    shell.cluster(port);
+    assertRemembersAll(release, "--url=" + at(2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aBackupRestoresWhole(Path release) throws Exception {
+    shell.abreast("restore", release.resolve("backup.abreast"), "--data", "data/voter-1").result();
+    shell.cluster(port);
+    shell.abreast("export", url, "graph.jsonl").result();
+    assertExportedAll(release);
+  }
+
+  private void assertRemembersAll(Path release, String node) throws Exception {
     assertThat(
             json(
                 shell
@@ -48,15 +71,6 @@ class ReleasedDataTest extends InShell {
                     .result()))
         .isEqualTo(json(Files.readString(release.resolve("last-outcome.json"))));
     shell.abreast("export", node, "graph.jsonl").result();
-    assertExportedAll(release);
-  }
-
-  @ParameterizedTest
-  @MethodSource("releases")
-  void aBackupRestoresWhole(Path release) throws Exception {
-    shell.abreast("restore", release.resolve("backup.abreast"), "--data", "data/voter-1").result();
-    shell.cluster(port);
-    shell.abreast("export", url, "graph.jsonl").result();
     assertExportedAll(release);
   }
 

@@ -43,6 +43,7 @@ import picocli.CommandLine.TypeConversionException;
       ExplainCommand.class,
       ViewsCommand.class,
       VotersCommand.class,
+      GrowCommand.class,
       RecoverCommand.class,
       SetAsideCommand.class,
       TokenCommand.class,

@@ -80,8 +80,12 @@ final class ClusterCommand implements Callable<Integer> {
             requireNonNullElse(port, before.port()));
     if (exists && (layout.voters() != before.voters() || layout.port() != before.port())) {
       throw new IllegalArgumentException(
-          "%s was made with --voters %d --port %d, and its voters know each other by those ports"
-              .formatted(folder, before.voters(), before.port()));
+          "%s was made with --voters %d --port %d, and its voters know each other by those ports%s"
+              .formatted(
+                  folder,
+                  before.voters(),
+                  before.port(),
+                  before.voters() == 1 ? ". For more voters, see 'abreast grow --help'" : ""));
     }
     LocalCluster cluster =
         Foreground.closeOnExit(new LocalCluster(folder, layout, withAbsolutePaths(nodeOptions)));

@@ -169,6 +169,8 @@ final class NodeCommand implements Callable<Integer> {
     long capacityBytes =
         graphMib != null ? (long) graphMib << 20 : Capacity.defaultBytes(historyBytes);
     Address self = self();
+    NodeConfig.Security access = security.read();
+    new NewSecret(data).requireNoOther(access.secret());
     return new NodeConfig(
         requireNonNullElse(name, self.toString()),
         data,
@@ -177,7 +179,7 @@ final class NodeCommand implements Callable<Integer> {
         clientUrl,
         voters,
         overruledVoters,
-        security.read(),
+        access,
         maxGroups,
         new GraphOptions(TimeUnit.SECONDS.toMillis(historySeconds), historyBytes, capacityBytes));
   }

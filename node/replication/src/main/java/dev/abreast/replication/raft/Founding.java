@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a new cluster from a stopped node's folder. The folder ends up with a new cluster id, no
- * log, and a checkpoint at {@link LogPosition#FOUNDING} that names no voters: those it is next
- * started with become the cluster's, and get the checkpoint as any voter that is behind would.
+ * log, and a checkpoint at {@link LogPosition#FOUNDING}. Unless that names voters, those it is next
+ * started with become the cluster's. They get the checkpoint as any voter that is behind would.
  */
 public final class Founding {
   private Founding() {}
@@ -210,6 +211,12 @@ public final class Founding {
 
   /** Makes this state the start of a new cluster, and returns that cluster's id. */
   public static String found(DataFolder folder, Checkpoints.Body state) throws IOException {
+    return found(folder, state, List.of());
+  }
+
+  /** The same, for a cluster of these voters. */
+  public static String found(DataFolder folder, Checkpoints.Body state, List<Address> voters)
+      throws IOException {
     String clusterId = ControlEntry.newClusterId();
     if (folder.clusterId() == null) {
       // Else a folder that is left half made would take the checkpoint's id, and pass for whole.
@@ -219,6 +226,7 @@ public final class Founding {
         SnapshotMeta.newBuilder()
             .setLastIncludedTerm(LogPosition.FOUNDING.term())
             .setLastIncludedIndex(LogPosition.FOUNDING.index())
+            .addAllPeers(Peers.texts(voters))
             .build();
     folder.checkpoints().write(clusterId, label.toByteArray(), state);
     // Until the last step the checkpoint's id differs from the folder's, and no voter starts on it.

@@ -21,13 +21,14 @@ import org.slf4j.LoggerFactory;
 /** The folder that one process keeps one cluster's data in. Any thread may call it. */
 public final class DataFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-  private static final FileFormat IDENTITY = new FileFormat(0x41424944, 1);
+  static final FileFormat IDENTITY = new FileFormat(0x41424944, 1);
   private static final FileFormat EPOCH = new FileFormat(0x41424550, 1);
 
   /** An only voter has nobody to get its epoch back from, and with a lower one passes for old. */
   private static final List<String> EPOCH_FILES = List.of("epoch", "epoch-copy");
 
-  static final String LOCK = "lock";
+  /** The file that the process which uses the folder keeps open and locked. */
+  public static final String LOCK = "lock";
 
   private static final String LINEAGE = "lineage";
   private static final String PAUSES = "pauses";
@@ -52,9 +53,8 @@ public final class DataFolder implements Closeable {
   private DataFolder(Path path, FileChannel lock) throws IOException {
     this.path = path;
     this.lock = lock;
-    ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
-    clusterId = identity == null ? null : UTF_8.decode(identity).toString();
-    epoch = readHighestEpoch();
+    clusterId = readClusterId(path);
+    epoch = readHighestEpoch(path);
     kept = new KeptHistories(this);
     kept.finishAny();
     pauses = new Pauses(path.resolve(PAUSES));
@@ -82,7 +82,7 @@ public final class DataFolder implements Closeable {
         () -> {
           if (Files.exists(path.resolve(RESTORING))) {
             throw new IOException(
-                "the restore into %s was cut short: run `abreast restore` again, or empty the folder"
+                "the restore into %s was cut short: run `abreast restore` or `abreast grow` again, or empty the folder"
                     .formatted(path));
           }
         });
@@ -118,6 +118,7 @@ public final class DataFolder implements Closeable {
     FileChannel lock = FileChannel.open(Disk.createFolder(path).resolve(LOCK), CREATE, WRITE);
     try {
       if (lock.tryLock() != null) {
+        GrownMark.requireNone(path);
         beforeReading.run();
         return new DataFolder(path, lock);
       }
@@ -200,7 +201,7 @@ public final class DataFolder implements Closeable {
     for (String name : EPOCH_FILES) {
       long stored;
       try {
-        stored = readEpoch(name);
+        stored = readEpoch(path.resolve(name));
       } catch (UnreadableFileException e) {
         LOG.warn("{}. It is written again.", e.getMessage());
         stored = 0;
@@ -212,12 +213,12 @@ public final class DataFolder implements Closeable {
   }
 
   /** An epoch is used only once both files hold it, so either will do without the other. */
-  private long readHighestEpoch() throws IOException {
+  public static long readHighestEpoch(Path path) throws IOException {
     long highest = 0;
     UnreadableFileException failure = null;
     for (String name : EPOCH_FILES) {
       try {
-        highest = Math.max(highest, readEpoch(name));
+        highest = Math.max(highest, readEpoch(path.resolve(name)));
       } catch (UnreadableFileException e) {
         failure = e;
       }
@@ -228,8 +229,13 @@ public final class DataFolder implements Closeable {
     return highest;
   }
 
-  private long readEpoch(String name) throws IOException {
-    ByteBuffer stored = readFields(path.resolve(name), EPOCH);
+  static @Nullable String readClusterId(Path path) throws IOException {
+    ByteBuffer identity = readFields(path.resolve("identity"), IDENTITY);
+    return identity == null ? null : UTF_8.decode(identity).toString();
+  }
+
+  private static long readEpoch(Path file) throws IOException {
+    ByteBuffer stored = readFields(file, EPOCH);
     return stored == null ? 0 : stored.getLong();
   }
 
@@ -260,7 +266,12 @@ public final class DataFolder implements Closeable {
 
   /** The folder holds all of the backup, or none of it. */
   public void endRestore() throws IOException {
-    Files.delete(path.resolve(RESTORING));
+    endRestore(path);
+  }
+
+  /** The same, for a folder that an earlier process has filled. */
+  public static void endRestore(Path path) throws IOException {
+    Files.deleteIfExists(path.resolve(RESTORING));
     Disk.syncFolder(path);
   }
 
@@ -287,12 +298,17 @@ public final class DataFolder implements Closeable {
    * folder's owner or, where root owns the folder too, as with a mounted volume, the lock's.
    */
   public void returnToOwner() throws IOException {
-    Path root = path.toRealPath();
+    giveToOwnerOf(path, path);
+  }
+
+  /** The same for the files in {@code path}, with the user of the node that has {@code owned}. */
+  public static void giveToOwnerOf(Path owned, Path path) throws IOException {
+    Path root = owned.toRealPath();
     Path model = isRoots(root) ? root.resolve(LOCK) : root;
     if (new UnixSystem().getUid() != 0 || isRoots(model)) {
       return;
     }
-    for (Path file : Disk.tree(root)) {
+    for (Path file : Disk.tree(path.toRealPath())) {
       if (!file.equals(root) && isRoots(file)) {
         for (String id : List.of("unix:uid", "unix:gid")) {
           Files.setAttribute(file, id, Files.getAttribute(model, id), NOFOLLOW_LINKS);

@@ -17,7 +17,11 @@ public final class FormerVoterMark {
   private final Path file;
 
   public FormerVoterMark(DataFolder folder) {
-    voterFiles = folder.path().resolve("raft");
+    this(folder.path());
+  }
+
+  public FormerVoterMark(Path folder) {
+    voterFiles = folder.resolve("raft");
     file = voterFiles.resolve(FILE);
   }
 
