@@ -38,6 +38,7 @@
     <!-- For the client and the modules that it needs, which run in users' programs. -->
     <client.release>17</client.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <grammar.phase>generate-sources</grammar.phase>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-(test-)?sources/.*</errorprone>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx3g</argLine>
   </properties>
@@ -383,6 +384,42 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- The linters compile into a folder of their own, so that tests can run meanwhile. -->
+    <profile>
+      <id>lint</id>
+      <build><directory>${project.basedir}/target/lint</directory></build>
+    </profile>
+    <!-- -Dbuilt uses the classes that are there and writes none, so that several Mavens can test at once. -->
+    <profile>
+      <id>built</id>
+      <activation><property><name>built</name></property></activation>
+      <properties>
+        <grammar.phase>none</grammar.phase>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration><skip>true</skip></configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration><skipMain>true</skipMain><skip>true</skip></configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- -Djob=NAME tests only the module in which ./test has made the file target/NAME.job, and not those that it needs. -->
+    <profile>
+      <id>another-job</id>
+      <activation>
+        <property><name>job</name></property>
+        <file><missing>${basedir}/target/${job}.job</missing></file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
     </profile>
   </profiles>
 </project>

@@ -38,6 +38,7 @@
         </configuration>
         <executions>
           <execution>
+            <phase>${grammar.phase}</phase>
             <goals><goal>antlr4</goal></goals>
           </execution>
         </executions>

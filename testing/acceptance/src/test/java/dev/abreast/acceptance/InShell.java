@@ -28,5 +28,6 @@ abstract class InShell {
   @AfterEach
   void stop() {
     shell.close();
+    Shell.giveBackPorts(port);
   }
 }

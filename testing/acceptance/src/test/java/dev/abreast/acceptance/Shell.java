@@ -9,12 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Runs programs as a user would, in one folder, and stops them all when it is closed. */
@@ -22,7 +23,8 @@ final class Shell implements AutoCloseable {
   static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
   static final Path LAUNCHER = ROOT.resolve("tools/cli/target/dist/bin/abreast");
   static final int TIMEOUT_SECONDS = 180;
-  private static final Set<Integer> CLAIMED_PORTS = ConcurrentHashMap.newKeySet();
+  private static final int BLOCK = 20;
+  private static final Queue<Integer> SPARE_BLOCKS = shuffledBlocks();
 
   /** A program that has been started. Its standard output and error go to one file each. */
   record Program(Process process, Path stdout, Path stderr) {
@@ -118,18 +120,27 @@ final class Shell implements AutoCloseable {
     return "127.0.0.1:" + port;
   }
 
-  /**
-   * The first of 20 ports in a row that are free. No block is used twice, so there must be more of
-   * them than tests. They lie above those that browsers refuse, and below the fault suite's.
-   */
+  /** The first of 20 ports in a row that are free, and the caller's until it gives them back. */
   static int freePorts() {
-    return ThreadLocalRandom.current()
-        .ints(10_000, 505, 820)
-        .map(block -> block * 20)
-        .filter(CLAIMED_PORTS::add)
-        .filter(first -> Ports.areFree(first, 20))
+    return Stream.generate(SPARE_BLOCKS::remove)
+        .filter(first -> Ports.areFree(first, BLOCK))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** They are handed out again only after all the others, when nothing dials them any more. */
+  static void giveBackPorts(int first) {
+    SPARE_BLOCKS.add(first);
+  }
+
+  /** They lie above the ports that browsers refuse, and below the fault suite's. */
+  private static Queue<Integer> shuffledBlocks() {
+    List<Integer> blocks = new ArrayList<>();
+    for (int first = 10_100; first < 16_400; first += BLOCK) {
+      blocks.add(first);
+    }
+    Collections.shuffle(blocks);
+    return new ConcurrentLinkedQueue<>(blocks);
   }
 
   static void await(Callable<Boolean> condition) throws Exception {
