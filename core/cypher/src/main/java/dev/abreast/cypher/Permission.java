@@ -77,6 +77,9 @@ public final class Permission {
   /** The vertices that a condition names by id. */
   private final Set<Variable> named = new HashSet<>();
 
+  /** Those that hops and keys join to what is trusted. */
+  private Set<Expr> joined = Set.of();
+
   private Permission(
       List<Expr> conditions,
       List<PatternVertex> nodes,
@@ -95,12 +98,12 @@ public final class Permission {
       nodes.forEach(node -> elements.add(node.variable()));
       hops.forEach(hop -> elements.add(hop.edge()));
       List<Expr> keys = conditions.stream().filter(each -> kind(each) == Kind.KEY).toList();
-      Set<Expr> joined = Reach.from(this::isTrusted, hops, keys);
-      conditions.forEach(each -> tests.put(each, test(each, joined)));
+      joined = Reach.from(this::isTrusted, hops, keys);
+      conditions.forEach(each -> tests.put(each, test(each)));
       if (edition.atLeast(Edition.THIRD)) {
         deferNarrowing();
       }
-      hastenFlags(joined);
+      hastenFlags();
       if (edition.atLeast(Edition.FOURTH) && !ties.isCoarse()) {
         deferToFixed();
       }
@@ -245,9 +248,9 @@ public final class Permission {
     Map<Variable, Set<Variable>> parts = new HashMap<>();
     unbound.forEach(each -> parts.put(each, Set.of(each)));
     for (Hop hop : hops) {
-      Set<Variable> joined = new HashSet<>(Set.of(hop.edge()));
-      ends(hop).forEach(end -> joined.addAll(parts.getOrDefault(end, Set.of())));
-      joined.forEach(each -> parts.replace(each, joined));
+      Set<Variable> merged = new HashSet<>(Set.of(hop.edge()));
+      ends(hop).forEach(end -> merged.addAll(parts.getOrDefault(end, Set.of())));
+      merged.forEach(each -> parts.replace(each, merged));
     }
     Set<Variable> postponed = new HashSet<>();
     for (Set<Variable> part : Set.copyOf(parts.values())) {
@@ -288,8 +291,26 @@ public final class Permission {
         && test.reads.stream().allMatch(each -> each.equals(variable) || between.contains(each));
   }
 
+  /**
+   * Whether a condition that reads no claim may be all that hides a row. It is a key, or ties a
+   * variable that no hop or key does, or is fixed and lies on the way to a row that the caller
+   * filters.
+   */
+  public boolean decidesAccess(Expr condition) {
+    Test test = tests.getOrDefault(condition, AT_ONCE);
+    if (test.reads.isEmpty()) {
+      return false;
+    }
+    boolean isTie = test.reads.size() > 1 || readsTrusted(condition);
+    return test.kind == Kind.KEY
+        || (isTie && !joined.containsAll(test.reads))
+        || (isFixed(condition)
+            && chosen.stream()
+                .anyMatch(row -> !test.reads.contains(row) && guards(condition, row)));
+  }
+
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
-  private Test test(Expr condition, Set<Expr> joined) {
+  private Test test(Expr condition) {
     Set<Variable> reads = untrustedIn(condition);
     boolean isCostly = isCostly(condition);
     Kind kind = kind(condition);
@@ -387,7 +408,7 @@ public final class Permission {
    * flag goes before it. No caller can steer that, and the work tells how many rows have the flag.
    */
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
-  private void hastenFlags(Set<Expr> joined) {
+  private void hastenFlags() {
     if (tests.values().stream().anyMatch(test -> isCostlyTie(test.kind))) {
       Set<Expr> excluded = new HashSet<>(joined);
       excluded.addAll(named);
@@ -484,9 +505,9 @@ public final class Permission {
           own.addAll(trusted);
           own.addAll(ties.between(variable));
           own.add(variable);
-          Set<Expr> joined = Reach.from(own::contains, hops, List.of());
+          Set<Expr> near = Reach.from(own::contains, hops, List.of());
           kept.removeAll(
-              Reach.from(each -> !kept.contains(each) && !joined.contains(each), hops, List.of()));
+              Reach.from(each -> !kept.contains(each) && !near.contains(each), hops, List.of()));
           return kept;
         });
   }

@@ -23,11 +23,14 @@ public enum FeatureLevel {
   /** The rules of release 0.6.0. */
   FIVE,
 
-  /** The rules from release 0.7.0. */
-  SIX;
+  /** The rules of release 0.7.0. */
+  SIX,
+
+  /** The rules from release 0.8.0. */
+  SEVEN;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = SIX;
+  public static final FeatureLevel NEWEST = SEVEN;
 
   /**
    * The level with this {@link #number}.

@@ -3,7 +3,6 @@ package dev.abreast.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Lists;
@@ -83,7 +82,7 @@ final class Matcher {
     int next = index;
     boolean isAccepted = true;
     for (; isAccepted && next < moves.size() && moves.get(next) instanceof Move.Test test; next++) {
-      isAccepted = accepts(test.condition());
+      isAccepted = accepts(test);
     }
     if (isAccepted && next < moves.size()) {
       move(next);
@@ -96,12 +95,12 @@ final class Matcher {
     pending = before;
   }
 
-  private boolean accepts(Expr condition) {
+  private boolean accepts(Move.Test test) {
     try {
-      return Logic.accepts(run.expressions.test(condition, row));
+      return Logic.accepts(run.expressions.test(test.condition(), row));
     } catch (QueryError error) {
       pending = error.atStage(stage).least(pending);
-      return true;
+      return !test.rejectsOnFailure();
     }
   }
 

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One step in matching a pattern. {@link MoveOrder} puts them in order. */
 sealed interface Move {
-  /** Tests a condition, all of whose variables are bound by now. */
-  record Test(Expr condition) implements Move {}
+  /**
+   * Tests a condition, all of whose variables are bound by now. A permission rejects its row if it
+   * fails.
+   */
+  record Test(Expr condition, boolean rejectsOnFailure) implements Move {}
 
   /** Rejects a row for which these moves find nothing, unless they have too many edges to try. */
   record Probe(List<Move> moves, int edges) implements Move {}

@@ -40,6 +40,7 @@ final class MoveOrder {
   private final Set<Variable> unbound = new HashSet<>();
   private final List<Hop> hops;
   private final List<Expr> conditions;
+  private final List<Expr> permissions;
   private final Permission permission;
 
   /** A permission is tested for more rows than a filter is, so it has to be cheap for each. */
@@ -62,6 +63,7 @@ final class MoveOrder {
   private MoveOrder(Clause.Match match, Permission permission, Edition edition) {
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
+    permissions = match.permissions();
     this.permission = permission;
     meetsHalfway = permission.isNeeded() && edition.atLeast(Edition.FOURTH);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
@@ -131,7 +133,10 @@ final class MoveOrder {
     conditions.removeIf(condition ->
         isKnown(condition)
             && Collections.disjoint(permission.waitsFor(condition), left)
-            && ready.add(new Ranked(new Move.Test(condition), permission.rank(condition))));
+            && ready.add(
+                new Ranked(
+                    new Move.Test(condition, permissions.contains(condition)),
+                    permission.rank(condition))));
     pending.add(left);
     tests.add(ready);
   }

@@ -44,7 +44,7 @@ public final class Program {
   final Query query;
   final List<WritingQuery.Step> writes;
   private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
-  private final IdentityHashMap<Clause.Filter, List<Expr>> tests = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
 
   private Program(WritingQuery checked, Edition edition) {
@@ -118,7 +118,7 @@ public final class Program {
   }
 
   /** Its conditions, in the order to test them. */
-  List<Expr> testsOf(Clause.Filter filter) {
+  List<Move.Test> testsOf(Clause.Filter filter) {
     return requireNonNull(tests.get(filter));
   }
 
@@ -139,7 +139,11 @@ public final class Program {
         match.conditions().forEach(this::plan);
       }
       case Clause.Filter filter -> {
-        tests.put(filter, Permission.of(filter.conditions(), filter.trusted(), edition).ordered());
+        tests.put(
+            filter,
+            Permission.of(filter.conditions(), filter.trusted(), edition).ordered().stream()
+                .map(each -> new Move.Test(each, filter.permissions().contains(each)))
+                .toList());
         filter.conditions().forEach(this::plan);
       }
       case Clause.Let let -> let.bindings().forEach(binding -> plan(binding.value()));

@@ -138,12 +138,15 @@ final class Run {
 
   private boolean accepts(Clause.Filter filter, Row row) {
     QueryError pending = null;
-    for (Expr condition : program.testsOf(filter)) {
+    for (Move.Test test : program.testsOf(filter)) {
       try {
-        if (!Logic.accepts(expressions.test(condition, row))) {
+        if (!Logic.accepts(expressions.test(test.condition(), row))) {
           return false;
         }
       } catch (QueryError error) {
+        if (test.rejectsOnFailure()) {
+          return false;
+        }
         pending = error.atStage(filter.stage()).least(pending);
       }
     }

@@ -233,7 +233,7 @@ final class TenantsTest {
   }
 
   @Test
-  void aLoopSkipsAnElementByWhatTheRowHoldsAndFailsForOneThatItKeeps() {
+  void aLoopSkipsAnElementByWhatTheRowHoldsAndRejectsTheRowIfItFailsForOneThatItKeeps() {
     String query =
         "MATCH (l:Load {id: $id}) WHERE any(g IN $auth.grants"
             + " WHERE g.kind + l.carrier = $kind AND g.scope.carrier = l.carrier) RETURN l.id";
@@ -241,9 +241,25 @@ final class TenantsTest {
       for (String kind : List.of("load", "region")) {
         Member member = withGrants(query, "bolt-1", kind + "bolt");
         assertThat(NaiveEvaluator.evaluate(member, world.naive.newest()))
-            .isInstanceOf(kind.equals("load") ? Rows.class : Failure.class);
+            .isInstanceOfSatisfying(
+                Rows.class, found -> assertThat(found.rows()).hasSize(kind.equals("load") ? 1 : 0));
         var _ = world.watch(member);
       }
+    }
+  }
+
+  @Test
+  void aFailingGrantLetsNoFilterWorkOnOtherRows() {
+    var grants =
+        withGrants(
+            "MATCH (l:Load {id: $id}) WHERE size(l.tags + l.tags) > $least AND any(g IN $auth.grants"
+                + " WHERE g.kind = $kind AND g.scope.carrier = l.carrier) RETURN l.id",
+            "acme-0",
+            "region");
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(grants, one, other, world -> world.read(grants));
+      same(grants, one, other, world -> world.stepsLeftAfter(grants));
     }
   }
 

@@ -83,7 +83,8 @@ public final class NaiveEvaluator {
           each(
               each(rows, row -> new Matcher(match, graph).matches(row)),
               row -> search(match, 0, row, null, errors));
-      case Clause.Filter filter -> filter(rows, filter.conditions(), null, errors);
+      case Clause.Filter filter ->
+          filter(rows, filter.conditions(), filter.permissions(), null, errors);
       case Clause.Let let -> each(rows, row -> List.of(let(let, row, errors)));
       case Clause.Unwind unwind -> each(rows, row -> unwind(unwind, row, errors));
       case Clause.Aggregate aggregate -> Grouping.aggregate(aggregate, rows, imports, errors);
@@ -109,7 +110,7 @@ public final class NaiveEvaluator {
   private List<Row> search(
       Clause.Match match, int index, Row row, @Nullable QueryError pending, Errors errors) {
     if (index == match.hops().size()) {
-      return filter(List.of(row), match.conditions(), pending, errors);
+      return filter(List.of(row), match.conditions(), match.permissions(), pending, errors);
     }
     Hop hop = match.hops().get(index);
     if (hop.search() == null) {
@@ -142,7 +143,11 @@ public final class NaiveEvaluator {
 
   /** {@code pending} counts as the error of one more condition. */
   private List<Row> filter(
-      List<Row> rows, List<Expr> conditions, @Nullable QueryError pending, Errors errors) {
+      List<Row> rows,
+      List<Expr> conditions,
+      List<Expr> permissions,
+      @Nullable QueryError pending,
+      Errors errors) {
     List<Row> kept = new ArrayList<>();
     for (Row row : rows) {
       boolean rejected = false;
@@ -151,6 +156,7 @@ public final class NaiveEvaluator {
         try {
           rejected = rejected || !Logic.accepts(values.of(condition, row));
         } catch (QueryError e) {
+          rejected = permissions.contains(condition);
           failures.add(e);
         }
       }

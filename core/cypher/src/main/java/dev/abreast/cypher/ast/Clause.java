@@ -25,6 +25,8 @@ public sealed interface Clause {
    *     change no row: see {@link dev.abreast.cypher.Permission}
    * @param constants if it trusts anything, those of its parameters that were written as literals,
    *     so that no caller can choose them
+   * @param permissions those of the conditions that reject a row for which they fail. Their errors
+   *     would tell whether a hidden row has passed the other conditions
    */
   record Match(
       int stage,
@@ -32,24 +34,31 @@ public sealed interface Clause {
       List<Hop> hops,
       List<Expr> conditions,
       List<Expr> trusted,
-      List<Expr> constants)
+      List<Expr> constants,
+      List<Expr> permissions)
       implements Clause {
     public Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions) {
-      this(stage, nodes, hops, conditions, List.of(), List.of());
+      this(stage, nodes, hops, conditions, List.of(), List.of(), List.of());
     }
 
-    /** A match that is made from this one, with its stage and its constants. */
+    /** A match that is made from this one. A condition that it keeps keeps its meaning. */
     public Match with(
         List<PatternVertex> newNodes,
         List<Hop> newHops,
         List<Expr> newConditions,
         List<Expr> newTrusted) {
-      return new Match(stage, newNodes, newHops, newConditions, newTrusted, constants);
+      List<Expr> kept = permissions.stream().filter(newConditions::contains).toList();
+      return new Match(stage, newNodes, newHops, newConditions, newTrusted, constants, kept);
+    }
+
+    public Match withPermissions(List<Expr> newPermissions) {
+      return new Match(stage, nodes, hops, conditions, trusted, constants, newPermissions);
     }
   }
 
   /** Keeps the rows that the conditions accept, as in {@link Match}. */
-  record Filter(int stage, List<Expr> conditions, List<Expr> trusted) implements Clause {}
+  record Filter(int stage, List<Expr> conditions, List<Expr> trusted, List<Expr> permissions)
+      implements Clause {}
 
   /** Adds values to each row. No binding reads another of the same clause. */
   record Let(int stage, List<Binding> bindings) implements Clause {}

@@ -65,10 +65,15 @@ public sealed interface Expr {
 
   /**
    * The value of a test, which never fails: where the test does, this is true unless {@code
-   * fallback} is false. No query can write it. It holds the copy of a loop's permission, whose
-   * errors are left to the loop as it was written.
+   * fallback} is false. No query can write it. It holds a permission that is tested for each
+   * element of a loop, or each step of a search.
    */
-  record Tentative(Expr test, Expr fallback) implements Expr {}
+  record Tentative(Expr test, Expr fallback) implements Expr {
+    /** The test, or false where it fails. */
+    public static Tentative orFalse(Expr test) {
+      return new Tentative(test, new Literal(false));
+    }
+  }
 
   /** The first operand that is not null. Later ones are not evaluated. */
   record Coalesce(List<Expr> operands) implements Expr {}

@@ -32,10 +32,12 @@ final class Alternatives {
   private static final int MOST_COPIED_PARTS = 4096;
 
   private final Edition edition;
+  private final Rejections rejections;
   private long copied;
 
-  Alternatives(Edition edition) {
+  Alternatives(Edition edition, Rejections rejections) {
     this.edition = edition;
+    this.rejections = rejections;
   }
 
   /**
@@ -111,6 +113,10 @@ final class Alternatives {
       var wider = new Expr.Quantified(loop.quantifier(), loop.element(), loop.list(), kept);
       if (kept.equals(loop.test()) || TiedLoops.mayFailForSome(wider)) {
         return test;
+      }
+      if (rejections.areCertain()) {
+        return new Expr.Quantified(
+            loop.quantifier(), loop.element(), loop.list(), Expr.Tentative.orFalse(kept));
       }
       return edition.atLeast(Edition.FIFTH) ? TiedLoops.tentativeCopy(loop, kept) : wider;
     }

@@ -65,7 +65,7 @@ final class ChosenPath {
     List<Expr> steering =
         (choice == null ? conditions : ofEnds)
             .stream().filter(each -> reads(List.of(each), hop)).toList();
-    List<Expr> rest = steps.takeFrom(steering);
+    List<Expr> rest = steps.takeFrom(steering, List.of());
     steering.forEach(conditions::remove);
     conditions.addAll(rest);
 

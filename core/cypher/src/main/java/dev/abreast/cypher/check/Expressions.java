@@ -99,7 +99,10 @@ final class Expressions {
   }
 
   List<Expr> conditions(@Nullable WhereContext syntax, Scope scope) {
-    return syntax == null ? List.of() : conjuncts(condition(syntax.expression(), scope));
+    return syntax == null
+        ? List.of()
+        : conjuncts(
+            checker.trust.rejections.inCondition(() -> condition(syntax.expression(), scope)));
   }
 
   Expr condition(ExpressionContext syntax, Scope scope) {

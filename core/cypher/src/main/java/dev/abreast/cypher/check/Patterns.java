@@ -266,7 +266,7 @@ final class Patterns {
         List<Expr> conditions = inline(vertex, syntax.map(), syntax.where(), scope);
         if (vertex.slot() >= firstSlot) {
           // For the subqueries of the clause's own WHERE.
-          conditions.forEach(condition -> checker.trust.derive(vertex, condition));
+          conditions.forEach(condition -> checker.trust.deriveTested(vertex, condition));
         }
         if (chosen != null) {
           chosen.noteOfEnd(conditions);

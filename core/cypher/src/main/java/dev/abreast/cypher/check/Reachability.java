@@ -96,8 +96,11 @@ public final class Reachability {
       Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
       case Clause.Match match -> match(match, read, lengths, isCounted);
-      case Clause.Filter(int stage, var conditions, var trusted) ->
-          new Clause.Filter(stage, all(conditions), trusted);
+      case Clause.Filter(int stage, var conditions, var trusted, var permissions) -> {
+        List<Expr> rewritten = all(conditions);
+        yield new Clause.Filter(
+            stage, rewritten, trusted, counterparts(permissions, conditions, rewritten));
+      }
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
       case Clause.Unwind(int stage, var list, var element, var position) ->
@@ -135,6 +138,7 @@ public final class Reachability {
   private Clause match(
       Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     List<Expr> conditions = all(match.conditions());
+    List<Expr> permissions = counterparts(match.permissions(), match.conditions(), conditions);
     List<Hop> hops = new ArrayList<>();
     for (Hop hop : match.hops()) {
       Search search = hop.search();
@@ -149,7 +153,7 @@ public final class Reachability {
       boolean wantsShortest = match.hops().size() == 1 && lengths.has(hop.edge());
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
-        List<Expr> rest = steps.takeFrom(conditions);
+        List<Expr> rest = steps.takeFrom(conditions, permissions);
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
             && avoidOthers(hop, match.hops(), steps)) {
           Search reach =
@@ -164,7 +168,14 @@ public final class Reachability {
       refuse(hop, required.get(hop.edge()));
       hops.add(hop);
     }
-    return match.with(match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
+    return match
+        .withPermissions(permissions)
+        .with(match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
+  }
+
+  /** What has become of some of the conditions. */
+  private static List<Expr> counterparts(List<Expr> some, List<Expr> before, List<Expr> after) {
+    return some.stream().map(each -> after.get(before.indexOf(each))).toList();
   }
 
   /** A match uses no edge twice. That can be tested only against hops that list all their edges. */

@@ -36,8 +36,12 @@ final class StepTests {
         ScalarFunction.PATH_OF, List.of(hop.left(), new Expr.ListOf(List.of(hop.edge()))));
   }
 
-  /** Takes over each all() or none() of the hop's edges or vertices, and returns what is left. */
-  List<Expr> takeFrom(List<Expr> conditions) {
+  /**
+   * Takes over each all() or none() of the hop's edges or vertices, and returns what is left.
+   *
+   * @param permissions the conditions that forbid a step for which they fail
+   */
+  List<Expr> takeFrom(List<Expr> conditions, List<Expr> permissions) {
     List<Expr> rest = new ArrayList<>();
     for (Expr condition : conditions) {
       if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
@@ -46,10 +50,13 @@ final class StepTests {
           && !readsChain(List.of(test))) {
         Search.Role role = Objects.requireNonNull(roleOf(list));
         roles.put(element, role);
-        tests.add(quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test));
+        Expr step = quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test);
+        boolean isPermission = permissions.contains(condition);
+        tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
         if (role == Search.Role.RIGHT) {
-          rest.add(
-              new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test));
+          Expr start =
+              new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test);
+          rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);
         }
       } else {
         rest.add(condition);

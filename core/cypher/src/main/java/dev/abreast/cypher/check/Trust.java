@@ -30,6 +30,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 final class Trust {
   private final Checker checker;
   private final Alternatives alternatives;
+  final Rejections rejections;
   private final Set<Variable> firm = new HashSet<>();
 
   /** Those that are firm or steered. */
@@ -37,11 +38,18 @@ final class Trust {
 
   Trust(Checker checker, Edition edition) {
     this.checker = checker;
-    alternatives = new Alternatives(edition);
+    rejections = new Rejections(edition, this::isClaim, this::readsParameter);
+    alternatives = new Alternatives(edition, rejections);
   }
 
-  /** Notes that a variable is computed from an expression, or tested by it. */
+  /** Notes that a variable is computed from an expression. */
   void derive(Variable variable, Expr from) {
+    rejections.derive(variable, from);
+    deriveTested(variable, from);
+  }
+
+  /** Notes that a variable is tested by an expression. */
+  void deriveTested(Variable variable, Expr from) {
     Set<Expr> inputs = Parts.inputs(from);
     inputs.remove(variable);
     if (inputs.stream().anyMatch(this::isDerived)) {
@@ -83,15 +91,23 @@ final class Trust {
             .filter(part -> part instanceof Expr.Parameter && checker.parameters.isConstant(part))
             .distinct()
             .toList();
-    return new Clause.Match(
-        match.stage(), match.nodes(), match.hops(), conditions, trusted, constants);
+    var tied =
+        new Clause.Match(
+            match.stage(), match.nodes(), match.hops(), conditions, trusted, constants, List.of());
+    return tied.withPermissions(
+        rejections.among(conditions, () -> Permission.of(tied, checker.edition)));
   }
 
   /** A filter with what it trusts. */
-  Clause.Filter filter(int stage, List<Expr> conditions, int firstSlot) {
-    List<Expr> trusted = among(conditions.stream().flatMap(Parts::of), firstSlot);
-    return new Clause.Filter(
-        stage, trusted.isEmpty() ? conditions : prepared(conditions, trusted), trusted);
+  Clause.Filter filter(int stage, List<Expr> written, int firstSlot) {
+    List<Expr> trusted = among(written.stream().flatMap(Parts::of), firstSlot);
+    if (trusted.isEmpty()) {
+      return new Clause.Filter(stage, written, trusted, List.of());
+    }
+    List<Expr> conditions = prepared(written, trusted);
+    List<Expr> permissions =
+        rejections.among(conditions, () -> Permission.of(conditions, trusted, checker.edition));
+    return new Clause.Filter(stage, conditions, trusted, permissions);
   }
 
   /** The conditions of a clause, written so that a permission under an OR can go first. */

@@ -19,9 +19,12 @@ public enum Edition {
   FOURTH,
 
   /** That of feature level 6. */
-  FIFTH;
+  FIFTH,
 
-  public static final Edition NEWEST = FIFTH;
+  /** That of feature level 7. */
+  SIXTH;
+
+  public static final Edition NEWEST = SIXTH;
 
   public boolean atLeast(Edition other) {
     return compareTo(other) >= 0;

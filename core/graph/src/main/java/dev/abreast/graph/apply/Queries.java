@@ -146,6 +146,7 @@ final class Queries {
           case FOUR -> Edition.THIRD;
           case FIVE -> Edition.FOURTH;
           case SIX -> Edition.FIFTH;
+          case SEVEN -> Edition.SIXTH;
         };
     transaction = new Transaction(data, budget, newest + 1, clockMillis, edition);
   }

@@ -120,7 +120,7 @@ final class Admission {
   }
 
   private static Clause filter(Expr condition) {
-    return new Clause.Filter(0, List.of(condition), List.of());
+    return new Clause.Filter(0, List.of(condition), List.of(), List.of());
   }
 
   private static Block block(List<Variable> imports, List<Clause> clauses) {

@@ -34,6 +34,7 @@ final class Filters {
   private final int stage;
   private final Flow flow;
   private final List<Expr> waiting;
+  private final List<Expr> permissions;
   private final Set<Variable> unbound;
   private final Clearance clearance;
 
@@ -50,10 +51,16 @@ final class Filters {
   private int mark = Conditions.NO_MARK;
 
   private Filters(
-      int stage, List<Expr> conditions, Set<Variable> unbound, Clearance clearance, Flow flow) {
+      int stage,
+      List<Expr> conditions,
+      List<Expr> permissions,
+      Set<Variable> unbound,
+      Clearance clearance,
+      Flow flow) {
     this.stage = stage;
     this.flow = flow;
     this.waiting = new ArrayList<>(conditions);
+    this.permissions = permissions;
     this.unbound = new HashSet<>(unbound);
     this.clearance = clearance;
     clearance.passed(List.of(), waiting);
@@ -77,12 +84,17 @@ final class Filters {
     if (order != null) {
       conditions.addAll(clearance.lookAhead(match, order));
     }
-    return new Filters(match.stage(), conditions, unbound, clearance, flow);
+    return new Filters(match.stage(), conditions, match.permissions(), unbound, clearance, flow);
   }
 
   static Filters of(Clause.Filter filter, Flow flow) {
     return new Filters(
-        filter.stage(), filter.conditions(), Set.of(), Clearance.of(filter, flow), flow);
+        filter.stage(),
+        filter.conditions(),
+        filter.permissions(),
+        Set.of(),
+        Clearance.of(filter, flow),
+        flow);
   }
 
   void bind(Variable variable, Binding binding) {
@@ -255,10 +267,13 @@ final class Filters {
     }
     flow.answered = answered;
     flow.isGuarded = clearance.isNeeded();
-    Code code = new Expressions(flow).test(condition);
+    Code code = new Expressions(flow).test(condition).failingIf(!Syntax.isBoolean(condition));
     flow.isGuarded = false;
     flow.answered = null;
-    return code.failingIf(!Syntax.isBoolean(condition));
+    return code.canFail() && permissions.contains(condition)
+        ? new Code(
+            Scalars.tentative(code.scalar(), _ -> false), code.reads(), false, code.tracked())
+        : code;
   }
 
   /** Conditions that may be tested together, by the kind of step that they need. */

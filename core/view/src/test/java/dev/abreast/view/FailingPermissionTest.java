@@ -1,0 +1,118 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import dev.abreast.view.terms.ViewLimits;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A permission that fails rejects its row, in views, guards and writes. Other errors count. */
+final class FailingPermissionTest {
+  private static final String SCENE =
+      """
+      CREATE (u:User {id: 'ann', carrier: 7, zero: 0})-[:MEMBER {active: 'yes'}]->(c:Carrier {id: 'acme'}),
+        (c)-[:OWNS {zero: 0}]->(l:Load {id: 1, carrier: 'acme', price: 5, km: 0}),
+        (l)-[:BARRED]->(:Region {id: 'north'})
+      """;
+  private static final String GRANT = "g.kind = $kind AND g.scope.carrier = l.carrier";
+
+  /** Each has a permission that fails, beside a filter that only the lower bound passes. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load {id: 1}) WHERE l.price > $least AND any(g IN $auth.grants WHERE "
+            + GRANT
+            + ")",
+        "MATCH (l:Load) WHERE any(g IN $auth.grants WHERE l.price > $least AND " + GRANT + ")",
+        "UNWIND $auth.grants AS g MATCH (l:Load) WHERE l.price > $least AND g.scope.carrier = l.carrier",
+        "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub",
+        "MATCH (l:Load {carrier: $auth.grants[$least * 0].scope.carrier}) WHERE l.price > $least",
+        "MATCH (l:Load) WHERE l.price > $least AND $auth.sub",
+        "MATCH (l:Load) WHERE (l.price > $least AND l.carrier IN $auth.sub) OR $auth.sub = 'root'",
+        "MATCH (u:User {id: $auth.sub}), (l:Load) WHERE l.price > $least AND l.carrier = toLower(u.carrier)",
+        "MATCH (u:User {id: $auth.sub}) MATCH (l:Load) WHERE l.price > $least AND l.km < 1 / u.zero",
+        "MATCH (u:User {id: $auth.sub}), (l:Load) WHERE l.price > $least AND toLower(u.carrier) = 'all'",
+        "MATCH (:User {id: $auth.sub})-[m:MEMBER]->()-[:OWNS]->(l) WHERE l.price > $least AND m.active",
+        "MATCH (l:Load) WHERE l.price > $least AND EXISTS { (l)<-[:OWNS]-(c) WHERE c.id IN $auth.sub }",
+        "MATCH (l:Load) WHERE l.price > $least"
+            + " AND NOT EXISTS { (l)-[:BARRED]->(r) WHERE r.id IN $auth.sub }",
+        "MATCH (c:Carrier) WHERE EXISTS { (c)-[:OWNS]->(l) WHERE l.price > $least AND l.carrier IN $auth.sub }",
+        "MATCH (:Carrier {id: 'acme'})-[path:OWNS*1..3]->(l) WHERE l.price > $least"
+            + " AND all(e IN path WHERE size($auth.sub) / e.zero > 0)"
+      })
+  void noBoundTellsThePriceFromLevelSeven(String clauses) {
+    String query = clauses + " RETURN DISTINCT 1 AS found";
+    for (long least : List.of(0L, 9L)) {
+      assertThat(answers(FeatureLevel.SEVEN, member(query, least)))
+          .containsExactly(0, 0, ErrorCode.GUARD_FAILED);
+    }
+    assertThat(answers(FeatureLevel.SIX, member(query, 0)))
+        .containsExactly(0, ErrorCode.QUERY_FAILED, ErrorCode.QUERY_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price / l.km > $least",
+        "MATCH (l:Load {carrier: $auth.carrier}) WITH l WHERE l.price / l.km = 1",
+        "MATCH (u:User {id: $auth.sub}) WHERE $least / u.zero > 1",
+        "MATCH (:User {id: $auth.sub})-->(c {id: $carrier})-[:OWNS]->(l) WHERE l.price / l.km > 1",
+        "MATCH (:User {id: $auth.sub})-->(c) MATCH (c)-[o:OWNS]->(l) WHERE l.price / o.zero > 1"
+      })
+  void anErrorOnARowThatIsAllowedStillCounts(String clauses) {
+    assertThat(answers(FeatureLevel.SEVEN, member(clauses + " RETURN 1 AS found", 0)))
+        .containsOnly(ErrorCode.QUERY_FAILED);
+  }
+
+  private static Member member(String query, long least) {
+    Map<String, @Nullable Object> params = new HashMap<>();
+    params.put("kind", null);
+    params.put("least", least);
+    params.put("carrier", "acme");
+    params.put("auth.sub", "ann");
+    params.put("auth.carrier", "acme");
+    params.put(
+        "auth.grants",
+        List.of(
+            Map.of("kind", "region", "scope", "north"),
+            Map.of("kind", "load", "scope", Map.of("carrier", "bolt"))));
+    return new Member(query, params);
+  }
+
+  /** The number of rows or the error, from a view, a statement and a guard. */
+  private static List<Object> answers(FeatureLevel level, Member query) {
+    try (Graph graph = new Graph(GraphOptions.DEFAULT, level)) {
+      assertThat(graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE)))))
+          .isInstanceOf(Committed.class);
+      var planner = new Planner(ViewLimits.DEFAULT);
+      return List.of(
+          summary(new Watched(planner, planner.key(query), graph).catchUp().toMemberResult()),
+          summary(graph.apply(2000, Commit.of(new Change.Cypher(query)))),
+          summary(graph.apply(3000, new Commit(List.of(new Guard.Some(query)), List.of()))));
+    }
+  }
+
+  private static Object summary(Object answer) {
+    return switch (answer) {
+      case Failure failure -> failure.code();
+      case Rows rows -> rows.rows().size();
+      case Committed done when !done.results().isEmpty() -> summary(done.results().getFirst());
+      default -> answer;
+    };
+  }
+}
