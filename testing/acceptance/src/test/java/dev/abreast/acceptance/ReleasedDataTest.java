@@ -80,7 +80,7 @@ class ReleasedDataTest extends InShell {
         .containsExactlyInAnyOrderElementsOf(changesIn(release.resolve("graph.jsonl")));
   }
 
-  private static List<JsonNode> changesIn(Path export) throws IOException {
+  static List<JsonNode> changesIn(Path export) throws IOException {
     return Files.readAllLines(export).stream()
         .flatMap(line -> json(line).path("do").valueStream())
         .toList();

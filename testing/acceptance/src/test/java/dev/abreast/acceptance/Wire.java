@@ -39,8 +39,12 @@ final class Wire implements WebSocket.Listener, AutoCloseable {
   /** A GET if {@code body} is null, else a POST. */
   static HttpResponse<String> http(int port, String path, String body, String... headers)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    return http(Shell.address(port), path, body, headers);
+  }
+
+  static HttpResponse<String> http(String address, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create("http://" + address + path));
     if (body != null) {
       request.POST(BodyPublishers.ofString(body));
     }
