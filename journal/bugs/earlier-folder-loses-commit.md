@@ -17,7 +17,7 @@ form. If it finds one, it halts before it changes anything, and says to take a b
 unless it is given `--accept-replay`.
 
 Deciding the old guard again was rejected. That build also counted some steps differently, so its digests alone would not make the replay exact.
-Nothing in a log shows those other differences, and they stay undetected.
+[Another mark of that build](development-folder-loses-commit.md) was found later.
 
 ## Test
 `ReplayTest.aLogWithTheDigestsOfADevelopmentBuildIsRefusedWithARemedy` and `aLogWithTheDigestsOfAReleaseOpensWithoutAWitness`.

@@ -12,6 +12,9 @@ At level 2 the log takes that comparison to be null. An upgraded node holds such
 ## Fix
 **None; it is still a known issue.** Voters of 0.3.0 decide the same entries, so the rules of level 2 can't change. It ends with the upgrade.
 
+To hold back every comparison whose operands might be vertices would close this one form. But some corrections of level 3 depend on the data alone, so only holding back every guard by query would close them all.
+That would stop all such commits for the length of an upgrade, and a node of 0.3.0 would still let them in.
+
 ## Test
 `testing/known-issues/upgrade/level-two-guard-disagrees-with-read.js` shows it. It needs a build of 0.3.0.
 

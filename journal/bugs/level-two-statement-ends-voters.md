@@ -12,6 +12,8 @@ The budget of a Cypher write counts memory only from level 3.
 ## Fix
 **None; it is still a known issue.** A voter that refused the entry would differ from one of 0.3.0 that has the heap to apply it. It ends with the upgrade.
 
+The node that takes the commit can't tell either: the memory depends on the graph at the commit's place in the log, and a node of 0.3.0 passes it on unchecked.
+
 ## Test
 `testing/known-issues/upgrade/level-two-statement-ends-voters.js` shows it. It needs a build of 0.3.0.
 

@@ -23,7 +23,7 @@ public final class ReplayDiffersException extends IOException {
   ReplayDiffersException(long index) {
     super(
         ("log entry %d was written by a development build from before release 0.3.0, whose"
-                + " `unchanged` guards this release can't read, so acknowledged commits would be lost."
+                + " commits this release may decide otherwise, so acknowledged ones could be lost."
                 + " The data is intact: start the build that this voter ran before, take a backup"
                 + " with `abreast backup`, and restore that with this release")
             .formatted(index));

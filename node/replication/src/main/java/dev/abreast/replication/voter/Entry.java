@@ -1,5 +1,6 @@
 package dev.abreast.replication.voter;
 
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Stamp;
 import java.nio.ByteBuffer;
@@ -25,6 +26,18 @@ record Entry(Stamp stamp, List<byte[]> commits) {
     }
     long heapBytes = bytes.hasRemaining() ? bytes.getLong() : Stamp.NO_LIMIT;
     return new Entry(new Stamp(level, timeMillis, steadyMillis, limitBytes, heapBytes), commits);
+  }
+
+  /**
+   * Whether a development build wrote it, which decided level 2 by other rules. A leader of any
+   * release that knows the graph's limit also knows the heap.
+   */
+  boolean isUnreleased() {
+    boolean lacksHeap =
+        stamp.level() == FeatureLevel.TWO
+            && stamp.limitBytes() != Stamp.NO_LIMIT
+            && stamp.heapBytes() == Stamp.NO_LIMIT;
+    return commits.stream().anyMatch(commit -> lacksHeap || CommitFormat.isUnreleased(commit));
   }
 
   /** The bytes that these commits take in an entry. */

@@ -126,7 +126,7 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public boolean isUnreleased(ByteBuffer entry) {
-    return Entry.decode(entry).commits().stream().anyMatch(CommitFormat::isUnreleased);
+    return Entry.decode(entry).isUnreleased();
   }
 
   @Override
