@@ -11,10 +11,12 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpContentException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,20 @@ final class BodyAggregator extends HttpObjectAggregator {
   BodyAggregator(AccessCheck gate) {
     super(Limits.REQUEST_BYTES);
     this.gate = gate;
+  }
+
+  /** A part that must wait for the rest is copied, or it would keep all the room of its read. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    if (message instanceof HttpContent part && !(part instanceof LastHttpContent)) {
+      try {
+        super.channelRead(context, part.copy());
+      } finally {
+        part.release();
+      }
+    } else {
+      super.channelRead(context, message);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.abreast.server.port;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.util.ArrayDeque;
 
 /**
@@ -9,6 +10,13 @@ import java.util.ArrayDeque;
  * microseconds, so the same few stay in the processor's cache.
  */
 final class Buffers {
+  /**
+   * For all that clients' connections hold. The node's limits count buffers, so the allocator must
+   * take little more than those. Netty's default one keeps the room of each size of buffer apart,
+   * and so takes several times as much when the sizes change.
+   */
+  static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
   private static final int BYTES = 4 << 10;
   private static final int MOST_SPARE = 64;
 
@@ -17,7 +25,7 @@ final class Buffers {
   ByteBuf take(int leastBytes) {
     return leastBytes <= BYTES && !spare.isEmpty()
         ? spare.pop()
-        : ByteBufAllocator.DEFAULT.directBuffer(Math.max(BYTES, leastBytes));
+        : ALLOCATOR.directBuffer(Math.max(BYTES, leastBytes));
   }
 
   void giveBack(ByteBuf buffer) {
@@ -40,7 +48,7 @@ final class Buffers {
     if (length >= BYTES / 2) {
       return buffer;
     }
-    ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(buffer);
+    ByteBuf copy = ALLOCATOR.directBuffer(length).writeBytes(buffer);
     giveBack(buffer);
     return copy;
   }

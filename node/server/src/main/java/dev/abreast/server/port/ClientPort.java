@@ -90,6 +90,7 @@ public final class ClientPort implements AutoCloseable {
             .handler(
                 new Acceptor(
                     backend.traffic().counts.capacity() + SPARE_CONNECTIONS + ARRIVING_CONNECTIONS))
+            .childOption(ChannelOption.ALLOCATOR, Buffers.ALLOCATOR)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, ReadControl.shortReads())
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,

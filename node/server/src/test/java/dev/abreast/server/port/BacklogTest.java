@@ -122,6 +122,20 @@ class BacklogTest extends WithBackend {
   }
 
   @Test
+  void aBodyThatArrivesInShortReadsDoesNotKeepTheirBuffers() {
+    backlogs = new Backlogs(1 << 20);
+    EmbeddedChannel channel = http();
+    long before = memory.metric().usedDirectMemory();
+
+    for (int sent = 0; sent < 50_000; sent += 500) {
+      read(channel, longPost().substring(sent, sent + 500), 16 << 10);
+    }
+
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(memory.metric().usedDirectMemory() - before).isBetween(49_000L, 51_000L);
+  }
+
+  @Test
   void aLongRequestThatCannotWaitIsFreedWithItsRefusal() {
     backlogs = new Backlogs(1 << 20);
     beginnings.add(2 << 20);
