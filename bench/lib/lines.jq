@@ -14,7 +14,7 @@ def cells: .report as $r | {
   run, workload, build,
   fresh50: ($r.fresh_ms | timed(.p50)), fresh99: ($r.fresh_ms | timed(.p99)),
   ack50: ($r.ack_ms | timed(.p50)), ack99: ($r.ack_ms | timed(.p99)),
-  "commits/s": ($r.commits_per_s | brief),
+  "commits/s": (if ($r.seconds // 0) > 0 then ([$r.timeline[].commits] | add) / $r.seconds | brief else null end),
   "pushes/s": ($r.pushes_per_s | brief),
   hot: ($r.hot_ms | timed(.max)),
   untouched99: ($r.hot.untouched_fresh_ms | timed(.p99)),

@@ -63,7 +63,7 @@ public final class Dialer implements AutoCloseable {
   public Dialer(Target target, int threads, boolean followsHints) throws SSLException {
     this.target = target;
     this.followsHints = followsHints;
-    tls = target.tls();
+    tls = target.socketTls();
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());

@@ -45,7 +45,7 @@ public final class Probe {
     String problem = "";
     try (HttpClient http =
         HttpClient.newBuilder()
-            .sslContext(target.tls().context())
+            .sslContext(target.jdkTls())
             .version(HttpClient.Version.HTTP_1_1)
             .build()) {
       for (int round = 0; round < ROUNDS; round++) {

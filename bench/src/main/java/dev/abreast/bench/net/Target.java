@@ -1,11 +1,14 @@
 package dev.abreast.bench.net;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +34,22 @@ public record Target(List<URI> urls, @Nullable String token, @Nullable Path trus
     return new Target(List.of(url), null, null);
   }
 
-  JdkSslContext tls() throws SSLException {
-    return (JdkSslContext)
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(trusted == null ? null : trusted.toFile())
-            .build();
+  /** For the JDK's HTTP client. */
+  SSLContext jdkTls() throws SSLException {
+    return ((JdkSslContext) trusting().sslProvider(SslProvider.JDK).build()).context();
+  }
+
+  /** BoringSSL, where it is on the class path. Each console then makes a whole handshake. */
+  SslContext socketTls() throws SSLException {
+    SslContext tls = trusting().build();
+    if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
+      sessions.setSessionCacheEnabled(false);
+    }
+    return tls;
+  }
+
+  private SslContextBuilder trusting() {
+    return SslContextBuilder.forClient().trustManager(trusted == null ? null : trusted.toFile());
   }
 
   static boolean isSecure(URI url) {
