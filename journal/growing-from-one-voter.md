@@ -31,6 +31,8 @@ Only the last was built. The others were ruled out by reading the code.
 - **The voter is found by its open lock file**, so this works on a running 0.7.0. It is stopped only if its epoch is odd and it has a voter's files.
   The log is the proof, and is checked once the folder is locked.
 
+The command was killed at each of its 24 calls of `fsync` in turn, on a folder of 0.7.0. The new folder was never open before the old one was marked, and the next run always finished.
+
 A long stop forgets no retry outcome, since outcomes age by at most a second for each log entry.
 
 ## Downtime
