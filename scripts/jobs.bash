@@ -96,3 +96,4 @@ stop_jobs() {
   for pid in "${!name_of[@]}"; do kill -- "-$pid" 2>/dev/null || true; done
 }
 trap stop_jobs EXIT
+trap 'exit 130' INT
