@@ -9,7 +9,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.terms.ViewLimits;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The row being worked on, with all else that an expression can see. Steps hand a row on by leaving
  * it here, so a row costs no allocation until one of them has to keep it.
  */
-public class Frame implements GraphReader {
+public class Frame extends Registers implements GraphReader {
   private static final @Nullable Object[] NO_VALUES = {};
   private static final int CHARS_PER_UNIT = 32;
   private static final int DECODED_CHARS_PER_UNIT = 256;
@@ -32,7 +31,6 @@ public class Frame implements GraphReader {
   public static final int BYTES_PER_UNIT = 64;
 
   private static final int LEAST_SLICES = 16;
-  private static final int RENEWAL_WORK = 4096;
 
   /** A slice that has done less than this part of the most that it may needs no {@link Scratch}. */
   private static final int UNCLAIMED_SHARE = 64;
@@ -40,8 +38,6 @@ public class Frame implements GraphReader {
   private final @Nullable Object[] arguments;
   private final Snapshot graph;
   private final ViewLimits limits;
-  private @Nullable Object[] slots;
-  private long renewedAtWork;
   private long sliceStart;
 
   /** The count of work past which the slice's limit and its claim are looked at again. */
@@ -60,7 +56,7 @@ public class Frame implements GraphReader {
       Snapshot graph,
       long clockMillis,
       ViewLimits limits) {
-    this.slots = new Object[width];
+    super(width);
     this.arguments = arguments;
     this.graph = graph;
     this.clockMillis = clockMillis;
@@ -69,12 +65,13 @@ public class Frame implements GraphReader {
     beginSlice();
   }
 
-  public final @Nullable Object get(int slot) {
-    return slots[slot];
-  }
-
-  public final void set(int slot, @Nullable Object value) {
-    slots[slot] = value;
+  /** Counts the long values in these slots as work, before they are hashed, compared or kept. */
+  public final void chargeForSlots(int[] which) {
+    for (int slot : which) {
+      if (tag(slot) == Tag.OBJECT) {
+        chargeFor(object(slot));
+      }
+    }
   }
 
   /**
@@ -83,7 +80,7 @@ public class Frame implements GraphReader {
   public final @Nullable Object[] capture(int[] which) {
     @Nullable Object[] values = which.length == 0 ? NO_VALUES : new Object[which.length];
     for (int i = 0; i < which.length; i++) {
-      values[i] = chargeFor(slots[which[i]]);
+      values[i] = chargeFor(get(which[i]));
     }
     return values;
   }
@@ -91,14 +88,14 @@ public class Frame implements GraphReader {
   /** Puts back what {@link #capture} gave. */
   public final void restore(int[] which, @Nullable Object[] values) {
     for (int i = 0; i < which.length; i++) {
-      slots[which[i]] = values[i];
+      set(which[i], values[i]);
     }
   }
 
   /** Whether {@link #capture} would give these values. */
   public final boolean holds(int[] which, @Nullable Object[] values) {
     for (int i = 0; i < which.length; i++) {
-      if (!Objects.equals(slots[which[i]], values[i])) {
+      if (!Objects.equals(get(which[i]), values[i])) {
         return false;
       }
     }
@@ -109,7 +106,8 @@ public class Frame implements GraphReader {
   @SuppressWarnings("ReferenceEquality") // That is the point.
   public final boolean holdsTheVery(int[] which, @Nullable Object[] values) {
     for (int i = 0; i < which.length; i++) {
-      if (slots[which[i]] != values[i]) {
+      Object held = get(which[i]);
+      if (tag(which[i]) == Tag.OBJECT ? held != values[i] : !Objects.equals(held, values[i])) {
         return false;
       }
     }
@@ -153,11 +151,6 @@ public class Frame implements GraphReader {
 
   /** The advance could have stopped here. */
   public final void beginSlice() {
-    // Once a collection has made the array old, each store into it would cost a memory fence.
-    if (work - renewedAtWork > RENEWAL_WORK) {
-      slots = slots.clone();
-      renewedAtWork = work;
-    }
     sliceStart = work;
     checkedUpTo = Math.min(mostWork, work + mostWorkAtOnce(limits) / UNCLAIMED_SHARE);
   }
@@ -179,12 +172,12 @@ public class Frame implements GraphReader {
   }
 
   protected final void clearRow() {
-    Arrays.fill(slots, null);
+    clear(0, width());
   }
 
   /** An estimate of the heap that the row's values take. */
   public final long bytes() {
-    return Sizes.ofRow(slots);
+    return objectBytes();
   }
 
   /** Counts work, and ends the advance once there has been too much. */

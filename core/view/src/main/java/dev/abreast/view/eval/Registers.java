@@ -1,0 +1,211 @@
+package dev.abreast.view.eval;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbered slots, each with one value: a {@link Tag}, 64 bits and, only if the tag is {@link
+ * Tag#OBJECT}, a reference. A value has one form, so two are the same if their tags and bits are,
+ * and their references are equal. That tells 1 from 1.0, and 0.0 from -0.0.
+ */
+public class Registers {
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private byte[] tags;
+  private long[] bits;
+
+  /** A slot with another tag may still have the last object that it held. */
+  private @Nullable Object[] objects;
+
+  /** All hold null. */
+  public Registers(int width) {
+    tags = new byte[width];
+    bits = new long[width];
+    objects = new Object[width];
+  }
+
+  public final int width() {
+    return tags.length;
+  }
+
+  /** Adds slots that hold null, unless it has so many. */
+  public final void widenTo(int width) {
+    if (width > tags.length) {
+      tags = Arrays.copyOf(tags, width);
+      bits = Arrays.copyOf(bits, width);
+      objects = Arrays.copyOf(objects, width);
+    }
+  }
+
+  public final byte tag(int slot) {
+    return tags[slot];
+  }
+
+  public final long bits(int slot) {
+    return bits[slot];
+  }
+
+  /** Only for a slot whose tag is {@link Tag#OBJECT}. */
+  public final Object object(int slot) {
+    return requireNonNull(objects[slot]);
+  }
+
+  public final boolean isNull(int slot) {
+    return tags[slot] == Tag.NULL;
+  }
+
+  /** Only for a slot whose tag is {@link Tag#HANDLE}. */
+  public final int handle(int slot) {
+    return (int) bits[slot];
+  }
+
+  /** Only for a slot whose tag is {@link Tag#FLOAT}. */
+  public final double real(int slot) {
+    return Double.longBitsToDouble(bits[slot]);
+  }
+
+  /** Takes any tag but {@link Tag#OBJECT}. */
+  public final void setBits(int slot, byte tag, long value) {
+    tags[slot] = tag;
+    bits[slot] = value;
+  }
+
+  /** Takes only a value that has no other tag, such as one that {@link #object} gave. */
+  public final void setObject(int slot, Object value) {
+    setBits(slot, Tag.OBJECT, 0);
+    objects[slot] = value;
+  }
+
+  public final void setNull(int slot) {
+    setBits(slot, Tag.NULL, 0);
+  }
+
+  public final void setBoolean(int slot, boolean value) {
+    setBits(slot, Tag.BOOLEAN, value ? 1 : 0);
+  }
+
+  public final void setInteger(int slot, long value) {
+    setBits(slot, Tag.INTEGER, value);
+  }
+
+  public final void setFloat(int slot, double value) {
+    setBits(slot, Tag.FLOAT, Double.doubleToLongBits(value));
+  }
+
+  public final void setHandle(int slot, int value) {
+    setBits(slot, Tag.HANDLE, value);
+  }
+
+  /** Copies a value from other registers, or from these. */
+  public final void copy(int slot, Registers source, int sourceSlot) {
+    byte tag = source.tags[sourceSlot];
+    setBits(slot, tag, source.bits[sourceSlot]);
+    if (tag == Tag.OBJECT) {
+      objects[slot] = source.objects[sourceSlot];
+    }
+  }
+
+  /** The value as an object, which this may have to make. */
+  public final @Nullable Object get(int slot) {
+    byte tag = tags[slot];
+    return tag == Tag.OBJECT ? objects[slot] : box(tag, bits[slot]);
+  }
+
+  /** Takes any value. */
+  @SuppressWarnings("IfChainToSwitch") // A switch on types is a call that isn't always inlined.
+  public final void set(int slot, @Nullable Object value) {
+    if (value instanceof Long integer) {
+      setInteger(slot, integer);
+    } else if (value instanceof String text) {
+      setString(slot, text);
+    } else if (value instanceof Double real) {
+      setFloat(slot, real);
+    } else if (value instanceof Integer handle) {
+      setHandle(slot, handle);
+    } else if (value instanceof Boolean truth) {
+      setBoolean(slot, truth);
+    } else if (value == null) {
+      setNull(slot);
+    } else {
+      setObject(slot, value);
+    }
+  }
+
+  public final void setString(int slot, String text) {
+    long packed = ShortText.of(text);
+    if (packed == ShortText.NONE) {
+      setObject(slot, text);
+    } else {
+      setBits(slot, Tag.TEXT, packed);
+    }
+  }
+
+  /** The object for a value with any tag but {@link Tag#OBJECT}. */
+  public static @Nullable Object box(byte tag, long bits) {
+    return switch (tag) {
+      case Tag.INTEGER -> Long.valueOf(bits);
+      case Tag.FLOAT -> Double.valueOf(Double.longBitsToDouble(bits));
+      case Tag.HANDLE -> Integer.valueOf((int) bits);
+      case Tag.TEXT -> ShortText.toString(bits);
+      case Tag.BOOLEAN -> Boolean.valueOf(bits != 0);
+      default -> null;
+    };
+  }
+
+  /** Whether a slot holds the same value as one of other registers, or of these. */
+  public final boolean same(int slot, Registers other, int otherSlot) {
+    byte tag = tags[slot];
+    return tag == other.tags[otherSlot]
+        && bits[slot] == other.bits[otherSlot]
+        && (tag != Tag.OBJECT || object(slot).equals(other.objects[otherSlot]));
+  }
+
+  /** The hash of the row in these slots: {@link #fold} over each value's word, from 0. */
+  public final long hash(int[] slots) {
+    long hash = 0;
+    for (int slot : slots) {
+      hash = fold(hash, tags[slot] == Tag.OBJECT ? wordOf(object(slot)) : bits[slot]);
+    }
+    return hash;
+  }
+
+  /**
+   * Adds a value to a hash, all of whose bits are good.
+   *
+   * @param word the value's bits or, for an object, its {@link #wordOf}
+   */
+  public static long fold(long hash, long word) {
+    return HashCommon.murmurHash3(hash + word + GOLDEN_RATIO);
+  }
+
+  /** Hashes an object by content. A list's own hash is the same for all {@code [n << 32 | n]}. */
+  public static long wordOf(@Nullable Object value) {
+    if (value instanceof Long integer) {
+      return integer;
+    }
+    if (value instanceof String || !(value instanceof List<?> list)) {
+      return value == null ? 0 : value.hashCode();
+    }
+    long hash = 0;
+    for (Object element : list) {
+      hash = fold(hash, wordOf(element));
+    }
+    return hash;
+  }
+
+  /** Makes the slots in a range null, and lets go of their objects. */
+  public final void clear(int from, int to) {
+    Arrays.fill(tags, from, to, Tag.NULL);
+    Arrays.fill(bits, from, to, 0);
+    Arrays.fill(objects, from, to, null);
+  }
+
+  /** An estimate of the heap that its objects take. */
+  public final long objectBytes() {
+    return Sizes.ofRow(objects);
+  }
+}
