@@ -83,6 +83,11 @@ public final class Sizes {
     return LargeArrays.rounded(length);
   }
 
+  /** An array of so many references, without what they refer to. */
+  public static long ofReferences(long length) {
+    return HEADER + ofBytes(LargeArrays.REFERENCE_BYTES * length);
+  }
+
   /** A string's characters. One that is outside Latin-1 makes each of them take two bytes. */
   public static long ofChars(String text) {
     for (int i = 0; i < text.length(); i++) {

@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
@@ -125,6 +126,12 @@ public final class Run extends Frame {
 
   public void holdGrowth(RowColumn rows) {
     state.holdRounding(rows.takeRoundingGrowth());
+    hold(rows.takeGrowth());
+  }
+
+  /** Counts what a table has taken on or given up since the last call. */
+  public void holdGrowth(FlatTable rows) {
+    state.holdRounding(rows.takeSpareGrowth());
     hold(rows.takeGrowth());
   }
 
