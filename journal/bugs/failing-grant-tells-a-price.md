@@ -31,4 +31,6 @@ These were weighed and not built:
 
 ## Cost
 
-A mistake in such a condition shows as missing rows, and a `none` guard holds where it used to fail. That includes a filter that shares an `OR` or a loop with `$auth`.
+A mistake in such a condition shows as missing rows. That includes a filter that shares an `OR` or a loop with `$auth`.
+
+The first form of the fix let a `none` guard hold if its permission failed, so that a claim of the wrong type could have double-booked a driver. Such a guard now refuses whatever its filters say.

@@ -30,6 +30,9 @@ final class Run {
   /** The least error of the clause that is running. */
   private @Nullable QueryError least;
 
+  /** Whether a row was rejected only because a permission failed for it. */
+  boolean hasDoubtfulRow;
+
   Run(
       Program program,
       Map<String, @Nullable Object> parameters,
@@ -145,6 +148,7 @@ final class Run {
         }
       } catch (QueryError error) {
         if (test.rejectsOnFailure()) {
+          hasDoubtfulRow = true;
           return false;
         }
         pending = error.atStage(filter.stage()).least(pending);

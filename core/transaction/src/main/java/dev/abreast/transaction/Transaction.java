@@ -75,6 +75,10 @@ public final class Transaction {
     Run run = start(guard.query(), false);
     try {
       List<Row> rows = run.rows((_, unchanged) -> unchanged);
+      if (guard instanceof Guard.None && rows.isEmpty() && run.hasDoubtfulRow) {
+        // That row may be the very booking or ban that the guard looks for.
+        return "a condition on $auth fails for a row, so the query may have one, and must have none";
+      }
       return objection(guard, !rows.isEmpty(), () -> export(run, rows));
     } catch (QueryError error) {
       throw new AbreastException(error.failure());

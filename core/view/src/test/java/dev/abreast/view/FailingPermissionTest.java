@@ -79,6 +79,24 @@ final class FailingPermissionTest {
         .containsOnly(ErrorCode.QUERY_FAILED);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load) WHERE l.price > $least AND l.carrier IN $auth.sub",
+        "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub"
+      })
+  void aGuardThatWantsNoRowRefusesWhateverTheBound(String clauses) {
+    try (Graph graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN)) {
+      assertThat(graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE)))))
+          .isInstanceOf(Committed.class);
+      for (long least : List.of(0L, 9L)) {
+        Guard guard = new Guard.None(member(clauses + " RETURN l", least));
+        assertThat(summary(graph.apply(2000, new Commit(List.of(guard), List.of()))))
+            .isEqualTo(ErrorCode.GUARD_FAILED);
+      }
+    }
+  }
+
   private static Member member(String query, long least) {
     Map<String, @Nullable Object> params = new HashMap<>();
     params.put("kind", null);
