@@ -10,6 +10,8 @@ final class SlowClassesFirst implements ClassOrderer {
   private static final List<Class<?>> SLOWEST_LAST =
       List.of(
           CrowdTest.class,
+          GrowTest.class,
+          ReleasedClusterTest.class,
           BookingsTest.class,
           NodePageTest.class,
           SecurityTest.class,
