@@ -31,13 +31,27 @@ The bounds of `Forwarder`, `Batcher` and JRaft's log in memory were fixed, whate
 | the same, 512 MiB, five voters | none of 6 under ZGC, and 1 of 1 on two cores |
 
 These were tried for the last row and dropped: a separate bound for a node's own clients, a retry after a second, one large commit at a time, and a soft
-reference to the entry last read. With all four, one run in three still died. To try: free the graph's and the encoder's buffers after a large commit.
+reference to the entry last read. With all four, one run in three still died.
+
+In 0.8.0 the graph and the encoder give their buffers back after each large commit, and the graph makes two copies fewer. After two commits of 15 MB it had kept 117 MB
+of heap, and an encoder 40 MB. These runs have five voters and take 30 s each:
+
+| Flood | Runs that held |
+| --- | --- |
+| 10 writers of 15 MB, 512 MiB, where 0.7.0 died in its one run | 3 of 3 under G1, and 3 of 3 under ZGC |
+| the same, 384 MiB | 1 of 1 under each |
+| 20 writers of 16 MB, 384 MiB | 1 of 1 |
+| 20 writers of 8 MB, 256 MiB | 1 of 1 |
+| 20 writers of 10.5 MB, 256 MiB | 0 of 1 |
+
+So there is still no bound. The last heap held about twenty copies: those being decoded, arriving from other nodes, in the log, on their way to each follower and in a checkpoint.
+A cure must reserve all of those from one account before the leader reads a commit, which means that it must be able to make another node wait. That was not built.
 
 ## Test
 
-`VoterTest.aSmallLeaderLogsLargeCommitsInTurnAndRefusesThoseThatDoNotFit` and `FeedTest.aSmallHeapHoldsFewerBytesOfCommitsButOneOfAnySize` fail without the bounds.
+`VoterTest.aSmallLeaderLogsLargeCommitsInTurnAndRefusesThoseThatDoNotFit` and `FeedTest.aSmallHeapHoldsFewerBytesOfCommitsButOneOfAnySize` fail without the bounds. `LargeCommitTest` fails if the buffers are kept.
 `testing/known-issues/staying-up/flood-of-commits-kills-the-leader.js` shows what is left.
 
 ## Cost
 
-A node with under 2 GiB of heap answers `overloaded` sooner, and a small leader logs large commits one after the other. Speed was not measured.
+A node with under 2 GiB of heap answers `overloaded` sooner, and a small leader logs large commits one after the other. Each log entry with a value of over 1 MiB allocates its buffers anew. Speed was not measured.

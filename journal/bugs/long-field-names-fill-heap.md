@@ -24,4 +24,4 @@ Switching the table off selects Jackson's other parser, which reads characters a
 
 ## Cost
 
-None that could be measured. Decoding a commit of 234 bytes took 1.34 µs before and 1.38 µs after, at best of three runs each on a busy machine.
+About 4%. Decoding a commit of 234 bytes took 1.40 µs before and 1.45 µs after, at the median of six runs each, taken in turn on a busy machine. The worst runs took 1.51 and 2.26 µs.

@@ -30,4 +30,4 @@ The limits are still separate totals, and not one account. They come to about fo
 
 ## Cost
 
-One more copy of an HTTP body that is over 8 KiB or comes in several reads. Speed was not measured.
+One more copy of an HTTP body that is over 8 KiB or comes in several reads. Taking and freeing a buffer took 68 and 93 ns in two runs, against 29 and 45 ns with the adaptive allocator. No node was timed.

@@ -202,6 +202,7 @@ public final class CommitCodec {
     content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
     int bodyLength = content.length + changesLength;
     content.write(steps);
+    steps.release();
 
     writeHeader(commit);
     header.writeVarint(bodyLength);
@@ -212,6 +213,7 @@ public final class CommitCodec {
     }
     byte[] encoded = Arrays.copyOf(header.data, header.length + content.length);
     System.arraycopy(content.data, 0, encoded, header.length, content.length);
+    content.release();
     if (request != null) {
       return Envelope.needing(FeatureLevel.THREE, encoded);
     }

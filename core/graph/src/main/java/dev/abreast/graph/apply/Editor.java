@@ -61,6 +61,12 @@ final class Editor {
     members = new TreeEditor(store.parts);
   }
 
+  /** Gives back the room that long values took. */
+  void release() {
+    properties.release();
+    old.release();
+  }
+
   /**
    * Returns null if the changes applied, else why the data at {@code revision} refused them.
    *

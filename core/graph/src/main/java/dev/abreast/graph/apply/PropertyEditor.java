@@ -119,6 +119,12 @@ final class PropertyEditor {
     return mask;
   }
 
+  /** Gives back the room that long values took. */
+  void release() {
+    fromTree.release();
+    result.release();
+  }
+
   /** Drops all properties, and returns their mask. */
   long clear(Properties old) {
     keepsLabels = false;

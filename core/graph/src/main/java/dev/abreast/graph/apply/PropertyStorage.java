@@ -15,7 +15,6 @@ final class PropertyStorage {
   private final Cells parts;
   private final TreeEditor tree;
   private final Bytes field = new Bytes();
-  private final Properties replaced = new Properties();
 
   PropertyStorage(Cells parts) {
     this.parts = parts;
@@ -61,7 +60,7 @@ final class PropertyStorage {
     if (!leaf.holds(index, key)) {
       leaf.insert(index, key);
     }
-    int oldCell = leaf.properties(index, parts, Cells.NEWEST, replaced).cell();
+    int oldCell = leaf.propertyCell(index);
     leaf.setField(index, together(property, from, to, oldCell, MAX_BYTES_IN_LEAF));
     if (from == to) {
       leaf.remove(index, index + 1);

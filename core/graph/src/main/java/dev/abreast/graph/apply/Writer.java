@@ -31,9 +31,6 @@ public final class Writer {
   /** How many commits are opened, and their vertices fetched, at a time. */
   private static final int WINDOW = 64;
 
-  /** A larger buffer for blocks is not kept. */
-  private static final int KEPT_BLOCK_BYTES = 32 << 20;
-
   private static final Failure OVERTAKEN =
       new Failure(
           ErrorCode.UNAVAILABLE, "a later commit reached the leader first; nothing was applied");
@@ -135,20 +132,21 @@ public final class Writer {
     }
     editor.rewrites.beginEntry();
     stages.age(retries.ageMillis());
-    if (block.data.length > KEPT_BLOCK_BYTES) {
-      block.wrap(new byte[Block.HEADER_BYTES]);
-    }
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
     answerAll(commits, outcomes);
+    releaseBuffers();
     beforePublishing.run();
     if (revision == before.revision()) {
+      block.release();
       publish(before);
       return new Applied(outcomes, null);
     }
     Head after = new Head(revision, clockMillis, digest);
     publish(after);
-    return new Applied(outcomes, Block.seal(block.toArray(), store.level, before, after));
+    byte[] bytes = block.toArray();
+    block.release();
+    return new Applied(outcomes, Block.seal(bytes, store.level, before, after));
   }
 
   private void answerAll(List<byte[]> commits, List<Outcome> outcomes) {
@@ -220,6 +218,15 @@ public final class Writer {
     }
     publish(after);
     isInBlock = false;
+    releaseBuffers();
+  }
+
+  /** A large commit leaves several copies of itself, which no limit on the heap counts. */
+  private void releaseBuffers() {
+    editor.release();
+    for (EncodedCommit commit : window) {
+      commit.in.release();
+    }
   }
 
   /** Whether a replay has stopped part of the way, so that the cells hold no revision. */

@@ -149,6 +149,20 @@ public final class Properties {
     return (field & 1) == 0 ? (int) (field >>> 1) : parts.lengthOf((int) (field >>> 1));
   }
 
+  /** The cell of the field that {@code in} is about to read, or 0 if it has none. */
+  public static int cellOfField(Bytes in) {
+    long field = in.readVarlong();
+    return (field & 1) == 0 ? 0 : (int) (field >>> 1);
+  }
+
+  /** Ends a use, as {@link Bytes#release} does. */
+  public void release() {
+    spilled.release();
+    if (tree != null) {
+      tree.release();
+    }
+  }
+
   public @Nullable Object get(int number) {
     if (root != 0) {
       PropertyTree found = inTree(number, number);

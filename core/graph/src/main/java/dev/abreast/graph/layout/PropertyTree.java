@@ -26,6 +26,10 @@ final class PropertyTree {
     return this;
   }
 
+  void release() {
+    one.release();
+  }
+
   boolean next() {
     return walk.next();
   }

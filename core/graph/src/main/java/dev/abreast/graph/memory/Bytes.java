@@ -14,6 +14,7 @@ public final class Bytes {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MAX_VARINT_BYTES = 10;
+  private static final int MOST_KEPT_BYTES = 1 << 20;
 
   public byte[] data;
   public int length;
@@ -41,6 +42,13 @@ public final class Bytes {
     return this;
   }
 
+  /** Ends a use. If that has made the buffer large, it is emptied and gives the room back. */
+  public void release() {
+    if (data.length > MOST_KEPT_BYTES) {
+      wrap(new byte[0]);
+    }
+  }
+
   public Bytes seek(int offset) {
     at = offset;
     return this;
@@ -58,8 +66,11 @@ public final class Bytes {
   }
 
   private void reserve(int count) {
-    if (length + count > data.length) {
-      data = Arrays.copyOf(data, Math.max(length + count, data.length + (data.length >> 1)));
+    int needed = length + count;
+    if (needed > data.length) {
+      // A long value is often followed by a few bytes, which should not make it grow by half.
+      data =
+          Arrays.copyOf(data, Math.max(needed + (needed >> 6), data.length + (data.length >> 1)));
     }
   }
 

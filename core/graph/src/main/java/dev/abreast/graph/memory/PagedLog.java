@@ -52,6 +52,16 @@ public final class PagedLog {
     }
   }
 
+  /** The same for bytes that are in this log's memory. */
+  public void appendFrom(long address, int length) {
+    for (int done = 0; done < length; ) {
+      int count = Math.min(length - done, roomInPage(head));
+      memory.copy(address + done, headAddress(), count);
+      head += padded(count);
+      done += count;
+    }
+  }
+
   /**
    * Appends room for {@code length} bytes, {@linkplain #padded padded}, and returns its address. If
    * they would span pages, it appends nothing and returns 0.

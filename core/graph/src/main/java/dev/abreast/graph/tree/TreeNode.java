@@ -109,6 +109,11 @@ public final class TreeNode {
     return propertiesAt(valueAt(index), parts, position, out);
   }
 
+  /** The cell that holds an entry's properties, or 0 if it needs none. */
+  public int propertyCell(int index) {
+    return layout() == NARROW ? 0 : Properties.cellOfField(bytes.seek(valueAt(index)));
+  }
+
   Properties propertiesAt(int field, Cells parts, long position, Properties out) {
     return layout() == NARROW ? out.clear() : out.open(bytes.seek(field), parts, position);
   }

@@ -39,7 +39,6 @@ public final class UndoLog {
   private static final long NOT_MERGING = Long.MAX_VALUE;
 
   private final Memory memory;
-  private final Bytes straddling = new Bytes();
   private final PagedLog log;
   private final Horizon horizon;
   private final StepCopies stepCopies;
@@ -134,8 +133,7 @@ public final class UndoLog {
       log.append(previous);
       log.append(jump);
       log.append(details);
-      memory.read(address, length, straddling.clear());
-      log.append(straddling.data, 0, length);
+      log.appendFrom(address, length);
     }
     return entry;
   }
