@@ -66,9 +66,10 @@ class DifferingNodeTest extends NodesTestBase {
     start(voters.getFirst());
 
     Replication replica = start(address);
-    await(() -> replica.mustRestart().isDone() || replica.ready());
+    var mustRestart = replica.mustRestart();
+    await(() -> mustRestart.isDone() || replica.ready());
 
-    assertThat(replica.mustRestart().isDone()).isEqualTo(isPutBack);
+    assertThat(mustRestart.isDone()).isEqualTo(isPutBack);
     stop(address);
     start(address);
     awaitSameHistory();
