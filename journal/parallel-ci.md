@@ -29,8 +29,9 @@ so these times are upper bounds, and none is a fair comparison with the 38 minut
 | --- | ---: | ---: | ---: | ---: | --- |
 | 1, classes in any order | 75 to 105 | 14:47 | 872 | 3,608 | the type check, and two tests whose npm packages the trial's closed network lacked |
 | 2, slow classes first | 115 to 170 | 16:14 | 948 | 3,655 | a new test that read a voter's list before its next tick |
+| 3, the same design | 40 to 80 | 10:03 | 584 | 3,718 | a test that polled a new future each time, which had begun to complete later |
 
-All jobs of the second trial used about 11,500 s of CPU time, or six minutes of 32 cores. That leaves out processes whose parents were killed.
+All jobs of the second trial used 10,310 s of CPU time, or 5.4 minutes of 32 cores. That leaves out processes whose parents were killed.
 
 The old and the new way find the same tests: JUnit's dry run gives the same 18 counts under `mvn verify` and under `./test`.
 
