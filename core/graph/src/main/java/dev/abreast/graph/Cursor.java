@@ -81,6 +81,16 @@ public final class Cursor {
     return isOutgoing ? at.edgeProperty(walk, name, properties) : at.edgeProperty(edge(), name);
   }
 
+  /** The same, into a slot. */
+  public void readEdgeProperty(Name name, ValueSink sink, int slot) {
+    StoreSnapshot at = requireNonNull(snapshot);
+    if (isOutgoing) {
+      at.readEdgeProperty(walk, name, properties, sink, slot);
+    } else {
+      at.readEdgeProperty(edge(), name, sink, slot);
+    }
+  }
+
   /**
    * Says that the caller will read each {@link #vertex}, until the cursor is pointed again. They
    * are then fetched dozens at a time, so that their cache misses overlap.

@@ -103,6 +103,12 @@ public interface Snapshot {
   /** The same, but a text or a list is given as an empty one, and is not read. */
   @Nullable Object vertexOutline(int vertex, Name property);
 
+  /** As {@link #id}, into a slot. */
+  void readId(int vertex, ValueSink sink, int slot);
+
+  /** As {@link #vertexProperty}, into a slot. */
+  void readVertexProperty(int vertex, Name property, ValueSink sink, int slot);
+
   /** All properties, in order of name. */
   Map<String, Object> vertexProperties(int vertex);
 
@@ -122,6 +128,9 @@ public interface Snapshot {
   String key(long edge);
 
   @Nullable Object edgeProperty(long edge, Name property);
+
+  /** As {@link #edgeProperty}, into a slot. */
+  void readEdgeProperty(long edge, Name property, ValueSink sink, int slot);
 
   /** As {@link #vertexOutline}. */
   @Nullable Object edgeOutline(long edge, Name property);

@@ -1,5 +1,6 @@
 package dev.abreast.graph.layout;
 
+import dev.abreast.graph.ValueSink;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -185,6 +186,15 @@ public final class Properties {
       case Values.LIST -> List.of();
       default -> Values.read(tag, bytes);
     };
+  }
+
+  /** As {@link #get}, into a slot. */
+  public void read(int number, ValueSink sink, int slot) {
+    if (root != 0) {
+      sink.set(slot, get(number));
+    } else {
+      Values.read(seek(number), bytes, sink, slot);
+    }
   }
 
   /** Goes to a property's payload and returns its tag, or {@link Values#NULL} if there is none. */

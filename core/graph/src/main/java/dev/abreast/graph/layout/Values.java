@@ -1,5 +1,6 @@
 package dev.abreast.graph.layout;
 
+import dev.abreast.graph.ValueSink;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.CompoundType;
@@ -65,6 +66,20 @@ public final class Values {
       case COMPOUND -> CompoundType.fromParts(readList(in));
       default -> throw unknown(tag);
     };
+  }
+
+  /** The same for any tag, into a slot. */
+  public static void read(int tag, Bytes in, ValueSink sink, int slot) {
+    switch (tag) {
+      case NULL -> sink.set(slot, null);
+      case INTEGER -> sink.setInteger(slot, readInteger(in));
+      case DOUBLE -> sink.setFloat(slot, readDouble(in));
+      case STRING -> {
+        int from = in.skipSized();
+        sink.setUtf8(slot, in.data, from, in.at);
+      }
+      default -> sink.set(slot, read(tag, in));
+    }
   }
 
   private static List<Object> readList(Bytes in) {

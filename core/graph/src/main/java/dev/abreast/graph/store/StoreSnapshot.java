@@ -12,6 +12,7 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.ValueSink;
 import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
@@ -206,6 +207,23 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
+  public void readId(int vertex, ValueSink sink, int slot) {
+    Bytes identity = vertexIdentity(vertex);
+    identity.readVarint();
+    Values.read(identity.readByte(), identity, sink, slot);
+  }
+
+  @Override
+  public void readVertexProperty(int vertex, Name property, ValueSink sink, int slot) {
+    Names.Entry known = find(store.propertyNames, property);
+    if (known == null) {
+      sink.set(slot, null);
+    } else {
+      propertiesOfVertex(vertex).read(known.number, sink, slot);
+    }
+  }
+
+  @Override
   public @Nullable Object vertexOutline(int vertex, Name property) {
     Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : propertiesOfVertex(vertex).outline(known.number);
@@ -280,6 +298,16 @@ public final class StoreSnapshot implements Snapshot {
   public @Nullable Object edgeProperty(long edge, Name property) {
     Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : propertiesOfEdge(edge).get(known.number);
+  }
+
+  @Override
+  public void readEdgeProperty(long edge, Name property, ValueSink sink, int slot) {
+    Names.Entry known = find(store.propertyNames, property);
+    if (known == null) {
+      sink.set(slot, null);
+    } else {
+      propertiesOfEdge(edge).read(known.number, sink, slot);
+    }
   }
 
   @Override
@@ -366,6 +394,17 @@ public final class StoreSnapshot implements Snapshot {
   public @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
     Names.Entry known = find(store.propertyNames, property);
     return known == null ? null : walk.properties(store.parts, position, scratch).get(known.number);
+  }
+
+  /** The same, into a slot. */
+  public void readEdgeProperty(
+      TreeWalk walk, Name property, Properties scratch, ValueSink sink, int slot) {
+    Names.Entry known = find(store.propertyNames, property);
+    if (known == null) {
+      sink.set(slot, null);
+    } else {
+      walk.properties(store.parts, position, scratch).read(known.number, sink, slot);
+    }
   }
 
   public Entity read(int cell, Entity out) {

@@ -26,7 +26,7 @@ public final class Assignments implements Calculation {
     QueryError least = null;
     for (int i = 0; i < slots.length; i++) {
       try {
-        frame.set(slots[i], values[i].eval(frame));
+        Scalar.assign(values[i], frame, slots[i]);
       } catch (QueryError error) {
         least = error.atStage(stage).least(least);
       }

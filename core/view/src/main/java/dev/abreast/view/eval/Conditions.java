@@ -1,6 +1,5 @@
 package dev.abreast.view.eval;
 
-import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
 import java.util.BitSet;
 import java.util.List;
@@ -36,7 +35,7 @@ public final class Conditions implements Calculation {
     QueryError least = earlierMark == NO_MARK ? null : (QueryError) frame.get(earlierMark);
     for (Scalar test : tests) {
       try {
-        if (!Logic.accepts(test.eval(frame))) {
+        if (!Scalar.accepts(test, frame)) {
           return false;
         }
       } catch (QueryError error) {

@@ -35,9 +35,10 @@ public class Frame extends Registers implements GraphReader {
   /** A slice that has done less than this part of the most that it may needs no {@link Scratch}. */
   private static final int UNCLAIMED_SHARE = 64;
 
-  private final @Nullable Object[] arguments;
-  private final Snapshot graph;
-  private final ViewLimits limits;
+  private @Nullable Object[] arguments;
+  private Snapshot graph;
+  private long mostWorkAtOnce;
+  private int result;
   private long sliceStart;
 
   /** The count of work past which the slice's limit and its claim are looked at again. */
@@ -50,27 +51,59 @@ public class Frame extends Registers implements GraphReader {
   private long mostWork;
   private @Nullable Reads reads;
 
+  @SuppressWarnings("this-escape") // It calls only final methods.
   protected Frame(
       int width,
       @Nullable Object[] arguments,
       Snapshot graph,
       long clockMillis,
       ViewLimits limits) {
-    super(width);
+    super(width + 1);
+    open(width, arguments, graph, clockMillis, limits);
+  }
+
+  /** Gets a frame that is new or {@linkplain #close closed} ready for use. */
+  protected final void open(
+      int width,
+      @Nullable Object[] arguments,
+      Snapshot graph,
+      long clockMillis,
+      ViewLimits limits) {
+    widenTo(width + 1);
+    result = width;
     this.arguments = arguments;
     this.graph = graph;
     this.clockMillis = clockMillis;
-    this.limits = limits;
+    mostWorkAtOnce = mostWorkAtOnce(limits);
     mostWork = limits.work();
+    work = 0;
     beginSlice();
+  }
+
+  /** Lets go of the graph and of all values, so that it can wait for its next use. */
+  @SuppressWarnings("NullAway") // Nothing reads them before it is opened again.
+  protected final void close() {
+    clearRow();
+    arguments = null;
+    graph = null;
+    reads = null;
+  }
+
+  /** The slot after those of the row, in which an expression may leave its value. */
+  public final int result() {
+    return result;
   }
 
   /** Counts the long values in these slots as work, before they are hashed, compared or kept. */
   public final void chargeForSlots(int[] which) {
     for (int slot : which) {
-      if (tag(slot) == Tag.OBJECT) {
-        chargeFor(object(slot));
-      }
+      chargeForSlot(slot);
+    }
+  }
+
+  public final void chargeForSlot(int slot) {
+    if (tag(slot) == Tag.OBJECT) {
+      chargeFor(object(slot));
     }
   }
 
@@ -152,7 +185,7 @@ public class Frame extends Registers implements GraphReader {
   /** The advance could have stopped here. */
   public final void beginSlice() {
     sliceStart = work;
-    checkedUpTo = Math.min(mostWork, work + mostWorkAtOnce(limits) / UNCLAIMED_SHARE);
+    checkedUpTo = Math.min(mostWork, work + mostWorkAtOnce / UNCLAIMED_SHARE);
   }
 
   /** This thread claims room for large values there, until it calls {@link #leaveScratch}. */
@@ -172,7 +205,7 @@ public class Frame extends Registers implements GraphReader {
   }
 
   protected final void clearRow() {
-    clear(0, width());
+    clear(0, result + 1);
   }
 
   /** An estimate of the heap that the row's values take. */
@@ -198,7 +231,7 @@ public class Frame extends Registers implements GraphReader {
 
   /** Throws unless the count of work may come this far, and claims room for what that builds. */
   private void check(long total) {
-    long workLimit = Math.min(mostWork, sliceStart + mostWorkAtOnce(limits));
+    long workLimit = Math.min(mostWork, sliceStart + mostWorkAtOnce);
     if (total > workLimit) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
@@ -207,7 +240,7 @@ public class Frame extends Registers implements GraphReader {
                   + mostWork
                   + " steps; start it from an id or a selective property, or shorten its paths"
               : "one row takes more than "
-                  + mostWorkAtOnce(limits)
+                  + mostWorkAtOnce
                   + " steps; use shorter lists and strings, or UNWIND in place of a comprehension");
     }
     checkedUpTo = Math.min(workLimit, total + (total - sliceStart));

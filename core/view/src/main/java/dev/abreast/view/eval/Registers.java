@@ -2,7 +2,9 @@ package dev.abreast.view.eval;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.ValueSink;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Tag#OBJECT}, a reference. A value has one form, so two are the same if their tags and bits are,
  * and their references are equal. That tells 1 from 1.0, and 0.0 from -0.0.
  */
-public class Registers {
+public class Registers implements ValueSink {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private byte[] tags;
@@ -88,10 +90,12 @@ public class Registers {
     setBits(slot, Tag.BOOLEAN, value ? 1 : 0);
   }
 
+  @Override
   public final void setInteger(int slot, long value) {
     setBits(slot, Tag.INTEGER, value);
   }
 
+  @Override
   public final void setFloat(int slot, double value) {
     setBits(slot, Tag.FLOAT, Double.doubleToLongBits(value));
   }
@@ -115,7 +119,7 @@ public class Registers {
     return tag == Tag.OBJECT ? objects[slot] : box(tag, bits[slot]);
   }
 
-  /** Takes any value. */
+  @Override
   @SuppressWarnings("IfChainToSwitch") // A switch on types is a call that isn't always inlined.
   public final void set(int slot, @Nullable Object value) {
     if (value instanceof Long integer) {
@@ -139,6 +143,16 @@ public class Registers {
     long packed = ShortText.of(text);
     if (packed == ShortText.NONE) {
       setObject(slot, text);
+    } else {
+      setBits(slot, Tag.TEXT, packed);
+    }
+  }
+
+  @Override
+  public final void setUtf8(int slot, byte[] bytes, int from, int to) {
+    long packed = ShortText.of(bytes, from, to);
+    if (packed == ShortText.NONE) {
+      setObject(slot, new String(bytes, from, to - from, StandardCharsets.UTF_8));
     } else {
       setBits(slot, Tag.TEXT, packed);
     }

@@ -4,11 +4,9 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
-import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Quantifier;
-import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
@@ -22,11 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the scalar for each kind of expression, as {@code dev.abreast.cypher.ast.Expr} says. */
+/** Builds the expressions that work on objects: lists, maps, properties and functions. */
 public final class Scalars {
-  /** Integers nearer to 0 than this can be added or subtracted without overflow. */
-  private static final long SAFE = 1L << 62;
-
   /** The functions that cost the same however long their list is. */
   private static final Set<ScalarFunction> PEEKING =
       EnumSet.of(
@@ -53,53 +48,25 @@ public final class Scalars {
     };
   }
 
-  public static Scalar binary(BinaryOperator operator, Scalar left, Scalar right) {
-    if (operator == BinaryOperator.MATCHES) {
-      return frame -> {
-        Object text = left.eval(frame);
-        Object pattern = right.eval(frame);
-        if (text instanceof String a && pattern instanceof String b) {
-          Regex regex = Regex.of(b, frame::charge);
-          frame.charge(regex.workToMatch(a));
-          return regex.matches(a);
-        }
-        return operator.apply(text, pattern);
-      };
-    }
-    if (operator == BinaryOperator.IN) {
-      return frame -> {
-        Object wanted = paidFor(left, frame);
-        Object list = right.eval(frame);
-        return operator.apply(
-            wanted, list instanceof SearchableList ? list : frame.chargeFor(list));
-      };
-    }
+  static Scalar matches(Scalar left, Scalar right) {
     return frame -> {
-      Object a = Scalar.valueOf(left, frame);
-      Object b = Scalar.valueOf(right, frame);
-      Object quick = a instanceof Long x && b instanceof Long y ? ofIntegers(operator, x, y) : null;
-      return quick != null ? quick : operator.apply(frame.chargeFor(a), frame.chargeFor(b));
-    };
-  }
-
-  /** {@code =} (if {@code wanted}) or {@code <>} on the vertices or edges with these handles. */
-  public static Scalar sameHandle(int firstSlot, int secondSlot, boolean wanted) {
-    return frame -> {
-      Object first = frame.get(firstSlot);
-      Object second = frame.get(secondSlot);
-      return (first == null || second == null) ? null : (first.equals(second) == wanted);
-    };
-  }
-
-  /** True if any of these slots is, and else the value of the first. */
-  public static Scalar anyIsTrue(int[] slots) {
-    return frame -> {
-      for (int slot : slots) {
-        if (frame.get(slot) instanceof Boolean truth && truth) {
-          return true;
-        }
+      Object text = left.eval(frame);
+      Object pattern = right.eval(frame);
+      if (text instanceof String a && pattern instanceof String b) {
+        Regex regex = Regex.of(b, frame::charge);
+        frame.charge(regex.workToMatch(a));
+        return regex.matches(a);
       }
-      return frame.get(slots[0]);
+      return BinaryOperator.MATCHES.apply(text, pattern);
+    };
+  }
+
+  static Scalar in(Scalar left, Scalar right) {
+    return frame -> {
+      Object wanted = paidFor(left, frame);
+      Object list = right.eval(frame);
+      return BinaryOperator.IN.apply(
+          wanted, list instanceof SearchableList ? list : frame.chargeFor(list));
     };
   }
 
@@ -117,62 +84,8 @@ public final class Scalars {
     };
   }
 
-  /** AND if {@code decisive} is false, OR if it is true. */
-  public static Scalar junction(boolean decisive, Scalar[] operands) {
-    return frame -> {
-      QueryError first = null;
-      Boolean result = !decisive;
-      for (Scalar operand : operands) {
-        try {
-          Boolean truth = Logic.truth(operand.eval(frame));
-          if (truth == null) {
-            result = null;
-          } else if (truth == decisive) {
-            return truth;
-          }
-        } catch (QueryError error) {
-          first = first == null ? error : first;
-        }
-      }
-      if (first != null) {
-        throw first;
-      }
-      return result;
-    };
-  }
-
   public static Scalar tentative(Scalar test, Scalar fallback) {
     return frame -> Logic.tentative(() -> test.eval(frame), () -> fallback.eval(frame));
-  }
-
-  public static Scalar coalesce(Scalar[] operands) {
-    return frame -> {
-      for (Scalar operand : operands) {
-        Object value = operand.eval(frame);
-        if (value != null) {
-          return value;
-        }
-      }
-      return null;
-    };
-  }
-
-  /**
-   * CASE.
-   *
-   * @param parts the subject if there is one, each test followed by its result, then the default
-   */
-  public static Scalar choice(boolean hasSubject, Scalar[] parts) {
-    return frame -> {
-      Object subject = hasSubject ? parts[0].eval(frame) : null;
-      for (int i = hasSubject ? 1 : 0; i + 1 < parts.length; i += 2) {
-        Object test = paidFor(parts[i], frame);
-        if (Logic.accepts(hasSubject ? Equality.equal(subject, test) : test)) {
-          return parts[i + 1].eval(frame);
-        }
-      }
-      return parts[parts.length - 1].eval(frame);
-    };
   }
 
   public static Scalar list(Scalar[] elements) {
@@ -200,7 +113,7 @@ public final class Scalars {
       long checkedBytes = Bounds.CHARS;
       for (Object value : values) {
         frame.set(element, value);
-        if (Logic.accepts(filter.eval(frame))) {
+        if (Scalar.accepts(filter, frame)) {
           results.add(paidFor(result, frame));
           bytes += Sizes.of(results.getLast());
         }
@@ -247,32 +160,6 @@ public final class Scalars {
         result = step.eval(frame);
       }
       return result;
-    };
-  }
-
-  /** The value of a subquery, which an earlier step left in a slot, or its error. */
-  public static Scalar outcome(int slot) {
-    return frame -> {
-      if (frame.get(slot) instanceof QueryError error) {
-        throw error;
-      }
-      return frame.get(slot);
-    };
-  }
-
-  /** A short cut for what most conditions and rankings compute, or null where there is none. */
-  private static @Nullable Object ofIntegers(BinaryOperator operator, long a, long b) {
-    boolean fits = Math.max(a, b) < SAFE && Math.min(a, b) > -SAFE;
-    return switch (operator) {
-      case EQUAL -> a == b;
-      case NOT_EQUAL -> a != b;
-      case LESS -> a < b;
-      case LESS_OR_EQUAL -> a <= b;
-      case GREATER -> a > b;
-      case GREATER_OR_EQUAL -> a >= b;
-      case ADD -> fits ? Long.valueOf(a + b) : null;
-      case SUBTRACT -> fits ? Long.valueOf(a - b) : null;
-      default -> null;
     };
   }
 

@@ -31,6 +31,21 @@ public final class ShortText {
     return bits;
   }
 
+  /** The same for a string in UTF-8 or Latin-1. */
+  public static long of(byte[] bytes, int from, int to) {
+    if (to - from > Long.BYTES) {
+      return NONE;
+    }
+    long bits = 0;
+    for (int at = from; at < to; at++) {
+      if (bytes[at] <= 0) {
+        return NONE;
+      }
+      bits |= (long) bytes[at] << shiftOf(at - from);
+    }
+    return bits;
+  }
+
   public static int length(long bits) {
     return Long.BYTES - Long.numberOfTrailingZeros(bits) / Byte.SIZE;
   }

@@ -1,7 +1,5 @@
 package dev.abreast.view.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
@@ -18,23 +16,31 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One advance of one view: all that is needed only while it lasts. */
+/**
+ * One advance of one view: all that is needed only while it lasts. A thread uses the same one again
+ * and again, so nothing that outlasts the advance may keep it. A view that pauses takes it along.
+ */
 public final class Run extends Frame {
-  public final ViewState state;
+  private static final ThreadLocal<@Nullable Run[]> IDLE =
+      ThreadLocal.withInitial(() -> new Run[1]);
+
+  public ViewState state;
 
   /** The revision that the operators' state is true of when the advance begins. */
-  public final Snapshot before;
+  public Snapshot before;
 
-  public final PendingChanges touches;
+  public PendingChanges touches;
 
   /** Shared parts at the new revision: all that the last advance asked for. */
-  public final Map<ViewKey, ? extends Output> parts;
+  public Map<ViewKey, ? extends Output> parts;
 
   /** Null for a one-off read, which keeps no state for later. */
-  public final @Nullable Watches watches;
+  public @Nullable Watches watches;
 
-  /** By the index of their operators. Null for those that have had nothing to do. */
-  public final @Nullable Task[] tasks;
+  /**
+   * By the index of their operators. Null for those that have had nothing to do, and past the last.
+   */
+  public @Nullable Task[] tasks = {};
 
   /** Whether the state began empty, so that no row goes and every row that comes is true. */
   public boolean fromScratch;
@@ -56,27 +62,72 @@ public final class Run extends Frame {
   public List<IndexDefinition> missedIndexes = List.of();
 
   private @Nullable Map<IndexDefinition, StandIn> tables;
+  private final Pool<RowQueue> queues = new Pool<>(RowQueue::new, RowQueue::close);
 
   /** What takes the place of a missing index until the advance ends. */
   public interface StandIn {
     void release(Run run);
   }
 
-  public Run(
+  @SuppressWarnings("NullAway.Init") // Only begin() makes one, and sets the rest.
+  private Run(ViewState state, Snapshot after) {
+    super(0, state.arguments, after, 0, state.setting.limits());
+  }
+
+  /** This thread's run, or a new one if that is in use. */
+  public static Run begin(
       ViewState state,
       Snapshot before,
       Snapshot after,
       long clockMillis,
       PendingChanges touches,
       Map<ViewKey, ? extends Output> parts) {
-    super(state.width, state.arguments, after, clockMillis, state.setting.limits());
-    this.state = state;
-    this.before = before;
+    @Nullable Run[] idle = IDLE.get();
+    Run run = idle[0] == null ? new Run(state, after) : idle[0];
+    idle[0] = null;
+    run.open(state.width, state.arguments, after, clockMillis, state.setting.limits());
+    run.state = state;
+    run.before = before;
+    run.touches = touches;
+    run.parts = parts;
+    run.watches = state.watches;
+    if (run.tasks.length < state.steps.length) {
+      run.tasks = new Task[state.steps.length];
+    }
+    return run;
+  }
 
-    this.touches = touches;
-    this.parts = parts;
-    this.watches = state.watches;
-    this.tasks = new Task[state.steps.length];
+  /** The advance has come to its end, and the thread may use this for another. */
+  @SuppressWarnings("NullAway") // Nothing reads them before it begins again.
+  public void end() {
+    dropTasks();
+    close();
+    state = null;
+    before = null;
+    touches = null;
+    parts = null;
+    watches = null;
+    fromScratch = false;
+    mustStartOver = false;
+    hasLeapt = false;
+    surprise = null;
+    excusedWork = 0;
+    sparedTests = null;
+    missedIndexes = List.of();
+    IDLE.get()[0] = this;
+  }
+
+  /** Forgets all tasks, and takes back what it lent them. */
+  public void dropTasks() {
+    Arrays.fill(tasks, 0, state.steps.length, null);
+    queues.takeBack();
+  }
+
+  /** An empty queue for rows of so many values, which a task may keep. */
+  public RowQueue newQueue(int values) {
+    RowQueue queue = queues.lend();
+    queue.open(values);
+    return queue;
   }
 
   /** The count of work at which a slice that begins now should end. */
@@ -120,7 +171,7 @@ public final class Run extends Frame {
   /** Lets go of what it has built, which nothing counts once it has failed. */
   public void abandon() {
     clearRow();
-    Arrays.fill(tasks, null);
+    dropTasks();
     tables = null;
   }
 
@@ -151,6 +202,6 @@ public final class Run extends Frame {
 
   /** The number of the scope that is in a slot. */
   public int scope(int slot) {
-    return (Integer) requireNonNull(get(slot));
+    return handle(slot);
   }
 }

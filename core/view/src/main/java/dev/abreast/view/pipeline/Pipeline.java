@@ -23,7 +23,6 @@ import dev.abreast.view.operator.sort.Sort;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +96,7 @@ public final class Pipeline extends ViewState {
             && clockMillis >= lastClockMillis;
     lastClockMillis = clockMillis;
     work = work();
-    Run next = new Run(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
+    Run next = Run.begin(this, exact ? requireNonNull(from) : to, to, clockMillis, touches, parts);
     run = next;
     if (cutoff != null) {
       cutoff.begin(next);
@@ -322,7 +321,7 @@ public final class Pipeline extends ViewState {
       return true;
     }
     Task firstUnflushed = null;
-    for (int i = current.tasks.length - 1; i >= 0; i--) {
+    for (int i = plan.stateful.length - 1; i >= 0; i--) {
       Task task = current.tasks[i];
       if (task != null && task.busy) {
         task.work(current);
@@ -350,7 +349,7 @@ public final class Pipeline extends ViewState {
     if (cutoff != null) {
       cutoff.reset(current);
     }
-    Arrays.fill(current.tasks, null);
+    current.dropTasks();
     startOperators(current);
     plan.start.accept(current, 1);
   }
@@ -362,7 +361,8 @@ public final class Pipeline extends ViewState {
           ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
     }
     current.dropTables();
-    for (Task task : current.tasks) {
+    for (int i = 0; i < plan.stateful.length; i++) {
+      Task task = current.tasks[i];
       if (task != null) {
         task.end(current);
       }
@@ -374,6 +374,7 @@ public final class Pipeline extends ViewState {
         current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
     work += current.work();
     run = null;
+    current.end();
     isBurdened = false;
     isRunning |= isWhole();
     rowBytes = 0;

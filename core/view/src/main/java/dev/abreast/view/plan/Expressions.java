@@ -13,8 +13,11 @@ import dev.abreast.graph.OtherLabels;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.EdgeRef;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.eval.Routine;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.eval.Tag;
 import dev.abreast.view.eval.Threshold;
 import dev.abreast.view.eval.Timeline;
 import dev.abreast.view.eval.VertexRef;
@@ -80,8 +83,9 @@ final class Expressions {
       case Expr.And _ -> junction(expr, false);
       case Expr.Or _ -> junction(expr, true);
       case Expr.Tentative _ -> over(expr, parts -> Scalars.tentative(parts[0], parts[1]));
-      case Expr.Coalesce _ -> over(expr, Scalars::coalesce);
-      case Expr.Case choice -> over(expr, parts -> Scalars.choice(choice.subject() != null, parts));
+      case Expr.Coalesce _ -> over(expr, Routines::coalesce);
+      case Expr.Case choice ->
+          over(expr, parts -> Routines.choice(choice.subject() != null, parts));
       case Expr.ListOf _ -> over(expr, Scalars::list);
       case Expr.MapOf map -> over(expr, values -> Scalars.map(map.keys(), values));
       case Expr.Comprehension comprehension -> comprehension(comprehension);
@@ -104,13 +108,20 @@ final class Expressions {
     if (flow.binding(variable) instanceof Binding.Found found) {
       return found.kind() == kind ? Code.ofSlot(found.handle()) : Code.pure(_ -> null);
     }
-    Code value = Code.ofSlot(slot(variable));
-    Scalar scalar = value.scalar();
-    return Code.over(
-        kind == Kind.VERTEX
-            ? frame -> scalar.eval(frame) instanceof VertexRef ref ? ref.vertex() : null
-            : frame -> scalar.eval(frame) instanceof EdgeRef ref ? ref.edge() : null,
-        value);
+    int slot = slot(variable);
+    Routine handle =
+        frame -> {
+          Object value = frame.tag(slot) == Tag.OBJECT ? frame.object(slot) : null;
+          if (kind == Kind.VERTEX && value instanceof VertexRef ref) {
+            frame.setHandle(frame.result(), ref.vertex());
+          } else if (kind != Kind.VERTEX && value instanceof EdgeRef ref) {
+            frame.setInteger(frame.result(), ref.edge());
+          } else {
+            frame.setNull(frame.result());
+          }
+          return frame.result();
+        };
+    return Code.pure(handle, slot);
   }
 
   /** The slot of a variable's value. One that moves with the clock is put in a slot here. */
@@ -135,7 +146,7 @@ final class Expressions {
             .derive(expr, code, Derivations.parameters(expr, flow), found.flow()::newSlot);
     Typed value =
         code.canFail()
-            ? new Typed(Code.pure(Scalars.outcome(slot), slot).failingIf(true), Kind.PLAIN)
+            ? new Typed(Code.pure(Routines.outcome(slot), slot).failingIf(true), Kind.PLAIN)
             : Typed.inSlot(slot, Kind.PLAIN);
     if (!flow.isWithin(found.flow()) || found.step().keepsUnmatched()) {
       int presence = found.presence();
@@ -143,7 +154,7 @@ final class Expressions {
       Scalar ofNull = compile(expr).scalar();
       flow.bind(subject, found);
       Scalar ofFound = value.scalar();
-      Scalar either = frame -> (frame.get(presence) == null ? ofNull : ofFound).eval(frame);
+      Scalar either = Routines.ifNull(presence, ofNull, ofFound);
       value = new Typed(Code.over(either, value.code(), Code.ofSlot(presence)), Kind.PLAIN);
     }
     flow.isDeriving = false;
@@ -168,8 +179,7 @@ final class Expressions {
     return switch (flow.binding(variable)) {
       case Binding.Stored stored -> Typed.inSlot(stored.slot(), stored.kind());
       case Binding.Found found -> Typed.inSlot(found.value(), found.kind());
-      case Binding.Local(int slot, Kind kind) ->
-          new Typed(Code.pure(frame -> frame.get(slot)), kind);
+      case Binding.Local(int slot, Kind kind) -> new Typed(Code.pure(new Scalar.Slot(slot)), kind);
       case Binding.Moving(Expr value) -> compile(value);
     };
   }
@@ -235,7 +245,7 @@ final class Expressions {
                   carriers.stream()
                       .mapToInt(each -> found.property(OtherLabels.property(each, label))))
               .toArray();
-      return new Typed(Code.pure(Scalars.anyIsTrue(slots), slots), Kind.PLAIN);
+      return new Typed(Code.pure(Routines.anyIsTrue(slots), slots), Kind.PLAIN);
     }
     Typed typed =
         over(
@@ -258,8 +268,7 @@ final class Expressions {
     boolean isSafe =
         testsNull || (operator == UnaryOperator.NOT && Syntax.isBoolean(unary.operand()));
     return new Typed(
-        Code.over(frame -> operator.apply(scalar.eval(frame)), operand).failingIf(!isSafe),
-        Kind.PLAIN);
+        Code.over(Routines.unary(operator, scalar), operand).failingIf(!isSafe), Kind.PLAIN);
   }
 
   private Typed binary(Expr.Binary binary) {
@@ -280,7 +289,7 @@ final class Expressions {
       int a = first.handle();
       int b = second.handle();
       boolean wanted = operator == BinaryOperator.EQUAL;
-      return new Typed(Code.pure(Scalars.sameHandle(a, b, wanted), a, b), Kind.PLAIN);
+      return new Typed(Code.pure(Routines.sameHandle(a, b, wanted), a, b), Kind.PLAIN);
     }
     Typed left = compile(binary.left());
     if (operator == BinaryOperator.IN
@@ -292,7 +301,7 @@ final class Expressions {
     Typed right = compile(binary.right());
     Code code =
         Code.over(
-            Scalars.binary(operator, left.scalar(), right.scalar()), left.code(), right.code());
+            Routines.binary(operator, left.scalar(), right.scalar()), left.code(), right.code());
     boolean joins = operator == BinaryOperator.ADD || operator == BinaryOperator.CONCATENATE;
     return new Typed(
         code.failingIf(operator.canFail()), joins ? kindOf(List.of(left, right)) : Kind.PLAIN);
@@ -302,7 +311,7 @@ final class Expressions {
   private Typed junction(Expr expr, boolean decisive) {
     Code[] parts = expr.children().stream().map(this::test).toArray(Code[]::new);
     Scalar scalar =
-        Scalars.junction(decisive, Arrays.stream(parts).map(Code::scalar).toArray(Scalar[]::new));
+        Routines.junction(decisive, Arrays.stream(parts).map(Code::scalar).toArray(Scalar[]::new));
     boolean areBooleans = expr.children().stream().allMatch(Syntax::isBoolean);
     return new Typed(Code.over(scalar, parts).failingIf(!areBooleans), Kind.PLAIN);
   }

@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.operator.walk.Condition;
@@ -214,7 +215,7 @@ final class Filters {
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
   void raise() {
     if (canFail()) {
-      flow.store(stage, Code.pure(Scalars.outcome(mark), mark).failingIf(true));
+      flow.store(stage, Code.pure(Routines.outcome(mark), mark).failingIf(true));
     }
   }
 

@@ -1,8 +1,14 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.EdgeRef;
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.Routine;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.eval.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,31 +20,41 @@ final class Handles {
   private Handles() {}
 
   static Code isPresent(Code handle) {
-    return Code.over(frame -> handle.scalar().eval(frame) != null, handle);
+    return Code.over(Routines.unary(UnaryOperator.IS_NOT_NULL, handle.scalar()), handle);
   }
 
   static Code areSame(Code first, Code second) {
-    return Code.over(
-        frame ->
-            first.scalar().eval(frame) instanceof Number handle
-                && handle.equals(second.scalar().eval(frame)),
-        first,
-        second);
+    Routine test =
+        frame -> {
+          int one = Scalar.slotOf(first.scalar(), frame);
+          byte tag = frame.tag(one);
+          long bits = frame.bits(one);
+          boolean isHandle = tag == Tag.HANDLE || tag == Tag.INTEGER;
+          return Routines.result(
+              frame, isHandle && holds(frame, Scalar.slotOf(second.scalar(), frame), tag, bits));
+        };
+    return Code.over(test, first, second);
   }
 
   /** Whether a handle is not {@code others}, which is one handle or a list of them. */
   static Code isNotAmong(Code handle, Code others) {
-    Scalar one = handle.scalar();
-    Scalar rest = others.scalar();
-    return Code.over(
+    Routine test =
         frame -> {
-          Object taken = rest.eval(frame);
-          return !(taken instanceof Number) && taken instanceof List<?> list
-              ? !list.contains(one.eval(frame))
-              : !Objects.equals(taken, one.eval(frame));
-        },
-        handle,
-        others);
+          int one = Scalar.slotOf(handle.scalar(), frame);
+          byte tag = frame.tag(one);
+          long bits = frame.bits(one);
+          int rest = Scalar.slotOf(others.scalar(), frame);
+          boolean isTaken =
+              (frame.tag(rest) == Tag.OBJECT && frame.object(rest) instanceof List<?> list)
+                  ? list.contains(Registers.box(tag, bits))
+                  : holds(frame, rest, tag, bits);
+          return Routines.result(frame, !isTaken);
+        };
+    return Code.over(test, handle, others);
+  }
+
+  private static boolean holds(Frame frame, int slot, byte tag, long bits) {
+    return frame.tag(slot) == tag && frame.bits(slot) == bits;
   }
 
   /** A list with the value of a slot added at its end, or at its start. */

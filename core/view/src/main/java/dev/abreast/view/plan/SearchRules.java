@@ -12,8 +12,8 @@ import dev.abreast.cypher.check.Reachability;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.eval.Scalar;
-import dev.abreast.view.eval.Scalars;
 import dev.abreast.view.operator.search.NegativeTerms;
 import dev.abreast.view.operator.search.SearchStep;
 import dev.abreast.view.operator.search.StepFormula;
@@ -93,7 +93,7 @@ public final class SearchRules {
 
   /** A condition that fails with the error of a step's path, and is true if that has none. */
   static Code hasNoError(SearchStep step) {
-    Scalar error = Scalars.outcome(step.slots.error());
+    Scalar error = Routines.outcome(step.slots.error());
     return Code.pure(frame -> error.eval(frame) == null, step.slots.error()).failingIf(true);
   }
 

@@ -7,7 +7,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.view.eval.Code;
-import dev.abreast.view.eval.Scalars;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.nested.ForkStep;
 import dev.abreast.view.operator.nested.JoinStep;
@@ -95,7 +95,7 @@ final class Subqueries {
     }
     boolean canFail = inner.canFail || subquery instanceof Expr.Collect;
     return new Typed(
-        Code.pure(Scalars.outcome(slot), slot).failingIf(canFail), kind(subquery, inner));
+        Code.pure(Routines.outcome(slot), slot).failingIf(canFail), kind(subquery, inner));
   }
 
   private static JoinStep open(Block body, String text, Flow flow, Flow inner) {

@@ -1,13 +1,14 @@
 package dev.abreast.view.operator.calculate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.operator.Waiting;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,34 +52,35 @@ public final class UnwindStep extends StatefulStep {
   }
 
   private final class Unwind extends Task {
-    private final ArrayDeque<Waiting> queue = new ArrayDeque<>(0);
+    private @Nullable RowQueue queue;
     private @Nullable List<?> elements;
     private int next;
 
     @Override
     public void accept(Run run, long weight) {
-      queue.add(new Waiting(run, input, weight));
+      queue = queue == null ? run.newQueue(input.length) : queue;
+      queue.add(run, input, weight);
       busy = true;
     }
 
     @Override
     public void work(Run run) {
-      Waiting row = queue.getFirst();
-      run.restore(input, row.values);
+      RowQueue rows = requireNonNull(queue);
+      rows.load(0, run, input);
       List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
       for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {
         run.charge(1);
         run.set(element, values.get(next));
         if (position != NO_POSITION) {
-          run.set(position, (long) next);
+          run.setInteger(position, next);
         }
-        emit(run, row.weight);
+        emit(run, rows.weight(0));
       }
       elements = next < values.size() ? values : null;
       if (elements == null) {
         next = 0;
-        queue.removeFirst().leave(run);
-        busy = !queue.isEmpty();
+        rows.removeFirst(run);
+        busy = !rows.isEmpty();
       }
     }
   }
