@@ -1,14 +1,14 @@
 package dev.abreast.bench.cliffs;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.live.ClusterLink;
-import dev.abreast.live.Console;
-import dev.abreast.live.Host;
-import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.LiveStats;
-import dev.abreast.live.Outlet;
+import dev.abreast.live.console.Console;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.console.Outlet;
+import dev.abreast.live.terms.ClusterLink;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Failure;

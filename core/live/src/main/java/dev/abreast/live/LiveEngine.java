@@ -3,12 +3,20 @@ package dev.abreast.live;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.Account;
-import dev.abreast.live.console.Arrears;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.console.Services;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Arrears;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Reads;
 import dev.abreast.live.read.Waits;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.ClusterLink;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.LiveStats;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.live.upkeep.Coordinator;
-import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.plan.Plans;
@@ -17,35 +25,32 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A node's live queries and reads. Any thread may call any method, and none blocks. */
 public final class LiveEngine {
   /** How often {@link #onTimer} must be called. */
-  public static final long TIMER_MILLIS = 100;
-
-  private static final long STALLED_MILLIS = 1000;
+  public static final long TIMER_MILLIS = Host.TIMER_MILLIS;
 
   public final Context context;
-  public final Coordinator coordinator;
+  private final Coordinator coordinator;
   public final Reads reads;
-  public final Arrears arrears;
+  private final Services services;
   private final List<Lane> lanes = new CopyOnWriteArrayList<>();
-  private volatile LongConsumer delayObserver = _ -> {};
 
   public LiveEngine(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
     context = new Context(graph, options, host, cluster);
     var waits = new Waits(context);
     var indexes = new IndexBuilder(context);
-    arrears = new Arrears(context);
+    var arrears = new Arrears(context);
     coordinator =
         new Coordinator(context, waits, indexes, arrears, () -> lanes.forEach(Lane::askForArrears));
     reads = new Reads(context, waits, indexes);
+    services = new Services(context, coordinator, reads, arrears);
   }
 
   /** Makes the lane of one socket thread, whose executor must queue tasks and run them in order. */
   public Lane lane(Executor thread) {
-    var lane = new Lane(this, thread);
+    var lane = new Lane(services, thread);
     lanes.add(lane);
     return lane;
   }
@@ -103,30 +108,11 @@ public final class LiveEngine {
    * applying the oldest revision in a push until its writing that push.
    */
   public void observePushDelay(LongConsumer observer) {
-    delayObserver = observer;
-  }
-
-  void observeDelay(long millis) {
-    delayObserver.accept(millis);
+    services.delayObserver = observer;
   }
 
   /** How far the whole node is behind the cluster. */
   public long lagMillis() {
-    return Math.max(context.cluster.lagMillis(), coordinator.stalledMillis());
-  }
-
-  @Nullable Failure reasonToRefuseGroups(Account client) {
-    int groups = context.counters.groups.get();
-    if (context.isCutOff()) {
-      return Refusals.unavailable();
-    } else if (groups >= context.options.maxGroups()) {
-      return Refusals.overloaded("this node serves its limit of " + groups + " groups");
-    } else if (context.memory.isFull()) {
-      return Refusals.outOfMemory();
-    } else if (coordinator.stalledMillis() > STALLED_MILLIS
-        || context.counters.groupsBehind.areTooManyFor(client, groups)) {
-      return Refusals.overloaded("this node cannot keep the groups that it has fresh");
-    }
-    return null;
+    return services.lagMillis();
   }
 }

@@ -9,8 +9,8 @@
  *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the many views of a
  *       large batch (at a low priority if they are thousands), the slow lane first evaluations and
  *       views that passed their budget. The coordinator never waits for either.
- *   <li>Each {@link dev.abreast.live.Lane} serves the consoles of one socket thread. It holds their
- *       cursors, and turns the newest cut of a group into a snapshot or a delta.
+ *   <li>Each {@link dev.abreast.live.console.Lane} serves the consoles of one socket thread. It
+ *       holds their cursors, and turns the newest cut of a group into a snapshot or a delta.
  * </ul>
  *
  * <p>A view is <b>current</b> when its newest version holds at the node's revision, and otherwise
@@ -20,7 +20,7 @@
  * group and nothing of the graph.
  *
  * <p>The package owns no socket, thread or clock. All are handed in as {@link
- * dev.abreast.live.Host}, so a test can run it on one thread in any order.
+ * dev.abreast.live.terms.Host}, so a test can run it on one thread in any order.
  */
 @NullMarked
 package dev.abreast.live;

@@ -4,6 +4,7 @@ import static dev.abreast.live.Freight.fuelOf;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;

@@ -1,5 +1,6 @@
 package dev.abreast.live;
 
+import dev.abreast.live.terms.ClusterLink;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import java.util.concurrent.atomic.AtomicInteger;

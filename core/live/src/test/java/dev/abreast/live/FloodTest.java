@@ -3,6 +3,8 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Tuning;
 import java.util.ArrayList;

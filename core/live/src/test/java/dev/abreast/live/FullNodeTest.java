@@ -5,6 +5,7 @@ import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.MemberUpdate;
 import dev.abreast.protocol.Response;

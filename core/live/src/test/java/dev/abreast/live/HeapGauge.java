@@ -2,6 +2,7 @@ package dev.abreast.live;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.terms.LiveOptions;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
+import dev.abreast.live.console.Console;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.console.Outlet;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;

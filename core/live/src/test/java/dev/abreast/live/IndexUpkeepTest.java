@@ -5,6 +5,7 @@ import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.index.Indexes;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;

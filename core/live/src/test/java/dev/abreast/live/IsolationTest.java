@@ -9,6 +9,8 @@ import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;

@@ -4,6 +4,7 @@ import static dev.abreast.live.Freight.load;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
 import dev.abreast.view.operator.Tuning;
 import java.util.List;

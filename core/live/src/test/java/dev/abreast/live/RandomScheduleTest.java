@@ -3,6 +3,8 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.live.upkeep.Views;
 import dev.abreast.oracle.RandomCommits;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;

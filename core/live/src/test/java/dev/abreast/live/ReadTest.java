@@ -5,6 +5,7 @@ import static dev.abreast.live.Freight.fuelOf;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;

@@ -3,6 +3,8 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.terms.Host;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.oracle.RandomCommits;

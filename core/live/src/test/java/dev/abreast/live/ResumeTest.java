@@ -8,7 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Definitions;
 import dev.abreast.kit.check.GroupChecker.State;
-import dev.abreast.live.console.Roster;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.MemberUpdate;

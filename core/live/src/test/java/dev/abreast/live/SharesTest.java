@@ -3,6 +3,10 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.console.Console;
+import dev.abreast.live.console.Outlet;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;

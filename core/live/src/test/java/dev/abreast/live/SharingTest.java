@@ -6,6 +6,8 @@ import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.ArrayList;

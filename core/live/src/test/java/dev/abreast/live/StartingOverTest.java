@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static dev.abreast.live.Freight.fuelOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;

@@ -9,6 +9,7 @@ import static dev.abreast.live.Freight.truck;
 import static dev.abreast.protocol.Protocol.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

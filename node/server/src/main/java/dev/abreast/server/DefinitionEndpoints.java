@@ -6,7 +6,7 @@ import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
-import dev.abreast.live.Caller;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;

@@ -9,7 +9,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toCollection;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.ViewCost;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;

@@ -3,13 +3,13 @@ package dev.abreast.server;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Verdicts;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Console;
-import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.Outlet;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.console.Console;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.console.Outlet;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;

@@ -2,7 +2,7 @@ package dev.abreast.server;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphStats;
-import dev.abreast.live.LiveStats;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.Role;

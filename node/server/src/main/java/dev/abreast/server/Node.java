@@ -2,7 +2,7 @@ package dev.abreast.server;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.replication.ProcessMemory;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.ReplicationConfig;

@@ -2,12 +2,12 @@ package dev.abreast.server;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.live.ClusterLink;
-import dev.abreast.live.Host;
-import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.LiveStats;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.terms.ClusterLink;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

@@ -1,7 +1,7 @@
 package dev.abreast.server;
 
-import dev.abreast.live.Host;
 import dev.abreast.live.budget.WorkMemory;
+import dev.abreast.live.terms.Host;
 import dev.abreast.server.port.Background;
 import java.util.ArrayList;
 import java.util.List;

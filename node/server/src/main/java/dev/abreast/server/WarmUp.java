@@ -2,7 +2,7 @@ package dev.abreast.server;
 
 import dev.abreast.graph.GraphStats;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.access.AccessCheck;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.warm.Rehearsal;

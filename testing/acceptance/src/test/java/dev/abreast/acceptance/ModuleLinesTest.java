@@ -75,13 +75,14 @@ class ModuleLinesTest {
     slices().matching("dev.abreast.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
-  @Test
-  void theViewEnginesPackagesFormNoCycle() {
+  @ParameterizedTest
+  @CsvSource({"view", "live"})
+  void theEnginesPackagesFormNoCycle(String module) {
     slices()
         .matching("dev.abreast.(**)")
         .should()
         .beFreeOfCycles()
-        .check(CLASSES.that(resideInAnyPackage("dev.abreast.view..")));
+        .check(CLASSES.that(resideInAnyPackage("dev.abreast." + module + "..")));
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.abreast.simulation;
 
 import dev.abreast.graph.GraphOptions;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.LiveOptions;
 import java.util.List;
 import java.util.Random;
 

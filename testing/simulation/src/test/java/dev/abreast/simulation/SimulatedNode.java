@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Host;
 import dev.abreast.live.LiveEngine;
+import dev.abreast.live.terms.Host;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;

@@ -3,7 +3,7 @@ package dev.abreast.simulation;
 import dev.abreast.graph.Head;
 import dev.abreast.kit.check.Promise;
 import dev.abreast.kit.check.Verdict;
-import dev.abreast.live.LiveStats;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.replication.feed.SimNetwork;
 import java.io.PrintWriter;

@@ -1,6 +1,6 @@
 package dev.abreast.live.budget;
 
-import dev.abreast.live.Refusals;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;

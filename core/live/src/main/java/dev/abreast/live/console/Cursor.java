@@ -1,10 +1,11 @@
 package dev.abreast.live.console;
 
-import dev.abreast.live.Caller;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.push.Encodings;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

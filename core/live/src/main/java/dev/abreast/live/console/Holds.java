@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 /**
  * The groups of one lane whose next push waits for the gap that they asked for. Its thread owns it.
  */
-public final class Holds {
+final class Holds {
   record Hold(long untilMillis, long serial, Subscription group) {}
 
   private final TreeSet<Hold> holds =
@@ -24,11 +24,11 @@ public final class Holds {
     holds.remove(hold);
   }
 
-  public boolean isAnyOver(long nowMillis) {
+  boolean isAnyOver(long nowMillis) {
     return !holds.isEmpty() && holds.first().untilMillis <= nowMillis;
   }
 
-  public void release(long nowMillis, Consumer<Subscription> released) {
+  void release(long nowMillis, Consumer<Subscription> released) {
     while (isAnyOver(nowMillis)) {
       released.accept(holds.removeFirst().group);
     }

@@ -1,12 +1,12 @@
 package dev.abreast.live.console;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.Lane;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.read.Call;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -25,7 +25,7 @@ final class Modifies {
   private static final int MOST = 1024;
 
   /** The group that a modify would make. */
-  record Trial(Roster roster, String fingerprint, Mailbox mailbox) {}
+  record Trial(Roster roster, String fingerprint, Mailbox<Subscription> mailbox) {}
 
   private final Subscription subscription;
   private final Lane lane;
@@ -44,7 +44,7 @@ final class Modifies {
   Modifies(Subscription subscription, Lane lane) {
     this.subscription = subscription;
     this.lane = lane;
-    context = lane.engine.context;
+    context = lane.services.context;
   }
 
   void add(Request request) {
@@ -84,7 +84,7 @@ final class Modifies {
   private void plan(Request.Modify modify, Roster old) {
     setBytes = weigh(modify);
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
-    lane.engine.reads.plan(
+    lane.services.reads.plan(
         modify.set(),
         subscription.console.caller(),
         subscription.console.account,
@@ -97,8 +97,9 @@ final class Modifies {
   }
 
   private void tryOut(Roster next, String fingerprint) {
-    trial = new Trial(next, fingerprint, new Mailbox(lane, subscription, context.nowMillis()));
-    lane.engine.coordinator.open(next, trial.mailbox);
+    trial =
+        new Trial(next, fingerprint, new Mailbox<>(lane.post, subscription, context.nowMillis()));
+    lane.services.coordinator.open(next, subscription.console.account, trial.mailbox);
   }
 
   /** Looks whether the next may start, or the group on trial has failed or has its first cut. */
@@ -122,7 +123,8 @@ final class Modifies {
       Runnable measure =
           () -> {
             check.run();
-            long growthBytes = tried.roster.bytes() - old.bytes();
+            long growthBytes =
+                RequestMemory.weigh(tried.roster.asked()) - RequestMemory.weigh(old.asked());
             subscription.onLane(() -> accept(tried, cut, growthBytes));
           };
       context.slowLane.execute(() -> running.step(measure));
@@ -160,7 +162,7 @@ final class Modifies {
       var _ = call.end();
     }
     if (trial != null) {
-      lane.engine.coordinator.close(trial.mailbox);
+      lane.services.coordinator.close(trial.mailbox);
     }
   }
 }

@@ -1,8 +1,6 @@
 package dev.abreast.live.console;
 
-import dev.abreast.live.Console;
-import dev.abreast.live.Lane;
-import dev.abreast.live.LiveEngine;
+import dev.abreast.live.terms.Host;
 import dev.abreast.protocol.Response;
 
 /**
@@ -18,7 +16,7 @@ final class Notices {
    */
   private static final long URGENT_MILLIS = 3000;
 
-  private static final long GAP_MILLIS = LAGGING_MILLIS - LiveEngine.TIMER_MILLIS;
+  private static final long GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
 
   private final long id;
   private final Console console;
@@ -46,7 +44,7 @@ final class Notices {
     toldMillis = lane.nowMillis();
     knowsOfLag = true;
     console.onNotice();
-    lane.engine.context.counters.laggingNotices.increment();
+    lane.services.context.counters.laggingNotices.increment();
     console.send(new Response.Lagging(id, lagMillis));
   }
 

@@ -1,13 +1,14 @@
 package dev.abreast.live.console;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Context;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.Evaluation;
 import dev.abreast.live.read.Reads;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Protocol;

@@ -10,7 +10,7 @@ import java.util.List;
  * thousands with one time. Turns go alternately to the oldest pushes and to the oldest few, so
  * small commits pass a hot one, and it still gets half of the lane. The lane's thread owns it.
  */
-public final class PushQueue<T> {
+final class PushQueue<T> {
   /** More pushes than this with one time are not few. */
   private static final int FEW = 256;
 
@@ -18,16 +18,16 @@ public final class PushQueue<T> {
       new Long2ObjectLinkedOpenHashMap<>();
   private boolean turnOfFew;
 
-  public void add(T push, long sinceMillis) {
+  void add(T push, long sinceMillis) {
     byTime.computeIfAbsent(sinceMillis, _ -> new ArrayDeque<>()).add(push);
   }
 
-  public boolean isEmpty() {
+  boolean isEmpty() {
     return byTime.isEmpty();
   }
 
   /** Moves the next pushes to an empty list: at most {@code count}, and some if any wait. */
-  public void takeTurn(int count, List<T> turn) {
+  void takeTurn(int count, List<T> turn) {
     turnOfFew = !turnOfFew;
     if (turnOfFew) {
       take(FEW, count, turn);

@@ -1,8 +1,8 @@
 package dev.abreast.live.console;
 
-import dev.abreast.live.Lane;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.read.Call;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 
 /**
  * Plans a group again, because a definition or a claim that it uses has changed. The group ends if
@@ -20,13 +20,13 @@ final class Rebinding {
   }
 
   void start(Roster old, Lane lane) {
-    lane.engine.reads.plan(
+    lane.services.reads.plan(
         old.asked(),
         group.console.caller(),
         group.console.account,
         call,
         next -> {
-          String fingerprint = next.fingerprint(lane.engine.context.cluster.clusterId());
+          String fingerprint = next.fingerprint(lane.services.context.cluster.clusterId());
           onLane(() -> group.rebound(next, fingerprint));
         });
   }

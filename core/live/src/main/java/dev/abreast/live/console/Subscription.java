@@ -3,18 +3,18 @@ package dev.abreast.live.console;
 import static dev.abreast.live.console.Notices.LAGGING_MILLIS;
 
 import dev.abreast.graph.Definitions;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Console;
-import dev.abreast.live.Context;
-import dev.abreast.live.Lane;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.Shares;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Arrears;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
@@ -33,14 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Most groups never sync, modify or lag, so the objects that do those are made on first use.
  */
-public final class Subscription {
+final class Subscription {
   /** With the lane's sweep, this keeps the pushes of an untouched group under 5 s apart. */
   private static final long HEARTBEAT_MILLIS = 4000;
 
   private static final long NOT_OWED = Long.MAX_VALUE;
 
-  public final long id;
-  public final Console console;
+  final long id;
+  final Console console;
   private final Account account;
 
   /** Whether that is the account of a console's subject, which has only a share of the node. */
@@ -56,7 +56,7 @@ public final class Subscription {
   /** Null until the group has opened. */
   private @Nullable Cursor cursor;
 
-  private @Nullable Mailbox mailbox;
+  private @Nullable Mailbox<Subscription> mailbox;
   private @Nullable LongPush longPush;
   private @Nullable Modifies modifies;
   private @Nullable Syncs syncs;
@@ -80,14 +80,14 @@ public final class Subscription {
   private long owedSinceMillis = NOT_OWED;
 
   /** Whether it is on its console's list of groups that wait for the socket. */
-  public boolean blocked;
+  boolean blocked;
 
-  public Subscription(long id, Console console, Lane lane) {
+  Subscription(long id, Console console, Lane lane) {
     this.id = id;
     this.console = console;
     this.lane = lane;
-    context = lane.engine.context;
-    coordinator = lane.engine.coordinator;
+    context = lane.services.context;
+    coordinator = lane.services.coordinator;
     account = console.account;
     hasShare = console.caller().isConfined();
     account.groups.incrementAndGet();
@@ -96,7 +96,7 @@ public final class Subscription {
     pushedMillis = context.nowMillis();
   }
 
-  public void open(Request.Subscribe request) {
+  void open(Request.Subscribe request) {
     long freeBefore = context.options.maxGroups() - context.counters.groups.get() + 1L;
     if (hasShare && !Shares.allows(account.groups.get() - 1L, freeBefore)) {
       fail(Refusals.overloaded("this token's subject has its share of this node's groups"));
@@ -111,7 +111,7 @@ public final class Subscription {
     opening = new Call(failure -> onLane(() -> fail(Refusals.unlessCompacted(failure))), () -> {});
     new Opening(
             context,
-            lane.engine.reads,
+            lane.services.reads,
             request,
             console.caller(),
             console.account,
@@ -124,19 +124,19 @@ public final class Subscription {
   private void opened(Cursor start) {
     opening = null;
     cursor = start;
-    mailbox = new Mailbox(lane, this, pushedMillis);
-    coordinator.open(start.roster(), mailbox);
+    mailbox = new Mailbox<>(lane.post, this, pushedMillis);
+    coordinator.open(start.roster(), console.account, mailbox);
     // Rows of another meaning, such as another user's, are out of date even if nothing is newer.
     long due = Math.max(context.graph.revision(), start.revision() + (start.isOwedPush() ? 1 : 0));
     boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < due;
     console.send(new Response.Subscribed(id, isOutOfDate ? due : Protocol.NONE));
-    tellOfLag(lane.engine.lagMillis());
+    tellOfLag(lane.services.lagMillis());
     if (modifies != null) {
       modifies.startNext();
     }
   }
 
-  public void sync(long min) {
+  void sync(long min) {
     if (cursor != null && min <= cursor.revision()) {
       return;
     }
@@ -150,7 +150,7 @@ public final class Subscription {
   }
 
   /** Takes a {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one. */
-  public void modify(Request request) {
+  void modify(Request request) {
     modifies = modifies == null ? new Modifies(this, lane) : modifies;
     modifies.add(request);
   }
@@ -170,7 +170,7 @@ public final class Subscription {
    * planned again, and pushes nothing meanwhile. Each cut is checked after it was made, so none at
    * or past a definition's revision goes out by the old one.
    */
-  public boolean checkBinding() {
+  boolean checkBinding() {
     Caller caller = console.caller();
     Definitions definitions = context.graph.definitions();
     @SuppressWarnings("ReferenceEquality") // Each token makes a new caller.
@@ -191,17 +191,17 @@ public final class Subscription {
 
   void rebound(Roster next, String fingerprint) {
     if (cursor != null && mailbox != null) {
-      Mailbox old = mailbox;
-      mailbox = new Mailbox(lane, this, lane.nowMillis());
+      Mailbox<Subscription> old = mailbox;
+      mailbox = new Mailbox<>(lane.post, this, lane.nowMillis());
       // Before the old group leaves, so that the views of unchanged members stay.
-      coordinator.open(next, mailbox);
+      coordinator.open(next, console.account, mailbox);
       leave(old);
       cursor.rebind(next, fingerprint);
     }
   }
 
   /** Gives up a group on the coordinator for one with another roster. */
-  private void leave(Mailbox old) {
+  private void leave(Mailbox<Subscription> old) {
     owedSinceMillis = lane.nowMillis() - ownLagMillis(old);
     coordinator.close(old);
     longPush = null;
@@ -218,14 +218,14 @@ public final class Subscription {
   }
 
   /** Reads from the objects that a push will use. The result means nothing. */
-  public long readAhead() {
+  long readAhead() {
     return cursor == null ? 0 : cursor.readAhead();
   }
 
   /** Sends what the mailbox holds, if the socket can take it. */
-  public void deliver() {
+  void deliver() {
     Cursor at = cursor;
-    Mailbox from = mailbox;
+    Mailbox<Subscription> from = mailbox;
     if (at == null || from == null) {
       return;
     }
@@ -249,7 +249,7 @@ public final class Subscription {
         && throttle.holdsBack(pushedMillis, lane.nowMillis());
   }
 
-  private void sendNext(Cursor at, Mailbox from) {
+  private void sendNext(Cursor at, Mailbox<Subscription> from) {
     boolean hasTurn = longPush != null && longPush.keepsTurn;
     if (!hasTurn && !console.isWritable()) {
       console.block(this);
@@ -269,7 +269,7 @@ public final class Subscription {
     }
   }
 
-  public void noteArrearsIfWaiting() {
+  void noteArrearsIfWaiting() {
     if (cursor != null
         && mailbox != null
         && (blocked || (throttle != null && throttle.hasHeldBack()))) {
@@ -278,7 +278,7 @@ public final class Subscription {
   }
 
   /** Tells the node what it keeps while its next push waits. */
-  private void noteArrears(Cursor at, Mailbox from) {
+  private void noteArrears(Cursor at, Mailbox<Subscription> from) {
     Cut waiting = from.peek();
     Cut newest = waiting == null && longPush != null ? longPush.cut : waiting;
     if (newest == null) {
@@ -294,7 +294,7 @@ public final class Subscription {
               : Stream.of(longPush.bodies).filter(Objects::nonNull).toList();
     }
     isInArrears = true;
-    lane.engine.arrears.put(
+    lane.services.arrears.put(
         this,
         new Arrears.Kept(
             old, List.of(newest.versions()), bodies, () -> onLane(this::giveUpArrears)));
@@ -322,11 +322,11 @@ public final class Subscription {
   private void leaveArrears() {
     if (isInArrears) {
       isInArrears = false;
-      lane.engine.arrears.remove(this);
+      lane.services.arrears.remove(this);
     }
   }
 
-  private void takeCut(Cursor at, Mailbox from) {
+  private void takeCut(Cursor at, Mailbox<Subscription> from) {
     Cut cut = from.take();
     if (cut == null) {
       return;
@@ -347,7 +347,7 @@ public final class Subscription {
     send(cut, lane.bodies, at, from);
   }
 
-  private void encodeAside(Cut cut, Cursor at, Mailbox from) {
+  private void encodeAside(Cut cut, Cursor at, Mailbox<Subscription> from) {
     var push = new LongPush(cut, from.takenSinceMillis(), console.keepsTurnFor(this));
     longPush = push;
     Supplier<byte[][]> encoder = at.encoder(cut);
@@ -362,7 +362,7 @@ public final class Subscription {
     });
   }
 
-  private void send(Cut cut, byte[][] bodies, Cursor at, Mailbox from) {
+  private void send(Cut cut, byte[][] bodies, Cursor at, Mailbox<Subscription> from) {
     console.noteServed(this);
     if (!checkBinding()) {
       return;
@@ -402,7 +402,7 @@ public final class Subscription {
   }
 
   /** Does what is due with time: a notice of lag, or a push that nothing else would cause. */
-  public void sweep(long nodeRevision) {
+  void sweep(long nodeRevision) {
     checkLag();
     console.endLagIfDue();
     noteArrearsIfWaiting();
@@ -421,7 +421,7 @@ public final class Subscription {
   }
 
   /** Sends a notice if the group lags, and one is due. */
-  public void checkLag() {
+  void checkLag() {
     long lagMillis = lagMillis();
     if (lagMillis <= LAGGING_MILLIS && notices != null) {
       notices.mayLookLive();
@@ -430,7 +430,7 @@ public final class Subscription {
   }
 
   /** Sends a notice if the group lags, due or not, and says whether it did. */
-  public boolean repeatNotice() {
+  boolean repeatNotice() {
     long lagMillis = lagMillis();
     if (lagMillis > LAGGING_MILLIS) {
       notices().tell(lagMillis);
@@ -443,7 +443,7 @@ public final class Subscription {
     return mailbox == null ? 0 : console.lagMillis(ownLagMillis(mailbox));
   }
 
-  private long ownLagMillis(Mailbox from) {
+  private long ownLagMillis(Mailbox<Subscription> from) {
     long nowMillis = lane.nowMillis();
     long sinceMillis = Math.min(owedSinceMillis, nowMillis);
     if (longPush != null) {
@@ -474,15 +474,15 @@ public final class Subscription {
     }
   }
 
-  public void fail(Failure failure) {
+  void fail(Failure failure) {
     if (!ended) {
       end();
-      console.send(Refusals.answer(context, id, failure));
+      console.send(context.refusal(id, failure));
     }
   }
 
   /** Ends the group with no message. */
-  public void end() {
+  void end() {
     if (ended) {
       return;
     }

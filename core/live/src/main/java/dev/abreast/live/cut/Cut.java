@@ -7,13 +7,12 @@ package dev.abreast.live.cut;
  *     {@link #UNCHANGED}
  * @param versions of the members in order
  */
-@SuppressWarnings("ArrayRecordComponent")
-public // Never compared, and a list would cost a cache miss.
-record Cut(long revision, long timeMillis, long mark, long first, Version[] versions) {
-  static final long UNCHANGED = Long.MAX_VALUE;
+@SuppressWarnings("ArrayRecordComponent") // Never compared, and a list would cost a cache miss.
+public record Cut(long revision, long timeMillis, long mark, long first, Version[] versions) {
+  public static final long UNCHANGED = Long.MAX_VALUE;
 
   /** This cut, for a console that never saw {@code skipped}. */
-  Cut after(Cut skipped) {
+  public Cut after(Cut skipped) {
     return skipped.first < first
         ? new Cut(revision, timeMillis, mark, skipped.first, versions)
         : this;

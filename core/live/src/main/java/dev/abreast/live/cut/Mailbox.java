@@ -1,8 +1,6 @@
 package dev.abreast.live.cut;
 
-import dev.abreast.live.Counters;
-import dev.abreast.live.Lane;
-import dev.abreast.live.console.Subscription;
+import dev.abreast.live.context.Counters;
 import dev.abreast.model.Failure;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +8,11 @@ import org.jspecify.annotations.Nullable;
  * Where a group on the coordinator meets its subscription on a lane. It holds one cut: a newer one
  * replaces what the console has not taken.
  */
-public final class Mailbox {
+public final class Mailbox<R> {
   private static final long NOT_BEHIND = Long.MAX_VALUE;
 
-  final Lane lane;
-  public final Subscription subscription;
-
-  /** The coordinator's own. */
-  public @Nullable Group group;
+  public final Post<R> post;
+  public final R recipient;
 
   private @Nullable Cut cut;
   private long dueSinceMillis;
@@ -25,9 +20,9 @@ public final class Mailbox {
   private volatile @Nullable Failure failure;
   private volatile long behindSinceMillis;
 
-  public Mailbox(Lane lane, Subscription subscription, long behindSinceMillis) {
-    this.lane = lane;
-    this.subscription = subscription;
+  public Mailbox(Post<R> post, R recipient, long behindSinceMillis) {
+    this.post = post;
+    this.recipient = recipient;
     this.behindSinceMillis = behindSinceMillis;
   }
 
@@ -36,7 +31,7 @@ public final class Mailbox {
    *
    * @param sinceMillis when the node learnt of the revisions in it
    */
-  synchronized boolean put(Cut newer, long sinceMillis, Counters counters) {
+  public synchronized boolean put(Cut newer, long sinceMillis, Counters counters) {
     if (cut == null) {
       cut = newer;
       dueSinceMillis = sinceMillis;
@@ -45,6 +40,11 @@ public final class Mailbox {
     counters.mergedCuts.increment();
     cut = newer.after(cut);
     return false;
+  }
+
+  /** As {@link Post#add}. */
+  public boolean addToPost() {
+    return post.add(this);
   }
 
   public synchronized @Nullable Cut take() {
@@ -84,11 +84,11 @@ public final class Mailbox {
   }
 
   /** Notes that the newest revision at which the group is known was the node's at that time. */
-  void behindSince(long millis) {
+  public void behindSince(long millis) {
     behindSinceMillis = millis;
   }
 
-  void caughtUp() {
+  public void caughtUp() {
     if (behindSinceMillis != NOT_BEHIND) {
       behindSinceMillis = NOT_BEHIND;
     }

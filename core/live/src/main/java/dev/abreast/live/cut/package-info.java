@@ -1,4 +1,4 @@
-/** Decides which versions of a group go out together. */
+/** What the coordinator hands to lanes: cuts, their versions, and the way that they take. */
 @NullMarked
 package dev.abreast.live.cut;
 

@@ -1,6 +1,6 @@
 package dev.abreast.live.read;
 
-import dev.abreast.live.Refusals;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package dev.abreast.live.read;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.SlowLane;
-import dev.abreast.live.console.Roster;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

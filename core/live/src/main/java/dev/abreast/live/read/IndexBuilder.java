@@ -2,7 +2,7 @@ package dev.abreast.live.read;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
+import dev.abreast.live.context.Context;
 import dev.abreast.model.AbreastException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -4,15 +4,15 @@ import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.Turns;
 import dev.abreast.live.budget.WorkMemory;
-import dev.abreast.live.console.Panel;
-import dev.abreast.live.console.Roster;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.Panel;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -292,7 +292,7 @@ public final class Reads {
     boolean fits = context.requests.reserve(bytes, client.readBytes.getAndAdd(bytes));
     var call =
         new Call(
-            failure -> answer.accept(Refusals.answer(context, id, reword(failure, freshness))),
+            failure -> answer.accept(context.refusal(id, reword(failure, freshness))),
             () -> {
               context.counters.reads.decrementAndGet();
               context.requests.release(fits ? bytes : 0);

@@ -1,7 +1,7 @@
 package dev.abreast.live.read;
 
-import dev.abreast.live.Context;
 import dev.abreast.live.budget.SlowLane;
+import dev.abreast.live.context.Context;
 import java.util.Iterator;
 import java.util.function.Predicate;
 

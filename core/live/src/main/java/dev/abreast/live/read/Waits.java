@@ -1,7 +1,7 @@
 package dev.abreast.live.read;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.Refusals;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

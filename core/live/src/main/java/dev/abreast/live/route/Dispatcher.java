@@ -1,10 +1,8 @@
 package dev.abreast.live.route;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.upkeep.SharedView;
-import dev.abreast.live.upkeep.Views;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Events;
@@ -23,37 +21,25 @@ import java.util.List;
  * {@link Floods} has fewer views hear of the keys that cost it.
  */
 public final class Dispatcher {
-  /** Hears of the changes that concern views. */
-  public interface Listener {
-    /** The view is as it was through the revision before the one given. */
-    void touch(SharedView view, long key, long mask, long detail, long revision);
-
-    /** The view will not be told of all that the batch does to it. */
-    void lose(SharedView view);
-
-    /** The view may be left to test changes that its sieves would have held back. */
-    void burden(SharedView view);
-  }
-
   /** How many stretches are routed before their events are handed out, which bounds those. */
   private static final int STRETCHES = 64;
 
   private final Context context;
   private final LiveOptions.Pacing pacing;
-  private final Views views;
+
   private final RecentChanges recent;
-  private final Listener listener;
+  private final Watchers views;
   private final Router[] routers = new Router[STRETCHES];
 
   /** As of the last batch. What a batch adds costs a view as much to sift as to read. */
   private long graphSize;
 
-  public Dispatcher(Context context, Views views, RecentChanges recent, Listener listener) {
+  public Dispatcher(Context context, RecentChanges recent, Watchers views) {
     this.context = context;
     this.pacing = context.options.pacing();
-    this.views = views;
+
     this.recent = recent;
-    this.listener = listener;
+    this.views = views;
     Arrays.setAll(routers, _ -> new Router(context.watches.interest, pacing.freeReach()));
   }
 
@@ -78,21 +64,15 @@ public final class Dispatcher {
     private final boolean isMerged;
     private final Excess excess = new Excess(pacing);
     private final Floods floods =
-        new Floods(
-            context.watches,
-            pacing.pieceChanges(),
-            views,
-            this::workToStartOver,
-            excess,
-            listener::lose);
+        new Floods(context.watches, pacing.pieceChanges(), views, this::workToStartOver, excess);
 
     Pass(Snapshot upTo, boolean isMerged) {
       this.upTo = upTo;
       this.isMerged = isMerged;
     }
 
-    private long workToStartOver(SharedView view) {
-      return view.workToStartOver(upTo, graphSize);
+    private long workToStartOver(int id) {
+      return views.workToStartOver(id, upTo, graphSize);
     }
 
     /** Returns false if it gave up. */
@@ -148,27 +128,24 @@ public final class Dispatcher {
     IntArrayList hits = router.hits;
     long read = 0;
     for (int i = 0; i < hits.size(); i += 2) {
-      SharedView view = views.byId(hits.getInt(i));
-      read += view == null ? 0 : view.readAhead();
+      read += views.readAhead(hits.getInt(i));
     }
     ReadAhead.keep(read);
     if (router.hasProbedAll()) {
       recent.addAll(events);
     }
     for (int i = 0; i < hits.size(); i += 2) {
-      SharedView view = views.byId(hits.getInt(i));
+      int id = hits.getInt(i);
       int event = hits.getInt(i + 1);
-      if (view != null) {
-        if (burdens) {
-          listener.burden(view);
-        }
-        listener.touch(
-            view,
-            events.key(event),
-            events.mask(event),
-            events.detail(event),
-            events.before(event) + 1);
+      if (burdens) {
+        views.burden(id);
       }
+      views.touch(
+          id,
+          events.key(event),
+          events.mask(event),
+          events.detail(event),
+          events.before(event) + 1);
     }
     router.dropHits();
     context.counters.routed(router);

@@ -1,7 +1,7 @@
 package dev.abreast.live.route;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.view.watch.Router;
 
 /**

@@ -1,16 +1,13 @@
 package dev.abreast.live.route;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.upkeep.SharedView;
-import dev.abreast.live.upkeep.Views;
 import dev.abreast.view.watch.Router;
 import dev.abreast.view.watch.ThinnedIndex;
 import dev.abreast.view.watch.WatchIndex;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.IntToLongFunction;
 
 /**
  * Cuts the cost of the keys that many events of one merged batch have, and many views watch.
@@ -34,10 +31,10 @@ final class Floods {
   final ThinnedIndex index;
 
   private final WatchIndex watches;
-  private final Views views;
-  private final ToLongFunction<SharedView> workToStartOver;
+  private final Watchers views;
+  private final IntToLongFunction workToStartOver;
   private final Excess excess;
-  private final Consumer<SharedView> lose;
+
   private final Long2ObjectOpenHashMap<Costly> byKey = new Long2ObjectOpenHashMap<>(0);
 
   /** The costly events of one key. */
@@ -61,15 +58,14 @@ final class Floods {
 
     @Override
     public void reaches(int id, int sharers) {
-      SharedView view = views.byId(id);
-      if (view == null || !view.keepsChanges()) {
+      if (!views.listens(id)) {
         useless++;
         return;
       }
       useful++;
       if (watchesByView.addTo(id, 1) >= FEW_WATCHES) {
         toLose.remove(id);
-      } else if (excess.callsForStartingOver(events / sharers, workToStartOver.applyAsLong(view))) {
+      } else if (excess.callsForStartingOver(events / sharers, workToStartOver.applyAsLong(id))) {
         toLose.add(id);
       }
     }
@@ -78,15 +74,14 @@ final class Floods {
   Floods(
       WatchIndex watches,
       int mostCopied,
-      Views views,
-      ToLongFunction<SharedView> workToStartOver,
-      Excess excess,
-      Consumer<SharedView> lose) {
+      Watchers views,
+      IntToLongFunction workToStartOver,
+      Excess excess) {
     this.watches = watches;
     this.views = views;
     this.workToStartOver = workToStartOver;
     this.excess = excess;
-    this.lose = lose;
+
     index = new ThinnedIndex(watches, mostCopied);
   }
 
@@ -107,10 +102,10 @@ final class Floods {
   }
 
   private void review(long key, long mask, Survey survey) {
-    survey.toLose.forEach(this::lose);
+    survey.toLose.forEach(views::lose);
     boolean hasWaste = LEAST_WASTE * (survey.useless + survey.toLose.size()) > survey.useful;
     if (hasWaste
-        && !index.thin(key, mask, this::listens)
+        && !index.thin(key, mask, views::listens)
         && excess.isFlood()
         && survey.useless > survey.useful) {
       // The rest are too many to copy, and most of the work is for nothing.
@@ -121,28 +116,10 @@ final class Floods {
   private void loseAllIfCheaper(long key, long mask) {
     var watchers = new IntLinkedOpenHashSet();
     watches.forEachWatch(key, mask, (_, _, view) -> watchers.add(view));
-    long work =
-        watchers
-            .intStream()
-            .mapToObj(views::byId)
-            .mapToLong(
-                view -> view != null && view.keepsChanges() ? workToStartOver.applyAsLong(view) : 0)
-            .sum();
+    long work = watchers.intStream().mapToLong(workToStartOver).sum();
     if (excess.callsForStartingOver(work)) {
-      watchers.forEach(this::lose);
-      var _ = index.thin(key, mask, this::listens);
-    }
-  }
-
-  private boolean listens(int id) {
-    SharedView view = views.byId(id);
-    return view != null && view.keepsChanges();
-  }
-
-  private void lose(int id) {
-    SharedView view = views.byId(id);
-    if (view != null) {
-      lose.accept(view);
+      watchers.forEach(views::lose);
+      var _ = index.thin(key, mask, views::listens);
     }
   }
 }

@@ -3,8 +3,7 @@ package dev.abreast.live.route;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.upkeep.Advance;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Router;
@@ -28,7 +27,7 @@ final class HistoryScan {
   /** All its advances together may miss as much as this many could alone. */
   private static final int FULL_INBOXES = 4;
 
-  private final List<Advance> ended;
+  private final List<? extends Latecomer> ended;
   private final LiveOptions.Pacing pacing;
   private final WatchIndex index;
   private final Router router;
@@ -45,7 +44,11 @@ final class HistoryScan {
   private long workToStartOver;
 
   /** The snapshot is no older than anything that the advances missed. */
-  HistoryScan(WatchIndex live, List<Advance> ended, Snapshot newest, LiveOptions.Pacing pacing) {
+  HistoryScan(
+      WatchIndex live,
+      List<? extends Latecomer> ended,
+      Snapshot newest,
+      LiveOptions.Pacing pacing) {
     this.newest = newest;
     graphSize = Growth.sizeOf(newest);
     this.ended = ended;
@@ -75,7 +78,7 @@ final class HistoryScan {
     return false;
   }
 
-  private void index(Advance advance) {
+  private void index(Latecomer advance) {
     LongArrayList watches = requireNonNull(advance.newWatches());
     index.addAll(watches, 0, ++indexed);
     workInSlice += watches.size() / WatchIndex.STRIDE;
@@ -109,7 +112,7 @@ final class HistoryScan {
   }
 
   private boolean end(boolean isComplete) {
-    for (Advance advance : ended) {
+    for (Latecomer advance : ended) {
       advance.wasGivenUp |= !isComplete && !advance.lostTrack;
       advance.lostTrack |= !isComplete;
       advance.checkedThrough = advance.lateThrough();
@@ -120,13 +123,13 @@ final class HistoryScan {
   private void handOut() {
     int limit = pacing.inboxChanges();
     for (int i = 0; i < router.hits.size(); i += 2) {
-      Advance advance = ended.get(router.hits.getInt(i) - 1);
+      Latecomer advance = ended.get(router.hits.getInt(i) - 1);
       int event = router.hits.getInt(i + 1);
       long revision = router.events.after(event);
       if (revision > advance.checkedThrough && revision <= advance.lateThrough()) {
         boolean hasRoom = ++missed <= (long) FULL_INBOXES * limit;
         boolean keptTrack = !advance.lostTrack;
-        advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inboxes.SMALL));
+        advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inbox.SMALL));
         workToStartOver -=
             keptTrack && advance.lostTrack ? advance.workToStartOver(newest, graphSize) : 0;
       }

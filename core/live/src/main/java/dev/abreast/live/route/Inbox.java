@@ -5,7 +5,10 @@ import java.util.Arrays;
 
 /** Changes that concern one view, each with its revision, in no particular order. */
 public final class Inbox {
-  static final int BYTES_EACH = 4 * Long.BYTES;
+  /** An inbox this small is kept until the node's total has been spent twice. */
+  public static final int SMALL = 256;
+
+  public static final int BYTES_EACH = 4 * Long.BYTES;
   private static final int STRIDE = 4;
   private static final int REVISION = 3;
 
@@ -35,12 +38,12 @@ public final class Inbox {
     return oldest;
   }
 
-  long newestRevision() {
+  public long newestRevision() {
     return newest;
   }
 
   /** Adds those of {@code source} whose revision is later than {@code after}, up to the other. */
-  Inbox addBetween(Inbox source, long after, long upTo) {
+  public Inbox addBetween(Inbox source, long after, long upTo) {
     long[] from = source.entries;
     for (int at = 0; at < source.end; at += STRIDE) {
       if (from[at + REVISION] > after && from[at + REVISION] <= upTo) {

@@ -1,8 +1,7 @@
 package dev.abreast.live.route;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.upkeep.Advance;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.view.watch.Event;
 import dev.abreast.view.watch.Events;
 import dev.abreast.view.watch.WatchIndex;
@@ -88,7 +87,7 @@ public final class RecentChanges {
    * Gives an advance the events that its new watches came too late for, and returns the work. If
    * that passes the budget, it has stopped short.
    */
-  long match(Advance advance, LongArrayList watches, Snapshot graph, int limit, long budget) {
+  long match(Latecomer advance, LongArrayList watches, Snapshot graph, int limit, long budget) {
     long work = 0;
     long overwritten = Math.max(0, newest - capacity);
     for (int i = 0; i < watches.size(); i += WatchIndex.STRIDE) {

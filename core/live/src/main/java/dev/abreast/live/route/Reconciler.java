@@ -1,7 +1,6 @@
 package dev.abreast.live.route;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.upkeep.Advance;
+import dev.abreast.live.context.Context;
 import dev.abreast.model.AbreastException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -18,7 +17,7 @@ import java.util.function.Consumer;
  * reason a scan takes turns with the long jobs, so that many of them end before the next one
  * begins.
  */
-public final class Reconciler {
+public final class Reconciler<A extends Latecomer> {
   /** So many advances that use up their work fit into one turn. */
   private static final int ADVANCES_A_TURN = 16;
 
@@ -30,12 +29,12 @@ public final class Reconciler {
   private long workLeft;
 
   private final Frontier frontier;
-  private final Consumer<List<Advance>> handBack;
+  private final Consumer<List<A>> handBack;
   private final int limit;
   private final AtomicBoolean scanning = new AtomicBoolean();
-  private List<Advance> toScan = new ArrayList<>();
+  private List<A> toScan = new ArrayList<>();
 
-  public Reconciler(Context context, Frontier frontier, Consumer<List<Advance>> handBack) {
+  public Reconciler(Context context, Frontier frontier, Consumer<List<A>> handBack) {
     this.context = context;
     this.frontier = frontier;
     this.handBack = handBack;
@@ -46,12 +45,12 @@ public final class Reconciler {
   }
 
   /**
-   * Completes {@link Advance#missed}. If it returns false, the advance has gone for a scan and will
-   * be handed back again.
+   * Completes {@link Latecomer#missed}. If it returns false, the advance has gone for a scan and
+   * will be handed back again.
    */
-  public boolean reconcile(Advance advance) {
+  public boolean reconcile(A advance) {
     LongArrayList watches = advance.newWatches();
-    if (watches != null && !watches.isEmpty() && advance.failure == null && !advance.lostTrack) {
+    if (watches != null && !watches.isEmpty() && !advance.hasFailed() && !advance.lostTrack) {
       if (!advance.to.isSameGraph(frontier.newest)) {
         advance.lostTrack = true;
       } else if (advance.checkedThrough < advance.lateThrough() && !match(advance, watches)) {
@@ -64,7 +63,7 @@ public final class Reconciler {
   }
 
   /** Returns false if it takes a scan. */
-  private boolean match(Advance advance, LongArrayList watches) {
+  private boolean match(A advance, LongArrayList watches) {
     if (!recent.reachBackTo(advance.checkedThrough)) {
       return false;
     }
@@ -83,7 +82,7 @@ public final class Reconciler {
   public void flush() {
     workLeft = ADVANCES_A_TURN * workEach;
     if (!toScan.isEmpty() && scanning.compareAndSet(false, true)) {
-      List<Advance> advances = toScan;
+      List<A> advances = toScan;
       toScan = new ArrayList<>();
       var scan =
           new HistoryScan(context.watches, advances, frontier.newest, context.options.pacing());

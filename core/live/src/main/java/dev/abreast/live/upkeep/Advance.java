@@ -2,11 +2,11 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
-import dev.abreast.live.route.Reconciler;
+import dev.abreast.live.route.Latecomer;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -14,7 +14,6 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.terms.ViewKey;
-import dev.abreast.view.watch.Events;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * That tells a change by time alone, which a group hears of only once a second, from one by a
  * write.
  */
-public final class Advance {
+final class Advance extends Latecomer {
   /** A view whose parts keep changing faster than they can be evaluated does without them. */
   static final int MOST_UNWHOLE = 8;
 
@@ -40,7 +39,7 @@ public final class Advance {
   }
 
   final SharedView shared;
-  public final Snapshot to;
+
   final Map<ViewKey, Result> parts;
 
   /** Where the view's state holds, or null if it must be evaluated from nothing. */
@@ -65,7 +64,7 @@ public final class Advance {
   /** The outcome: a version, a failure, or neither if it lacked a part or was dropped meanwhile. */
   @Nullable Version version;
 
-  public @Nullable Failure failure;
+  @Nullable Failure failure;
 
   /** Whether it cost too much without an index that a newer revision has. */
   boolean mayDoBetter;
@@ -81,32 +80,21 @@ public final class Advance {
   /** {@link #mostReplacedBytes}, if it has ended with other rows. */
   long replacedBytes;
 
-  /** Changes after {@link #to} that a new watch came too late for. See {@link Reconciler}. */
-  @Nullable Inbox missed;
-
-  /** The revision up to which those have been looked for. */
-  public long checkedThrough;
-
-  /** Whether those changes had left history, or were too many to keep. */
-  public boolean lostTrack;
-
-  /** Whether it lost track only because the search for them was given up. */
-  public boolean wasGivenUp;
-
   Advance(
       SharedView shared,
       @Nullable Snapshot from,
       Snapshot to,
       @Nullable Inbox touches,
       Map<ViewKey, Result> parts) {
+    super(to);
     this.shared = shared;
     this.from = from;
-    this.to = to;
+
     this.touches = touches;
     this.parts = parts;
     runner = shared.runner;
     runner.chooseStandIn(shared.groups);
-    checkedThrough = to.revision();
+
     partsBefore = shared.partResults;
     before = shared.version;
     stopsSharing = shared.hasLostParts || shared.unwhole > MOST_UNWHOLE;
@@ -119,8 +107,8 @@ public final class Advance {
     shared.savesRouting &= shared.inbox != null;
   }
 
-  /** As {@link SharedView#workToStartOver}, once this has ended. */
-  public long workToStartOver(Snapshot graph, long graphSize) {
+  @Override
+  protected long workToStartOver(Snapshot graph, long graphSize) {
     return growth == null ? graphSize : growth.scale(workSinceStart(), graph, graphSize);
   }
 
@@ -138,7 +126,7 @@ public final class Advance {
     return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
   }
 
-  public int touchCount() {
+  int touchCount() {
     return touches == null ? 0 : touches.size();
   }
 
@@ -149,35 +137,24 @@ public final class Advance {
     }
   }
 
-  /** The watches that were recorded, as {@link WatchIndex#addAll} takes them. */
-  public @Nullable LongArrayList newWatches() {
+  @Override
+  protected boolean hasFailed() {
+    return failure != null;
+  }
+
+  @Override
+  protected @Nullable LongArrayList newWatches() {
     return runner.newWatches;
   }
 
-  /** The last revision that those watches may have come too late for. */
-  public long lateThrough() {
+  @Override
+  protected long lateThrough() {
     return runner.lateThrough;
   }
 
-  public void forgetNewWatches() {
+  @Override
+  protected void forgetNewWatches() {
     runner.forgetNewWatches();
-  }
-
-  /** Adds to {@link #missed}, or gives up if that holds {@code limit} changes already. */
-  public void miss(Events events, int event, int limit) {
-    if (lostTrack) {
-      return;
-    }
-    if (missed == null) {
-      missed = new Inbox();
-    }
-    if (missed.size() < limit) {
-      missed.add(
-          events.key(event), events.mask(event), events.detail(event), events.before(event) + 1);
-    } else {
-      lostTrack = true;
-      missed = null;
-    }
   }
 
   /** Works for about {@code budget} units, and says whether the advance has ended. */

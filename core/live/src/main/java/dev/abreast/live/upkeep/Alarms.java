@@ -1,10 +1,8 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.LiveEngine;
-import dev.abreast.live.cut.Cutter;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.route.Frontier;
+import dev.abreast.live.terms.Host;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Comparator;
 import java.util.Set;
@@ -81,9 +79,9 @@ final class Alarms {
   void commitIfNothingElseDoes() {
     long clockMillis = context.clockMillis();
     long timeMillis = frontier.newest.timeMillis();
-    boolean quiet = clockMillis - timeMillis >= 2 * LiveEngine.TIMER_MILLIS;
+    boolean quiet = clockMillis - timeMillis >= 2 * Host.TIMER_MILLIS;
     // More than one tick, so that ticks of uneven length can't step over it.
-    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - LiveEngine.TIMER_MILLIS * 3 / 2;
+    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - Host.TIMER_MILLIS * 3 / 2;
     if (quiet && mayRingSoon && firstThresholdAfter(timeMillis) <= clockMillis) {
       context.requestRevision(frontier.revision() + 1);
     }

@@ -1,8 +1,7 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.LiveOptions;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.route.Inboxes;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;

@@ -2,22 +2,24 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.ViewCost;
-import dev.abreast.live.console.Arrears;
-import dev.abreast.live.console.Panel;
-import dev.abreast.live.console.Roster;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.budget.Account;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Arrears;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.read.Waits;
 import dev.abreast.live.route.Frontier;
+import dev.abreast.live.terms.Panel;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.terms.Roster;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +49,7 @@ public final class Coordinator {
   private final OpenCuts openCuts;
   private final Runnable askForArrears;
   private final Runnable turn = this::turn;
+  private final Map<Mailbox<?>, Group> groups = new HashMap<>();
   private long groupsOpened;
 
   /** Each group and view has at most a few entries here. */
@@ -98,19 +101,20 @@ public final class Coordinator {
   }
 
   /** Starts a group. Its first cut is no older than the graph is now. */
-  public void open(Roster roster, Mailbox mailbox) {
-    submit(() -> start(roster, mailbox));
+  public void open(Roster roster, Account client, Mailbox<?> mailbox) {
+    submit(() -> start(roster, client, mailbox));
   }
 
-  public void close(Mailbox mailbox) {
-    submit(() -> end(mailbox.group));
+  public void close(Mailbox<?> mailbox) {
+    submit(() -> end(groups.get(mailbox)));
   }
 
   /** Asks for a cut at {@code revision} or later, whether or not the group changes. */
-  public void want(Mailbox mailbox, long revision) {
+  public void want(Mailbox<?> mailbox, long revision) {
     submit(() -> {
-      if (mailbox.group != null && !mailbox.group.closed) {
-        scheduler.cutter.want(mailbox.group, revision);
+      Group group = groups.get(mailbox);
+      if (group != null) {
+        scheduler.cutter.want(group, revision);
       }
     });
   }
@@ -211,13 +215,13 @@ public final class Coordinator {
     }
   }
 
-  private void start(Roster roster, Mailbox mailbox) {
+  private void start(Roster roster, Account client, Mailbox<?> mailbox) {
     var slots = new ArrayList<SharedView>();
     for (Panel panel : roster.panels()) {
-      slots.add(views.acquire(panel.key(), panel.member(), mailbox.subscription.console.account));
+      slots.add(views.acquire(panel.key(), panel.member(), client));
     }
-    var group = new Group(groupsOpened++, roster, mailbox, slots);
-    mailbox.group = group;
+    var group = new Group(groupsOpened++, roster, client, mailbox, slots);
+    groups.put(mailbox, group);
     slots.forEach(scheduler.alarms::track);
     scheduler.cutter.enqueue(group);
   }
@@ -226,6 +230,7 @@ public final class Coordinator {
     if (group == null || group.closed) {
       return;
     }
+    groups.remove(group.mailbox);
     group.leave();
     scheduler.cutter.forget(group);
     for (SharedView view : group.views) {

@@ -1,7 +1,7 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.view.Planner;

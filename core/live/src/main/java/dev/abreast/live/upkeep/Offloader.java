@@ -1,11 +1,11 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.IndexDefinition;
-import dev.abreast.live.Context;
-import dev.abreast.live.LiveOptions;
 import dev.abreast.live.budget.SlowLane;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.IndexBuilder;
+import dev.abreast.live.terms.LiveOptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,10 +1,9 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.LiveEngine;
-import dev.abreast.live.console.Arrears;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Arrears;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.terms.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,7 +38,7 @@ final class OpenCuts {
       arrears.setAwaiting(List.of());
     } else if (turnMillis >= nextMillis) {
       long startMillis = context.nowMillis();
-      arrears.setAwaiting(waitingSince(turnMillis - LiveEngine.TIMER_MILLIS));
+      arrears.setAwaiting(waitingSince(turnMillis - Host.TIMER_MILLIS));
       nextMillis = turnMillis + PAUSE_FACTOR * (context.nowMillis() - startMillis);
     }
   }

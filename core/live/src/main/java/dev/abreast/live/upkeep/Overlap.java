@@ -1,6 +1,6 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
+import dev.abreast.live.context.Context;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,10 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.cut.Cutter;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inbox;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.terms.ViewKey;

@@ -1,10 +1,9 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
@@ -146,7 +145,7 @@ final class Runner implements Watches {
   void chooseStandIn(List<Group> groups) {
     Account least = null;
     for (int i = 0; i < groups.size() && (least == null || context.memory.holdsMuch(least)); i++) {
-      Account user = groups.get(i).mailbox.subscription.console.account;
+      Account user = groups.get(i).client;
       if (!user.equals(client) && (least == null || user.bytes() < least.bytes())) {
         least = user;
       }

@@ -1,17 +1,15 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.cut.Cutter;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.IndexBuilder;
 import dev.abreast.live.route.Dispatcher;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.live.route.Reconciler;
+import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * line for the slow lane, and takes its revision only when its turn comes, unless another member
  * has already started over for its group's cut.
  */
-final class Scheduler implements Dispatcher.Listener {
+final class Scheduler {
   /** What an advance costs besides the work that the view reports. */
   static final int WORK_TO_START = 50;
 
@@ -64,8 +62,9 @@ final class Scheduler implements Dispatcher.Listener {
   private final Frontier frontier;
   private final Views views;
   private final Backlog backlog;
+  private final Touches touches;
   private final Publisher publisher;
-  private final Reconciler reconciler;
+  private final Reconciler<Advance> reconciler;
   private final Offloader toWorkers;
   private final Offloader toBulk;
   private final Offloader toSlowLane;
@@ -101,8 +100,9 @@ final class Scheduler implements Dispatcher.Listener {
     this.returns = returns;
     pacing = context.options.pacing();
     backlog = new Backlog(context.options, frontier);
-    reconciler = new Reconciler(context, frontier, returns::add);
-    dispatcher = new Dispatcher(context, views, reconciler.recent, this);
+    reconciler = new Reconciler<>(context, frontier, returns::add);
+    touches = new Touches(views, backlog, frontier);
+    dispatcher = new Dispatcher(context, reconciler.recent, touches);
     var overlap = new Overlap(context);
     toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns::add);
     toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns::add);
@@ -112,34 +112,12 @@ final class Scheduler implements Dispatcher.Listener {
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
   }
 
-  @Override
-  public void touch(SharedView view, long key, long mask, long detail, long revision) {
-    if (view.state().keepsChanges()) {
-      backlog.touch(view, revision);
-      if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
-        backlog.loseTrack(view);
-      }
-    }
-  }
-
-  @Override
-  public void lose(SharedView view) {
-    view.savesRouting |= view.keepsChanges();
-    backlog.putBehind(view, frontier.previous.revision());
-    backlog.loseTrack(view);
-  }
-
-  @Override
-  public void burden(SharedView view) {
-    view.savesRouting |= view.keepsChanges();
-  }
-
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
   void startOver() {
     earliestStart = frontier.revision();
     reconciler.recent.skipTo(frontier.revision());
     labelsVersion = frontier.newest.otherLabelsInUse().version();
-    views.all().forEach(this::lose);
+    views.all().forEach(touches::startOver);
   }
 
   /** The same for the views that would miss a label which this batch may have given a vertex. */
@@ -148,7 +126,10 @@ final class Scheduler implements Dispatcher.Listener {
     if (version != labelsVersion) {
       labelsVersion = version;
       earliestStart = frontier.revision();
-      views.all().filter(view -> !view.runner.isRightFor(frontier.newest)).forEach(this::lose);
+      views
+          .all()
+          .filter(view -> !view.runner.isRightFor(frontier.newest))
+          .forEach(touches::startOver);
     }
   }
 

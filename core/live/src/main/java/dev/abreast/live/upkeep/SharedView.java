@@ -3,13 +3,12 @@ package dev.abreast.live.upkeep;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.live.Context;
-import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
-import dev.abreast.live.cut.Group;
+import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
@@ -25,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
-public final class SharedView {
+final class SharedView {
   /** The {@link #knownThrough} of a view that nothing has touched since its last advance. */
   static final long CURRENT = Long.MAX_VALUE;
 
@@ -36,7 +35,7 @@ public final class SharedView {
   final Account client;
 
   /** The shared parts that its last advance asked for. */
-  public List<SharedView> parts = List.of();
+  List<SharedView> parts = List.of();
 
   /** Their keys, as the view gave them. */
   List<ViewKey> partKeys = List.of();
@@ -51,7 +50,7 @@ public final class SharedView {
   @Nullable Fallback fallback;
 
   /** The groups that hold this view, once for each of their slots that does. */
-  public final List<Group> groups = new ArrayList<>(1);
+  final List<Group> groups = new ArrayList<>(1);
 
   /** The views that have this one as a part, or null if none ever had. */
   private @Nullable Set<SharedView> dependents;
@@ -62,11 +61,11 @@ public final class SharedView {
   /** The newest version, which holds from {@link #advancedTo} through {@link #knownThrough}. */
   @Nullable Version version;
 
-  public long advancedTo = -1;
-  public long knownThrough = -1;
+  long advancedTo = -1;
+  long knownThrough = -1;
 
   /** The last revision before {@link #advancedTo} at which the view was known. */
-  public long knownBefore = -1;
+  long knownBefore = -1;
 
   /**
    * Up to here, the inbox may name revisions inside a merged batch, since a scan of history merges
@@ -87,12 +86,12 @@ public final class SharedView {
   boolean partsMoved;
 
   /** The changes that no advance has taken yet. */
-  public @Nullable Inbox inbox;
+  @Nullable Inbox inbox;
 
   private ViewState state = ViewState.UNEVALUATED;
 
   /** No advance may aim before this revision, from which it was last to start over. */
-  public long admittedAt;
+  long admittedAt;
 
   /** Whether another thread has the runner. */
   boolean away;
@@ -101,7 +100,7 @@ public final class SharedView {
   boolean queued;
 
   /** Whether some cut in progress may lack this view's version. */
-  public boolean awaited;
+  boolean awaited;
 
   /** Whether its groups have already been told of the change that time will make next. */
   boolean rung;
@@ -141,12 +140,12 @@ public final class SharedView {
   }
 
   /** If not, it is going to be evaluated from nothing, and has no use for them. */
-  public boolean keepsChanges() {
+  boolean keepsChanges() {
     return state.keepsChanges();
   }
 
   /** An estimate, for the graph when it had this size. */
-  public long workToStartOver(Snapshot graph, long graphSize) {
+  long workToStartOver(Snapshot graph, long graphSize) {
     return growth == null ? graphSize : growth.scale(workSinceStart, graph, graphSize);
   }
 
@@ -159,7 +158,7 @@ public final class SharedView {
   }
 
   /** Reads from both ends of this object. The result means nothing. */
-  public long readAhead() {
+  long readAhead() {
     return knownThrough + (version == null ? 0 : 1);
   }
 
@@ -168,7 +167,7 @@ public final class SharedView {
   }
 
   /** A part that is touched tells its dependents only once it has changed or gone away. */
-  public boolean isCurrentWithParts() {
+  boolean isCurrentWithParts() {
     for (int i = 0; i < parts.size(); i++) {
       if (!parts.get(i).isCurrent()) {
         return false;
@@ -178,12 +177,12 @@ public final class SharedView {
   }
 
   /** Whether the clock may have changed it after a revision, and by a time. */
-  public boolean mayHaveLapsed(long afterRevision, long timeMillis) {
+  boolean mayHaveLapsed(long afterRevision, long timeMillis) {
     return lapsedAt > afterRevision || timeMillis >= thresholdMillis;
   }
 
   /** The version at a revision that has been routed and has this time, if that is known. */
-  public @Nullable Version versionAt(long revision, long timeMillis) {
+  @Nullable Version versionAt(long revision, long timeMillis) {
     boolean holds =
         unwhole == 0
             && advancedTo <= revision

@@ -1,8 +1,8 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.ViewCost;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.Member;
 import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -48,7 +48,7 @@ public final class Views {
     return byKey.isEmpty();
   }
 
-  public @Nullable SharedView byId(int id) {
+  @Nullable SharedView byId(int id) {
     return byId[id];
   }
 

@@ -1,4 +1,4 @@
-/** Keeps views up to date: which one advances next, and on which thread. */
+/** Keeps views up to date, and decides which versions of a group go out together. */
 @NullMarked
 package dev.abreast.live.upkeep;
 

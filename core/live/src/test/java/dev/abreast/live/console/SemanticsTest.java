@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Failure;

@@ -1,6 +1,6 @@
 package dev.abreast.server.access;
 
-import dev.abreast.live.Caller;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

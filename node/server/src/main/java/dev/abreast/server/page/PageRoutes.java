@@ -6,9 +6,9 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.live.Context;
-import dev.abreast.live.Refusals;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Request;

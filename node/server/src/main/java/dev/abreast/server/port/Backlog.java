@@ -1,6 +1,6 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.Refusals;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -3,7 +3,7 @@ package dev.abreast.server.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.live.Outlet;
+import dev.abreast.live.console.Outlet;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

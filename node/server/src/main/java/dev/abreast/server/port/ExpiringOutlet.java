@@ -1,6 +1,6 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.Outlet;
+import dev.abreast.live.console.Outlet;
 import java.util.function.LongSupplier;
 
 /** Carries pushes, results and changes only until the token expires. A timer would be too late. */

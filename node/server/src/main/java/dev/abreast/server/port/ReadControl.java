@@ -2,7 +2,7 @@ package dev.abreast.server.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.abreast.live.Refusals;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import io.netty.buffer.ByteBuf;

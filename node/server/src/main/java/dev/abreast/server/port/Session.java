@@ -1,9 +1,9 @@
 package dev.abreast.server.port;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Console;
-import dev.abreast.live.Outlet;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.console.Console;
+import dev.abreast.live.console.Outlet;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;

@@ -1,6 +1,6 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.Lane;
+import dev.abreast.live.console.Lane;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 

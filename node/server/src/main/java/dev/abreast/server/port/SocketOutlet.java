@@ -1,6 +1,6 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.Outlet;
+import dev.abreast.live.console.Outlet;
 import dev.abreast.protocol.Protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

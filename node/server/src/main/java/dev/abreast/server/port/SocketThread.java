@@ -1,7 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Lane;
+import dev.abreast.live.console.Lane;
 import dev.abreast.replication.peer.Fatal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
-import dev.abreast.live.Host;
-import dev.abreast.live.Lane;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.console.Lane;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;

@@ -2,7 +2,7 @@ package dev.abreast.server.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.live.Caller;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.channel.Channel;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Outlet;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.console.Outlet;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Commit;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;

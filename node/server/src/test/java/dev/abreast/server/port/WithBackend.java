@@ -1,8 +1,8 @@
 package dev.abreast.server.port;
 
-import dev.abreast.live.Host;
 import dev.abreast.live.LiveEngine;
-import dev.abreast.live.LiveOptions;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.server.ReplicationBridge;
 import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.warm.ScratchCluster;

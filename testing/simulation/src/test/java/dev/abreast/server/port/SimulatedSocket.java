@@ -3,8 +3,8 @@ package dev.abreast.server.port;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.Outlet;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.console.Outlet;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.replication.peer.Link;
 import dev.abreast.server.access.Grant;

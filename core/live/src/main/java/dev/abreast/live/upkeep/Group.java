@@ -1,8 +1,11 @@
-package dev.abreast.live.cut;
+package dev.abreast.live.upkeep;
 
-import dev.abreast.live.console.Roster;
+import dev.abreast.live.budget.Account;
+import dev.abreast.live.cut.Cut;
+import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.cut.Version;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.upkeep.SharedView;
+import dev.abreast.live.terms.Roster;
 import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
@@ -23,16 +26,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Between two turns of the coordinator, a group with no open cut has only current views.
  */
-public final class Group {
+final class Group {
   static final long NEVER = Long.MAX_VALUE;
   private static final SharedView[] NO_VIEWS = {};
 
   final long serial;
   final Roster roster;
-  public final Mailbox mailbox;
+  final Account client;
+  final Mailbox<?> mailbox;
 
   /** The members in order, and then their parts, whose versions the members' advances need. */
-  public SharedView[] views;
+  SharedView[] views;
 
   /** Where each slot is in its view's list of groups. */
   private int[] positions = {};
@@ -74,14 +78,15 @@ public final class Group {
   long wantedAt = NEVER;
 
   /** A cut at this revision or later is sent even if only time changed it. */
-  public long rungAt = NEVER;
+  long rungAt = NEVER;
 
   boolean queued;
-  public boolean closed;
+  boolean closed;
 
-  public Group(long serial, Roster roster, Mailbox mailbox, List<SharedView> views) {
+  Group(long serial, Roster roster, Account client, Mailbox<?> mailbox, List<SharedView> views) {
     this.serial = serial;
     this.roster = roster;
+    this.client = client;
     this.mailbox = mailbox;
     members = roster.size();
     readsClock = roster.readsClock();
@@ -116,7 +121,7 @@ public final class Group {
   }
 
   /** Takes this group off the lists of its views. */
-  public void leave() {
+  void leave() {
     closed = true;
     unlist();
   }
@@ -147,7 +152,7 @@ public final class Group {
     return (long) views.length + (sent == null ? 0 : sent.length) + mailbox.behindMillis(0);
   }
 
-  public boolean hasOpenCut() {
+  boolean hasOpenCut() {
     return open != null;
   }
 
@@ -155,7 +160,7 @@ public final class Group {
     return open != null && emptySlots == 0;
   }
 
-  public long openRevision() {
+  long openRevision() {
     return openRevision;
   }
 
@@ -209,7 +214,7 @@ public final class Group {
   }
 
   /** The version of one of its views in the open cut, if it has come. */
-  public @Nullable Version held(SharedView view) {
+  @Nullable Version held(SharedView view) {
     for (int slot = 0; open != null && slot < views.length; slot++) {
       if (views[slot] == view) {
         return open[slot];
@@ -219,12 +224,12 @@ public final class Group {
   }
 
   /** When the open cut took its revision, on the monotonic clock. */
-  public long openedMillis() {
+  long openedMillis() {
     return openedMillis;
   }
 
   /** Visits the versions of the open cut and of the last one sent, each with its view. */
-  public void forEachKept(BiConsumer<SharedView, Version> visitor) {
+  void forEachKept(BiConsumer<SharedView, Version> visitor) {
     for (int slot = 0; slot < views.length; slot++) {
       Version held = open == null ? null : open[slot];
       if (held != null) {
@@ -291,7 +296,7 @@ public final class Group {
   }
 
   /** The name of a member that is this view, or has it as a part, or null if it no longer has. */
-  public @Nullable String nameOf(SharedView view) {
+  @Nullable String nameOf(SharedView view) {
     for (int slot = 0; slot < roster.size(); slot++) {
       if (views[slot] == view || views[slot].parts.contains(view)) {
         return roster.panel(slot).name();

@@ -1,9 +1,8 @@
-package dev.abreast.live.read;
+package dev.abreast.live.console;
 
-import dev.abreast.live.Console;
-import dev.abreast.live.Context;
-import dev.abreast.live.Lane;
-import dev.abreast.live.Refusals;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.read.Call;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The reads of one console. A few are evaluated at a time, and only while its socket takes the
  * answers, so a console that asks and never reads holds bounded memory. Its lane's thread owns it.
  */
-public final class ReadGate {
+final class ReadGate {
   private static final int MOST_RUNNING = 8;
 
   /** Reads past this many unanswered ones are refused. */
@@ -40,17 +39,17 @@ public final class ReadGate {
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private int running;
 
-  public ReadGate(Console console, Lane lane) {
+  ReadGate(Console console, Lane lane) {
     this.console = console;
     this.lane = lane;
-    context = lane.engine.context;
+    context = lane.services.context;
   }
 
   /** Starts a read, which gets a gate for its evaluation and a place for its answer. */
-  public void start(long id, BiFunction<Executor, Consumer<Response>, Call> starter) {
+  void start(long id, BiFunction<Executor, Consumer<Response>, Call> starter) {
     if (unanswered.size() == MOST_READS) {
       var failure = Refusals.overloaded("this connection has too many reads in progress");
-      console.sendLast(Refusals.answer(context, id, failure));
+      console.sendLast(context.refusal(id, failure));
       return;
     }
     var read = new Read();
@@ -68,7 +67,7 @@ public final class ReadGate {
             });
   }
 
-  public void admit() {
+  void admit() {
     while (running < MOST_RUNNING && !ready.isEmpty() && console.isWritable()) {
       Ready next = ready.remove();
       if (unanswered.contains(next.read)) {
@@ -79,7 +78,7 @@ public final class ReadGate {
     }
   }
 
-  public void cancelAll() {
+  void cancelAll() {
     for (Read read : List.copyOf(unanswered)) {
       var _ = read.call != null && read.call.end();
     }

@@ -1,19 +1,15 @@
-package dev.abreast.live.route;
+package dev.abreast.live.upkeep;
 
-import dev.abreast.live.LiveOptions;
-import dev.abreast.live.upkeep.Advance;
-import dev.abreast.live.upkeep.SharedView;
+import dev.abreast.live.route.Inbox;
+import dev.abreast.live.terms.LiveOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the changes that views have yet to take, within bounds. A view whose inbox would pass them
  * loses it, and is evaluated from nothing instead. Coordinator only.
  */
-public final class Inboxes {
-  /** An inbox this small is kept until the node's total has been spent twice. */
-  static final int SMALL = 256;
-
-  /** One this small is always kept. It is less than its view. */
+final class Inboxes {
+  /** An inbox this small is always kept. It is less than its view. */
   private static final int TINY = 8;
 
   private final int limitEach;
@@ -22,13 +18,13 @@ public final class Inboxes {
   /** Those in inboxes, and those that advances have taken to other threads. */
   private long inAll;
 
-  public Inboxes(LiveOptions options) {
+  Inboxes(LiveOptions options) {
     limitEach = options.pacing().inboxChanges();
     limitInAll = options.memoryBytes() / 16 / Inbox.BYTES_EACH;
   }
 
   /** Adds a change, or returns false if there is no room for it. */
-  public boolean add(SharedView view, long key, long mask, long detail, long revision) {
+  boolean add(SharedView view, long key, long mask, long detail, long revision) {
     if (view.inbox == null) {
       view.inbox = new Inbox();
     }
@@ -42,7 +38,7 @@ public final class Inboxes {
   }
 
   /** Adds changes, and returns whether the view had room for them. */
-  public boolean addAll(SharedView view, Inbox changes) {
+  boolean addAll(SharedView view, Inbox changes) {
     Inbox inbox = takeAll(view);
     Inbox all = inbox == null ? changes : inbox.addBetween(changes, -1, Long.MAX_VALUE);
     put(view, all);
@@ -50,20 +46,20 @@ public final class Inboxes {
   }
 
   /** Counts the changes of an advance that goes to another thread. */
-  public void lend(Advance advance) {
+  void lend(Advance advance) {
     inAll += advance.touchCount();
   }
 
-  public void takeBack(Advance advance) {
+  void takeBack(Advance advance) {
     inAll -= advance.touchCount();
   }
 
   private boolean hasRoomBeyond(int size) {
-    return size < limitEach && (size < TINY || inAll < (size < SMALL ? 2 : 1) * limitInAll);
+    return size < limitEach && (size < TINY || inAll < (size < Inbox.SMALL ? 2 : 1) * limitInAll);
   }
 
   /** Takes out the changes up to a revision, if there are any. */
-  public @Nullable Inbox takeUpTo(SharedView view, long revision) {
+  @Nullable Inbox takeUpTo(SharedView view, long revision) {
     if (view.inbox != null && view.inbox.oldestRevision() > revision) {
       return null;
     }
@@ -75,7 +71,7 @@ public final class Inboxes {
     return new Inbox().addBetween(all, -1, revision);
   }
 
-  public void clear(SharedView view) {
+  void clear(SharedView view) {
     var _ = takeAll(view);
   }
 

@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.terms;
 
 /**
  * The engine's gauges and, from {@code batches} on, its counters since the node started.

@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.terms;
 
 import dev.abreast.model.Failure;
 import java.util.List;

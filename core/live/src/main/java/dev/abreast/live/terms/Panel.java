@@ -1,7 +1,6 @@
-package dev.abreast.live.console;
+package dev.abreast.live.terms;
 
 import dev.abreast.graph.Definitions;
-import dev.abreast.live.Caller;
 import dev.abreast.model.Member;
 import dev.abreast.view.terms.ViewKey;
 

@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.console;
 
 /**
  * Says when a console whose groups have lagged is due an {@code alive}. Only that or a push makes a

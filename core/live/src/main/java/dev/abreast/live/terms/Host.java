@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.terms;
 
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -28,6 +28,9 @@ public record Host(
     int slowLaneThreads,
     LongSupplier monotonicMillis,
     LongSupplier wallMillis) {
+  /** How often the engine must be told that time has passed. */
+  public static final long TIMER_MILLIS = 100;
+
   /** A host whose workers do the bulk too. */
   public Host(
       Executor coordinator,

@@ -1,9 +1,10 @@
-package dev.abreast.live.cut;
+package dev.abreast.live.upkeep;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.Lane;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Cut;
+import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.cut.Post;
 import dev.abreast.live.route.Frontier;
-import dev.abreast.live.upkeep.SharedView;
 import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the cuts of groups, and posts them to their lanes. Coordinator only. */
-public final class Cutter {
+final class Cutter {
 
   private final Context context;
   private final Frontier frontier;
@@ -24,7 +25,7 @@ public final class Cutter {
   private final ArrayDeque<Group> toReview = new ArrayDeque<>();
   private final List<Group> run = new ArrayList<>();
 
-  private final List<Lane> lanesWithPost = new ArrayList<>();
+  private final List<Post<?>> lanesWithPost = new ArrayList<>();
 
   /** Groups that want a revision that the node has not reached. */
   private final TreeSet<Group> wanting =
@@ -36,7 +37,7 @@ public final class Cutter {
    * Makes a cutter that calls {@code await} for each view that a new cut must wait for, and {@code
    * release} for each part that a group lets go of.
    */
-  public Cutter(
+  Cutter(
       Context context,
       Frontier frontier,
       Consumer<SharedView> await,
@@ -48,7 +49,7 @@ public final class Cutter {
   }
 
   /** Has the group looked at in this turn. */
-  public void enqueue(Group group) {
+  void enqueue(Group group) {
     if (!group.queued) {
       group.queued = true;
       toReview.add(group);
@@ -56,7 +57,7 @@ public final class Cutter {
   }
 
   /** Asks for a cut at {@code revision} or later, whether or not the group changes. */
-  public void want(Group group, long revision) {
+  void want(Group group, long revision) {
     if (revision < group.wantedAt && revision > group.sentRevision()) {
       wanting.remove(group);
       group.wantedAt = revision;
@@ -64,18 +65,18 @@ public final class Cutter {
     }
   }
 
-  public void forget(Group group) {
+  void forget(Group group) {
     wanting.remove(group);
   }
 
-  public void enqueueWanted() {
+  void enqueueWanted() {
     while (!wanting.isEmpty() && wanting.first().wantedAt <= frontier.revision()) {
       enqueue(wanting.removeFirst());
     }
   }
 
   /** Tells a view's groups that it is behind, and will be when this turn ends. */
-  public void fellBehind(SharedView view) {
+  void fellBehind(SharedView view) {
     for (Group group : view.groups) {
       if (!group.hasOpenCut()) {
         enqueue(group);
@@ -84,7 +85,7 @@ public final class Cutter {
   }
 
   /** Gives a view's new standing to the cuts that await it, and to all its groups if it changed. */
-  public void advanced(SharedView view, boolean changed) {
+  void advanced(SharedView view, boolean changed) {
     if (!changed && !view.awaited) {
       return;
     }
@@ -111,7 +112,7 @@ public final class Cutter {
    * own, for ever. So where cuts differ, they move to the node's revision; but each only once, so
    * that a group with two slow members still gets both to meet.
    */
-  public @Nullable Group oldestAwaiting(SharedView view) {
+  @Nullable Group oldestAwaiting(SharedView view) {
     if (!view.awaited) {
       return null;
     }
@@ -149,7 +150,7 @@ public final class Cutter {
    * Notes that a view is evaluated from nothing at a revision. Other members that start over then
    * do so there too: if each moved the cut, they could undo each other's work for ever.
    */
-  public void fix(SharedView view, long revision) {
+  void fix(SharedView view, long revision) {
     for (Group group : view.groups) {
       group.isFixed |= group.awaits(view) && group.openRevision() == revision;
     }
@@ -158,7 +159,7 @@ public final class Cutter {
   /**
    * The revision of the oldest such cut from {@code least} on that awaits a view, or the node's.
    */
-  public long oldestFixed(SharedView view, long least) {
+  long oldestFixed(SharedView view, long least) {
     long oldest = frontier.revision();
     for (Group group : view.groups) {
       if (group.isFixed && group.awaits(view) && group.openRevision() >= least) {
@@ -173,7 +174,7 @@ public final class Cutter {
    *
    * @param hasMore whether any is new, so that no cut that awaits the view can serve it
    */
-  public void partsChanged(SharedView view, boolean hasMore) {
+  void partsChanged(SharedView view, boolean hasMore) {
     for (Group group : List.copyOf(view.groups)) {
       group.hasOldParts = true;
       if (!group.hasOpenCut()) {
@@ -185,7 +186,7 @@ public final class Cutter {
   }
 
   /** Has a group let go at once of the parts that its members no longer need. */
-  public void renew(Group group) {
+  void renew(Group group) {
     if (group.hasOpenCut()) {
       reopen(group);
     } else {
@@ -194,7 +195,7 @@ public final class Cutter {
   }
 
   /** Moves a group's open cut, if it has one, to the node's revision. */
-  public void reopen(Group group) {
+  void reopen(Group group) {
     if (group.hasOpenCut()) {
       openCut(group);
       enqueue(group);
@@ -208,12 +209,12 @@ public final class Cutter {
     group.openCut(frontier, await);
   }
 
-  public boolean hasGroupsToReview() {
+  boolean hasGroupsToReview() {
     return !toReview.isEmpty();
   }
 
   /** Looks at the next few groups that were enqueued, and says whether more wait. */
-  public boolean reviewSome() {
+  boolean reviewSome() {
     run.clear();
     while (run.size() < context.options.pacing().chunkViews() && !toReview.isEmpty()) {
       run.add(toReview.remove());
@@ -278,14 +279,14 @@ public final class Cutter {
   }
 
   /** Has the mailbox's lane look into it, by the end of this turn. */
-  public void post(Mailbox mailbox) {
-    if (mailbox.lane.post(mailbox)) {
-      lanesWithPost.add(mailbox.lane);
+  void post(Mailbox<?> mailbox) {
+    if (mailbox.addToPost()) {
+      lanesWithPost.add(mailbox.post);
     }
   }
 
-  public void wakeLanes() {
-    lanesWithPost.forEach(Lane::sendPost);
+  void wakeLanes() {
+    lanesWithPost.forEach(Post::send);
     lanesWithPost.clear();
   }
 }

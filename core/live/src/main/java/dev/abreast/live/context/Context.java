@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.context;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.MemoryMeter;
@@ -7,12 +7,18 @@ import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.push.EncodedCache;
+import dev.abreast.live.terms.ClusterLink;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.protocol.Response;
 import dev.abreast.view.Planner;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.WatchIndex;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one engine share. Any thread may use any of it. */
@@ -48,7 +54,7 @@ public final class Context {
   private long requestedRevision;
   private long requestedMillis;
 
-  Context(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
+  public Context(Graph graph, LiveOptions options, Host host, ClusterLink cluster) {
     this.graph = graph;
     this.options = options;
     this.host = host;
@@ -67,13 +73,13 @@ public final class Context {
     work = new WorkMemory(options.memoryBytes(), () -> memory.bytes() + requests.bytes());
   }
 
-  synchronized void replaceGraph(Graph next) {
+  public synchronized void replaceGraph(Graph next) {
     successor = next;
     promoteSuccessor();
   }
 
   /** Call this whenever the newest graph may have advanced. */
-  void promoteSuccessor() {
+  public void promoteSuccessor() {
     if (successor != null) {
       synchronized (this) {
         Graph next = successor;
@@ -118,6 +124,17 @@ public final class Context {
     requestedRevision = revision;
     requestedMillis = nowMillis;
     return true;
+  }
+
+  /** The answer that ends a read or a group, which is counted here. */
+  public Response.Refused refusal(long id, Failure failure) {
+    if (failure.code() == ErrorCode.OVERLOADED) {
+      counters.refusals.increment();
+    } else if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
+      counters.tooExpensive.increment();
+    }
+    List<String> nodes = failure.code().isTransient() ? cluster.otherNodes() : List.of();
+    return new Response.Refused(id, failure, null, nodes);
   }
 
   /** The Unix time by the leader's clock, which is the one that revisions get. */

@@ -1,4 +1,4 @@
-package dev.abreast.live;
+package dev.abreast.live.console;
 
 /** The sending side of one connection. Only the thread of the console's {@link Lane} calls it. */
 public interface Outlet {

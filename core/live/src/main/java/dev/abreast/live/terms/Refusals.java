@@ -1,11 +1,9 @@
-package dev.abreast.live;
+package dev.abreast.live.terms;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
-import dev.abreast.protocol.Response;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +28,7 @@ public final class Refusals {
     return overloaded("this node's memory for queries is full");
   }
 
-  static Failure unavailable() {
+  public static Failure unavailable() {
     return new Failure(
         ErrorCode.UNAVAILABLE, "this node has had no word from a leader for 3 s; try another node");
   }
@@ -80,16 +78,5 @@ public final class Refusals {
         failure.index(),
         failure.revision(),
         failure.retryAfterMillis());
-  }
-
-  /** The answer that ends a read or a group, which is counted here. */
-  public static Response.Refused answer(Context context, long id, Failure failure) {
-    if (failure.code() == ErrorCode.OVERLOADED) {
-      context.counters.refusals.increment();
-    } else if (failure.code() == ErrorCode.TOO_EXPENSIVE) {
-      context.counters.tooExpensive.increment();
-    }
-    List<String> nodes = failure.code().isTransient() ? context.cluster.otherNodes() : List.of();
-    return new Response.Refused(id, failure, null, nodes);
   }
 }

@@ -1,9 +1,8 @@
-package dev.abreast.live;
+package dev.abreast.live.console;
 
 import dev.abreast.live.budget.Account;
-import dev.abreast.live.console.Subscription;
-import dev.abreast.live.read.ReadGate;
 import dev.abreast.live.read.Reads;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
@@ -114,7 +113,7 @@ public final class Console {
    * How late a group reaches this console. A commit comes to the node, to the group and through the
    * connection in turn, so their lags add up.
    */
-  public long lagMillis(long groupMillis) {
+  long lagMillis(long groupMillis) {
     long nodeMillis = lane.clusterLagMillis();
     // A stalled coordinator is also why its groups are behind.
     long sinceMillis = Math.max(groupMillis, lane.stalledMillis()) + outlet.delayMillis();
@@ -122,13 +121,13 @@ public final class Console {
   }
 
   /** One of its groups has been told that it lags. */
-  public void onNotice() {
+  void onNotice() {
     allClear = allClear == null ? new AllClear() : allClear;
     allClear.onNotice(lane.nowMillis());
   }
 
   /** Lets the client take groups that have caught up for live, though nothing is pushed to them. */
-  public void endLagIfDue() {
+  void endLagIfDue() {
     if (allClear != null && isWritable() && allClear.takeTurn(lane.nowMillis())) {
       checkLag();
       keepAlive();
@@ -152,7 +151,7 @@ public final class Console {
   private void dispatch(Request request) {
     long id = request.id();
     Subscription group = groups.get(id);
-    Reads node = lane.engine.reads;
+    Reads node = lane.services.reads;
     switch (request) {
       case Request.Modify _ when group != null -> group.modify(request);
       case Request.Invalid invalid when group != null && invalid.isModify() ->
@@ -179,9 +178,9 @@ public final class Console {
   }
 
   private void subscribe(Request.Subscribe request) {
-    Failure refusal = account.isForGuards ? null : lane.engine.reasonToRefuseGroups(account);
+    Failure refusal = account.isForGuards ? null : lane.services.reasonToRefuseGroups(account);
     if (refusal != null) {
-      send(Refusals.answer(lane.engine.context, request.id(), refusal));
+      send(lane.services.context.refusal(request.id(), refusal));
       return;
     }
     var group = new Subscription(request.id(), this, lane);
@@ -213,7 +212,7 @@ public final class Console {
   }
 
   /** Sends an answer that ends the group with its id, if there is one. */
-  public void sendLast(Response answer) {
+  void sendLast(Response answer) {
     Subscription group = groups.get(answer.id());
     if (group != null) {
       group.end();
@@ -221,7 +220,7 @@ public final class Console {
     send(answer);
   }
 
-  public void block(Subscription group) {
+  void block(Subscription group) {
     if (!group.blocked) {
       group.blocked = true;
       blocked.add(group);
@@ -229,13 +228,13 @@ public final class Console {
   }
 
   /** A group's push was encoded, but given up before the outlet had room for it. */
-  public void notePassedOver(Subscription group) {
+  void notePassedOver(Subscription group) {
     if (!passedOver.contains(group)) {
       passedOver.add(group);
     }
   }
 
-  public void noteServed(Subscription group) {
+  void noteServed(Subscription group) {
     passedOver.remove(group);
   }
 
@@ -243,11 +242,11 @@ public final class Console {
    * Whether a group that now finds the outlet writable may send its push once that is encoded,
    * though others have filled the outlet by then. One at a time may, so little is ever queued.
    */
-  public boolean keepsTurnFor(Subscription group) {
+  boolean keepsTurnFor(Subscription group) {
     return group.equals(passedOver.peek());
   }
 
-  public void forget(Subscription group) {
+  void forget(Subscription group) {
     passedOver.remove(group);
     groups.remove(group.id);
     lane.remove(group);
@@ -257,7 +256,7 @@ public final class Console {
   }
 
   /** A full outlet takes one notice each time that it drains, so notices never crowd out pushes. */
-  public boolean takeRoomForNotice() {
+  boolean takeRoomForNotice() {
     if (isWritable()) {
       return true;
     }
@@ -266,17 +265,17 @@ public final class Console {
     return room;
   }
 
-  public boolean isWritable() {
+  boolean isWritable() {
     return !closed && outlet.isWritable();
   }
 
-  public void send(Response response) {
+  void send(Response response) {
     byte[] json = ResponseJson.encode(response);
     send(json, json.length);
   }
 
   /** Sends a message, which the lane flushes when its task ends. */
-  public void send(byte[] json, int length) {
+  void send(byte[] json, int length) {
     if (!closed) {
       if (!unflushed) {
         unflushed = true;

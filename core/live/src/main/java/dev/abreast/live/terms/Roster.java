@@ -1,9 +1,6 @@
-package dev.abreast.live.console;
+package dev.abreast.live.terms;
 
 import dev.abreast.graph.Definitions;
-import dev.abreast.live.Caller;
-import dev.abreast.live.Refusals;
-import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
@@ -27,7 +24,7 @@ public record Roster(List<Panel> panels) {
    * Raise this when a release gives any query another result, so that no resume spans it. {@code
    * SemanticsTest} holds each number to the answers of a corpus.
    */
-  static final long SEMANTICS = 7;
+  public static final long SEMANTICS = 7;
 
   private static final int FINGERPRINT_BYTES = 16;
 
@@ -67,7 +64,7 @@ public record Roster(List<Panel> panels) {
   }
 
   /** The members as the client sent them. */
-  Map<String, Member> asked() {
+  public Map<String, Member> asked() {
     var members = new LinkedHashMap<String, Member>();
     panels.forEach(panel -> members.put(panel.name(), panel.asked()));
     return members;
@@ -83,7 +80,7 @@ public record Roster(List<Panel> panels) {
 
   /** Where this very panel is, or -1. A member that is set again is another panel. */
   @SuppressWarnings("ReferenceEquality")
-  int slotOf(Panel panel) {
+  public int slotOf(Panel panel) {
     for (int slot = 0; slot < panels.size(); slot++) {
       if (panels.get(slot) == panel) {
         return slot;
@@ -92,12 +89,8 @@ public record Roster(List<Panel> panels) {
     return -1;
   }
 
-  byte[][] namesAsJson() {
+  public byte[][] namesAsJson() {
     return panels.stream().map(panel -> ValueJson.encode(panel.name())).toArray(byte[][]::new);
-  }
-
-  long bytes() {
-    return RequestMemory.weigh(asked());
   }
 
   public boolean readsClock() {
@@ -109,7 +102,7 @@ public record Roster(List<Panel> panels) {
    *
    * @throws AbreastException if the modify does not fit this roster
    */
-  Roster modified(Roster set, List<String> drop) {
+  public Roster modified(Roster set, List<String> drop) {
     var byName = new LinkedHashMap<String, Panel>();
     panels.forEach(panel -> byName.put(panel.name(), panel));
     for (String name : drop) {

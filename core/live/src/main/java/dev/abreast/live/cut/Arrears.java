@@ -1,7 +1,6 @@
-package dev.abreast.live.console;
+package dev.abreast.live.cut;
 
-import dev.abreast.live.Context;
-import dev.abreast.live.cut.Version;
+import dev.abreast.live.context.Context;
 import dev.abreast.view.eval.Sizes;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.LinkedHashMap;
@@ -55,7 +54,7 @@ public final class Arrears {
   private final Context context;
 
   /** By group, the one that has waited longest first. */
-  private final SequencedMap<Subscription, Kept> byGroup = new LinkedHashMap<>();
+  private final SequencedMap<Object, Kept> byGroup = new LinkedHashMap<>();
 
   /** The groups that wait for a member, in the same order. */
   private List<Kept> awaiting = List.of();
@@ -69,13 +68,13 @@ public final class Arrears {
   }
 
   /** Notes what a group keeps now. It stays at its place in the order. */
-  synchronized void put(Subscription group, Kept kept) {
+  public synchronized void put(Object group, Kept kept) {
     Kept before = byGroup.put(group, kept);
     mostBytes += kept.mostBytes - (before == null ? 0 : before.mostBytes);
     trimIf(mostBytes > roomBytes());
   }
 
-  synchronized void remove(Subscription group) {
+  public synchronized void remove(Object group) {
     Kept before = byGroup.remove(group);
     mostBytes -= before == null ? 0 : before.mostBytes;
   }

@@ -1,9 +1,9 @@
-package dev.abreast.live;
+package dev.abreast.live.console;
 
-import dev.abreast.live.console.Holds;
-import dev.abreast.live.console.PushQueue;
-import dev.abreast.live.console.Subscription;
 import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.cut.Post;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.PushWriter;
 import dev.abreast.view.watch.ReadAhead;
@@ -11,9 +11,7 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -23,10 +21,7 @@ import java.util.stream.Stream;
  * turns each into a push.
  */
 public final class Lane {
-  /**
-   * A long turn of the coordinator hands over this many cuts at a time, so writing starts early.
-   */
-  private static final int POST_SIZE = 32;
+  private static final int PUSHES_A_TURN = 32;
 
   /** Each tick looks at one part of the groups, so that heartbeats do not come in bursts. */
   private static final int SWEEP_PARTS = 5;
@@ -34,10 +29,10 @@ public final class Lane {
   private static final int SAMPLE_EVERY = 16;
   private static final long UNKNOWN = -1;
 
-  public final LiveEngine engine;
-  public final PushWriter writer = new PushWriter();
-  public final byte[][] bodies = new byte[Limits.MEMBERS_IN_GROUP][];
-  public final Holds holds = new Holds();
+  final Services services;
+  final PushWriter writer = new PushWriter();
+  final byte[][] bodies = new byte[Limits.MEMBERS_IN_GROUP][];
+  final Holds holds = new Holds();
   private final Executor thread;
   private final ArrayDeque<Console> unflushed = new ArrayDeque<>();
   private final List<Set<Subscription>> groups =
@@ -46,9 +41,7 @@ public final class Lane {
   private final AtomicBoolean arrearsAsked = new AtomicBoolean();
   private final long[] sweptMillis = new long[SWEEP_PARTS];
 
-  /** A mailbox is posted again only once it has been emptied, or has failed. */
-  private final Queue<List<Mailbox>> arrivals = new ConcurrentLinkedQueue<>();
-
+  final Post<Subscription> post = new Post<>(this::askForTurn);
   private final PushQueue<Subscription> pushes = new PushQueue<>();
   private final List<Subscription> turn = new ArrayList<>();
   private final AtomicBoolean turnAsked = new AtomicBoolean();
@@ -61,11 +54,8 @@ public final class Lane {
   private long clusterLagMillis;
   private long stalledMillis;
 
-  /** The coordinator's own: mailboxes that it has filled, and not yet told this lane about. */
-  private List<Mailbox> post = new ArrayList<>();
-
-  Lane(LiveEngine engine, Executor thread) {
-    this.engine = engine;
+  public Lane(Services services, Executor thread) {
+    this.services = services;
     this.thread = thread;
   }
 
@@ -81,7 +71,7 @@ public final class Lane {
 
   /** Runs a task now, and flushes what it sent. */
   void run(Runnable task) {
-    taskMillis = engine.context.nowMillis();
+    taskMillis = services.context.nowMillis();
     clusterLagMillis = UNKNOWN;
     stalledMillis = UNKNOWN;
     task.run();
@@ -91,14 +81,14 @@ public final class Lane {
   }
 
   /** When the running task began, which spares a reading of the clock for each push. */
-  public long nowMillis() {
+  long nowMillis() {
     return taskMillis;
   }
 
   /** How far the graph is behind the cluster, read at most once in a task. */
   long clusterLagMillis() {
     if (clusterLagMillis == UNKNOWN) {
-      clusterLagMillis = engine.context.cluster.lagMillis();
+      clusterLagMillis = services.context.cluster.lagMillis();
     }
     return clusterLagMillis;
   }
@@ -106,32 +96,13 @@ public final class Lane {
   /** How far the coordinator is behind the graph, likewise. */
   long stalledMillis() {
     if (stalledMillis == UNKNOWN) {
-      stalledMillis = engine.coordinator.stalledMillis();
+      stalledMillis = services.coordinator.stalledMillis();
     }
     return stalledMillis;
   }
 
   void flushLater(Console console) {
     unflushed.add(console);
-  }
-
-  /** Adds to the post, and says whether it was empty. Only the coordinator may call it. */
-  public boolean post(Mailbox mailbox) {
-    post.add(mailbox);
-    if (post.size() == POST_SIZE) {
-      sendPost();
-    }
-    return post.size() == 1;
-  }
-
-  /** Only the coordinator may call it. */
-  public void sendPost() {
-    if (!post.isEmpty()) {
-      List<Mailbox> filled = post;
-      post = new ArrayList<>();
-      arrivals.add(filled);
-      askForTurn();
-    }
   }
 
   private void askForTurn() {
@@ -143,13 +114,10 @@ public final class Lane {
   /** Only one turn is ever queued, so the lane's other tasks never wait for many pushes. */
   private void takeTurn() {
     turnAsked.set(false);
-    for (List<Mailbox> filled; (filled = arrivals.poll()) != null; ) {
-      for (Mailbox mailbox : filled) {
-        pushes.add(mailbox.subscription, taskMillis - mailbox.waitingMillis(taskMillis));
-      }
-    }
+    post.takeAll(
+        mailbox -> pushes.add(mailbox.recipient, taskMillis - mailbox.waitingMillis(taskMillis)));
     holds.release(taskMillis, group -> pushes.add(group, taskMillis));
-    pushes.takeTurn(POST_SIZE, turn);
+    pushes.takeTurn(PUSHES_A_TURN, turn);
     // Brings the consoles into the processor's cache first, many at a time.
     long read = 0;
     for (Subscription group : turn) {
@@ -163,9 +131,9 @@ public final class Lane {
     }
   }
 
-  public void sampleFreshness(Mailbox mailbox) {
+  void sampleFreshness(Mailbox<Subscription> mailbox) {
     if (++deliveries % SAMPLE_EVERY == 0) {
-      engine.observeDelay(Math.max(0, taskMillis - mailbox.takenSinceMillis()));
+      services.delayObserver.accept(Math.max(0, taskMillis - mailbox.takenSinceMillis()));
     }
   }
 
@@ -180,14 +148,14 @@ public final class Lane {
   }
 
   /** Any thread may call it. */
-  void tick() {
+  public void tick() {
     if (hasGroups && sweepAsked.compareAndSet(false, true)) {
       execute(this::sweep);
     }
   }
 
   /** Has its groups tell what they keep, ahead of their sweeps. Any thread may call it. */
-  void askForArrears() {
+  public void askForArrears() {
     if (hasGroups && arrearsAsked.compareAndSet(false, true)) {
       execute(() -> {
         arrearsAsked.set(false);
@@ -202,17 +170,17 @@ public final class Lane {
   public boolean isSweepLate() {
     long oldestMillis = sweptMillis[(sweeps + 1) % SWEEP_PARTS];
     return hasGroups
-        && engine.context.nowMillis() - oldestMillis > (SWEEP_PARTS + 2) * LiveEngine.TIMER_MILLIS;
+        && services.context.nowMillis() - oldestMillis > (SWEEP_PARTS + 2) * Host.TIMER_MILLIS;
   }
 
   private void sweep() {
     sweepAsked.set(false);
-    if (engine.context.isCutOff()) {
+    if (services.context.isCutOff()) {
       var all = groups.stream().flatMap(Set::stream).toList();
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;
     }
-    long defined = engine.context.graph.definitions().revision();
+    long defined = services.context.graph.definitions().revision();
     if (defined != definitionsRevision) {
       definitionsRevision = defined;
       groups.stream().flatMap(Set::stream).toList().forEach(Subscription::checkBinding);
@@ -220,7 +188,7 @@ public final class Lane {
     if (holds.isAnyOver(taskMillis)) {
       askForTurn();
     }
-    long revision = engine.context.graph.revision();
+    long revision = services.context.graph.revision();
     sweeps = (sweeps + 1) % SWEEP_PARTS;
     sweptMillis[sweeps] = taskMillis;
     // A copy, since a send that fails may close its console.

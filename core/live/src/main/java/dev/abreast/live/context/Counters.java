@@ -1,6 +1,7 @@
-package dev.abreast.live;
+package dev.abreast.live.context;
 
 import dev.abreast.live.budget.LateGroups;
+import dev.abreast.live.terms.LiveStats;
 import dev.abreast.view.watch.Router;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -41,7 +42,7 @@ public final class Counters {
     router.edgesWalked = 0;
   }
 
-  LiveStats read(long memoryBytes) {
+  public LiveStats read(long memoryBytes) {
     return new LiveStats(
         groups.get(),
         groupsStarting.get(),

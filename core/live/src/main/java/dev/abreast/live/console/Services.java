@@ -1,0 +1,51 @@
+package dev.abreast.live.console;
+
+import dev.abreast.live.budget.Account;
+import dev.abreast.live.context.Context;
+import dev.abreast.live.cut.Arrears;
+import dev.abreast.live.read.Reads;
+import dev.abreast.live.terms.Refusals;
+import dev.abreast.live.upkeep.Coordinator;
+import dev.abreast.model.Failure;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The rest of the engine, as lanes use it. Any thread may call it. */
+public final class Services {
+  private static final long STALLED_MILLIS = 1000;
+
+  /** Gets the delay of a sample of pushes, in milliseconds. */
+  public volatile LongConsumer delayObserver = _ -> {};
+
+  final Context context;
+  final Coordinator coordinator;
+  final Reads reads;
+  final Arrears arrears;
+
+  public Services(Context context, Coordinator coordinator, Reads reads, Arrears arrears) {
+    this.context = context;
+    this.coordinator = coordinator;
+    this.reads = reads;
+    this.arrears = arrears;
+  }
+
+  /** How far the whole node is behind the cluster. */
+  public long lagMillis() {
+    return Math.max(context.cluster.lagMillis(), coordinator.stalledMillis());
+  }
+
+  @Nullable Failure reasonToRefuseGroups(Account client) {
+    int groups = context.counters.groups.get();
+    if (context.isCutOff()) {
+      return Refusals.unavailable();
+    } else if (groups >= context.options.maxGroups()) {
+      return Refusals.overloaded("this node serves its limit of " + groups + " groups");
+    } else if (context.memory.isFull()) {
+      return Refusals.outOfMemory();
+    } else if (coordinator.stalledMillis() > STALLED_MILLIS
+        || context.counters.groupsBehind.areTooManyFor(client, groups)) {
+      return Refusals.overloaded("this node cannot keep the groups that it has fresh");
+    }
+    return null;
+  }
+}

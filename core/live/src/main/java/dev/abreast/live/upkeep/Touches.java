@@ -1,0 +1,70 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.route.Watchers;
+
+/** Puts views behind for what routing finds. Coordinator only. */
+final class Touches implements Watchers {
+  private final Views views;
+  private final Backlog backlog;
+  private final Frontier frontier;
+
+  Touches(Views views, Backlog backlog, Frontier frontier) {
+    this.views = views;
+    this.backlog = backlog;
+    this.frontier = frontier;
+  }
+
+  @Override
+  public void touch(int id, long key, long mask, long detail, long revision) {
+    SharedView view = views.byId(id);
+    if (view != null && view.keepsChanges()) {
+      backlog.touch(view, revision);
+      if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
+        backlog.loseTrack(view);
+      }
+    }
+  }
+
+  @Override
+  public void lose(int id) {
+    SharedView view = views.byId(id);
+    if (view != null) {
+      startOver(view);
+    }
+  }
+
+  /** Has a view evaluated from nothing, since it is not told of all that this batch does to it. */
+  void startOver(SharedView view) {
+    view.savesRouting |= view.keepsChanges();
+    backlog.putBehind(view, frontier.previous.revision());
+    backlog.loseTrack(view);
+  }
+
+  @Override
+  public void burden(int id) {
+    SharedView view = views.byId(id);
+    if (view != null) {
+      view.savesRouting |= view.keepsChanges();
+    }
+  }
+
+  @Override
+  public boolean listens(int id) {
+    SharedView view = views.byId(id);
+    return view != null && view.keepsChanges();
+  }
+
+  @Override
+  public long workToStartOver(int id, Snapshot graph, long graphSize) {
+    SharedView view = views.byId(id);
+    return view != null && view.keepsChanges() ? view.workToStartOver(graph, graphSize) : 0;
+  }
+
+  @Override
+  public long readAhead(int id) {
+    SharedView view = views.byId(id);
+    return view == null ? 0 : view.readAhead();
+  }
+}
