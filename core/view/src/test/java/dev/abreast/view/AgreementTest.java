@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,20 @@ class AgreementTest {
             .toList();
     try (Graph graph = new Graph()) {
       new Trial(seed, graph).run(members, 1);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeOnBoundedPaths(long seed) {
+    runWithAndWithoutClaims(seed, new RandomQueries(seed)::nextOfChains);
+  }
+
+  private static void runWithAndWithoutClaims(long seed, Supplier<Member> queries) {
+    List<Member> members = new ArrayList<>(Stream.generate(queries).limit(QUERIES).toList());
+    members.replaceAll(each -> each.query().length() % 4 == 0 ? Claims.in(each, seed) : each);
+    try (Graph graph = new Graph()) {
+      new Trial(seed, graph).run(members, seed % 2 == 0 ? 1 : CROWD);
     }
   }
 

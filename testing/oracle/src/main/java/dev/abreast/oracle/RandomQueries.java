@@ -67,6 +67,11 @@ public final class RandomQueries {
     return new Member(new RandomPaths(dice, mayUseClock).query());
   }
 
+  /** A query that tests or takes apart paths of a bounded length. */
+  public Member nextOfChains() {
+    return new Member(new ChainQueries(dice).query());
+  }
+
   /** A query of the kind that fills a panel. */
   public Member nextOfPanels() {
     return new PanelQueries(dice).member();

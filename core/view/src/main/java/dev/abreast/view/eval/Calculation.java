@@ -3,7 +3,7 @@ package dev.abreast.view.eval;
 import java.util.BitSet;
 
 /** What a step does to one row: tests it, or adds values to it. */
-public sealed interface Calculation permits Conditions, Assignments {
+public sealed interface Calculation permits Conditions, Assignments, Blanks {
   /**
    * Works on the frame's row, and says whether the row goes on.
    *

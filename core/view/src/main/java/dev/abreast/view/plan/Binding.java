@@ -6,16 +6,30 @@ import dev.abreast.graph.Name;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.watch.Load;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Where a variable's value comes from. */
 sealed interface Binding {
   Kind kind();
 
-  /** A slot of the row, and those of any of its properties that came with it. */
-  record Stored(int slot, Kind kind, Map<String, Integer> properties) implements Binding {
+  /**
+   * A slot of the row, and those of any of its properties that came with it.
+   *
+   * @param route where the parts are, if it holds a path or a chain's edges and they are known
+   */
+  record Stored(int slot, Kind kind, Map<String, Integer> properties, @Nullable Route route)
+      implements Binding {
     Stored(int slot, Kind kind) {
-      this(slot, kind, Map.of());
+      this(slot, kind, Map.of(), null);
+    }
+
+    Stored(int slot, Kind kind, Map<String, Integer> properties) {
+      this(slot, kind, properties, null);
+    }
+
+    Stored(int slot, Kind kind, Route route) {
+      this(slot, kind, Map.of(), route);
     }
   }
 
@@ -74,6 +88,14 @@ sealed interface Binding {
    * it would change every row at every revision; in a comparison it has a threshold.
    */
   record Moving(Expr value) implements Binding {
+    @Override
+    public Kind kind() {
+      return Kind.ANY;
+    }
+  }
+
+  /** A part of an expression that is compiled only when the whole comes to it. */
+  record Deferred(Supplier<Typed> value) implements Binding {
     @Override
     public Kind kind() {
       return Kind.ANY;

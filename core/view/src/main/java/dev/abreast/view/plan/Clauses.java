@@ -10,6 +10,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
@@ -140,6 +141,8 @@ final class Clauses {
           assignments.add(new Assignment(flow.newSlot(), expressions.compile(check).code()));
         }
         flow.bind(variable, new Binding.Moving(value));
+      } else if (value instanceof Expr.Call call && call.function() == ScalarFunction.PATH_OF) {
+        flow.bind(variable, path(call, assignments));
       } else {
         Typed typed = expressions.compile(value);
         int slot = typed.slot();
@@ -158,6 +161,20 @@ final class Clauses {
     }
   }
 
+  /** A named path. It can't fail, so it is built only if a later step wants the whole of it. */
+  private Binding path(Expr.Call path, List<Assignment> assignments) {
+    Code whole = expressions.compile(path).code();
+    int slot = flow.newSlot();
+    assignments.add(new Assignment(slot, new Code(whole.scalar(), whole.reads(), false, false)));
+    Route route = new Routes(flow).route(path);
+    if (route == null) {
+      return new Binding.Stored(slot, Kind.ANY);
+    }
+    int presence = flow.newSlot();
+    assignments.add(new Assignment(presence, Code.pure(_ -> true)));
+    return new Binding.Stored(slot, Kind.ANY, route.presentWith(presence));
+  }
+
   private void unwind(Clause.Unwind unwind) {
     Typed list = expressions.compile(unwind.list());
     int element = flow.newSlot();
@@ -169,7 +186,11 @@ final class Clauses {
     flow.append(
         new UnwindStep(Code.ofSlot(flow.store(unwind.stage(), list.code())), element, position),
         "unwind " + Text.of(unwind.list()) + " as " + Text.of(unwind.element()));
-    flow.bind(unwind.element(), new Binding.Stored(element, list.kind().derived()));
+    boolean isOfVertices =
+        unwind.list() instanceof Expr.Call call && call.function() == ScalarFunction.NODES;
+    flow.bind(
+        unwind.element(),
+        new Binding.Stored(element, isOfVertices ? Kind.VERTEX : list.kind().derived()));
   }
 
   private void aggregate(Clause.Aggregate aggregate) {
@@ -233,8 +254,8 @@ final class Clauses {
     Kind resultKind = Kind.PLAIN;
     if (argument != null) {
       slot =
-          kind == Aggregation.Kind.COUNT && flow.binding(argument) instanceof Binding.Found found
-              ? (aggregation.distinct() ? found.handle() : found.presence())
+          kind == Aggregation.Kind.COUNT
+              ? counted(argument, aggregation.distinct())
               : expressions.slot(argument);
       Kind argumentKind = flow.binding(argument).kind();
       switch (kind) {
@@ -250,6 +271,16 @@ final class Clauses {
     int result = flow.newSlot();
     flow.bind(aggregation.result(), new Binding.Stored(result, resultKind));
     return new Aggregator(kind, slot, aggregation.distinct(), listing, result);
+  }
+
+  /** The cheapest slot that count() can take in place of a variable's. */
+  private int counted(Variable argument, boolean isDistinct) {
+    Binding binding = flow.binding(argument);
+    if (binding instanceof Binding.Found found) {
+      return isDistinct ? found.handle() : found.presence();
+    }
+    Route route = Route.of(binding);
+    return route == null || isDistinct ? expressions.slot(argument) : route.presence();
   }
 
   private static String describe(Clause.Aggregate aggregate) {

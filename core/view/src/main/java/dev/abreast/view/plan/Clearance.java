@@ -199,6 +199,31 @@ final class Clearance {
             .anyMatch(each -> MoveOrder.newVariables(each.pattern()).contains(variable));
   }
 
+  /**
+   * Whether a chain starts at an accepted vertex, and nothing is left of the clause but one
+   * condition on the chain. That is then the permission itself, or comes after all of it.
+   */
+  boolean mayTestAlong(Move.Follow chain, List<Expr> untested) {
+    Variable edges = chain.hop().edge();
+    return !isNeeded()
+        || (!doubtful.contains(chain.near().variable())
+            && Set.of(edges, chain.far().variable()).containsAll(pending)
+            && untested.size() <= 1
+            && untested.stream()
+                .allMatch(each ->
+                    flow.draft.within(each).anyMatch(edges::equals)
+                        && permission.waitsFor(each).stream()
+                            .noneMatch(other -> !other.equals(edges) && pending.contains(other))));
+  }
+
+  /** Whether the caller may see all that a chain comes to. */
+  boolean isAcceptedAlong(Move.Follow chain, List<Expr> untested) {
+    return !isNeeded()
+        || (untested.isEmpty()
+            && mayTestAlong(chain, untested)
+            && !isDoubtful(chain.hop().edge(), untested));
+  }
+
   /** Whether a condition reads a variable that the steps so far have not accepted. */
   boolean readsDoubtful(Expr condition) {
     return flow.draft

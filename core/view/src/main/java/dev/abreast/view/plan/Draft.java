@@ -28,6 +28,12 @@ final class Draft {
   /** What it costs to make something that the plan keeps. So the limit bounds memory too. */
   static final int COMPILING_WORK = 100;
 
+  /** How many nodes of expressions a query's plan may compile again for the parts of its paths. */
+  private static final long MAX_COPIED = 20_000;
+
+  /** The slot of the first variable that a plan makes up. It is apart from all others. */
+  private static final int FIRST_MADE_UP = -(1 << 28);
+
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
@@ -48,6 +54,8 @@ final class Draft {
   private final Draft first;
 
   private long work;
+  private long copied;
+  private int madeUp;
 
   Draft(Statistics statistics) {
     this.statistics = statistics;
@@ -94,6 +102,18 @@ final class Draft {
       return true;
     }
     return false;
+  }
+
+  /** Whether so many more nodes of expressions may be compiled again. If so, it counts them. */
+  boolean mayCopy(long nodes) {
+    boolean fits = first.copied + nodes <= MAX_COPIED;
+    first.copied += fits ? nodes : 0;
+    return fits;
+  }
+
+  /** A variable that no query has. */
+  Variable newVariable() {
+    return new Variable(FIRST_MADE_UP - first.madeUp++, "...");
   }
 
   int newSlot() {

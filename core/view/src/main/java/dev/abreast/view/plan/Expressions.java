@@ -63,6 +63,10 @@ final class Expressions {
       Scalar steps = timeline(rounded).ofRounded(moving(rounded).scalar(), value.scalar());
       return new Typed(Code.over(steps, value), Kind.PLAIN);
     }
+    Typed ofRoute = Routes.compile(expr, flow);
+    if (ofRoute != null) {
+      return ofRoute;
+    }
     Variable subject = flow.isDeriving ? null : Derivations.subjectOf(expr, flow);
     if (subject != null
         && found(subject) instanceof Binding.Found found
@@ -181,6 +185,7 @@ final class Expressions {
       case Binding.Found found -> Typed.inSlot(found.value(), found.kind());
       case Binding.Local(int slot, Kind kind) -> new Typed(Code.pure(new Scalar.Slot(slot)), kind);
       case Binding.Moving(Expr value) -> compile(value);
+      case Binding.Deferred(var value) -> value.get();
     };
   }
 

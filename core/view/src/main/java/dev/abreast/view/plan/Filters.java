@@ -4,6 +4,7 @@ import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Code;
@@ -132,6 +133,32 @@ final class Filters {
 
   private boolean isReady(Expr expr) {
     return flow.draft.within(expr).noneMatch(unbound::contains);
+  }
+
+  /** The rules that a chain can apply as it goes. */
+  List<StepRule> rulesOf(Hop chain) {
+    flow.draft.charge(waiting.size());
+    return waiting.stream()
+        .map(each -> StepRule.of(each, chain))
+        .filter(rule -> rule != null && isReady(rule.loop().test()))
+        .toList();
+  }
+
+  /** Has the next step test one element of a chain. */
+  void imply(StepRule rule, Binding element) {
+    flow.bind(rule.loop().element(), element);
+    Expr test = rule.test();
+    waiting.add(element.kind() == Kind.ANY ? Expr.Tentative.orFalse(test) : test);
+  }
+
+  /** Whether this clause's conditions may have a chain's lookups read what they find. */
+  boolean mayTestAlong(Move.Follow chain) {
+    return clearance.mayTestAlong(chain, waiting);
+  }
+
+  /** The same for later clauses. */
+  boolean isAcceptedAlong(Move.Follow chain) {
+    return clearance.isAcceptedAlong(chain, waiting);
   }
 
   /** Drops a condition that a lookup ensures by itself. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.view.eval.Assignments;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
@@ -61,6 +62,9 @@ final class Flow {
   /** The variables that a pattern of this block, or of one around it, has tied to the claims. */
   final Set<Expr> accepted = new HashSet<>();
 
+  /** The plain hops whose edges and ends a {@link Route} may read, by their edges. */
+  final Map<Expr, Hop> hops = new HashMap<>();
+
   /** The lookups that run in this block's scope. */
   final List<LookupStep> lookups;
 
@@ -89,6 +93,7 @@ final class Flow {
     this.draft = outer.draft;
     this.outer = outer;
     accepted.addAll(outer.accepted);
+    hops.putAll(outer.hops);
     this.depth = outer.depth + 1;
     this.scope = scope;
     this.errorScope = errorScope;
@@ -170,6 +175,12 @@ final class Flow {
     return requireNonNull(bindings.get(variable), variable.name());
   }
 
+  /** A copy of all the bindings. */
+  Map<Variable, Binding> bindings() {
+    draft.charge(bindings.size());
+    return new LinkedHashMap<>(bindings);
+  }
+
   /** The expression that stands in for a variable, if it moves with the clock. */
   @Nullable Expr moving(Variable variable) {
     return bindings.get(variable) instanceof Binding.Moving(Expr value) ? value : null;
@@ -183,9 +194,14 @@ final class Flow {
   void forgetLookups(Predicate<Variable> which) {
     draft.charge(bindings.size());
     bindings.replaceAll((variable, binding) ->
-        binding instanceof Binding.Found found && which.test(variable)
-            ? new Binding.Stored(found.value(), found.kind())
-            : binding);
+        switch (binding) {
+          case Binding.Found found when which.test(variable) ->
+              new Binding.Stored(found.value(), found.kind());
+          case Binding.Stored(int slot, Kind kind, _, Route route)
+              when route != null && which.test(variable) ->
+              new Binding.Stored(slot, kind, route.unreadable());
+          default -> binding;
+        });
   }
 
   /**
@@ -199,7 +215,7 @@ final class Flow {
             : switch (binding) {
               case Binding.Found found -> new Binding.Stored(found.value(), found.kind());
               case Binding.Stored stored -> new Binding.Stored(stored.slot(), stored.kind());
-              case Binding.Local _, Binding.Moving _ -> binding;
+              case Binding.Local _, Binding.Moving _, Binding.Deferred _ -> binding;
             });
   }
 }

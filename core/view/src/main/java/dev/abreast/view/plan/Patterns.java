@@ -42,8 +42,8 @@ final class Patterns {
   /** That of the move being planned. */
   private @Nullable Object site;
 
-  /** The handle of an edge that the match has taken, or a list of them. */
-  private record Used(List<String> types, Code handles) {}
+  /** The handle of an edge that the match has taken. It is null beyond the end of a chain. */
+  private record Used(List<String> types, Code handle) {}
 
   private Patterns(Clause.Match match, Permission permission, Flow flow, boolean looksAhead) {
     this.match = match;
@@ -72,6 +72,7 @@ final class Patterns {
   }
 
   private void plan() {
+    offerHops(match.trusted().isEmpty());
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : order.moves()) {
       site = move.site();
@@ -85,7 +86,19 @@ final class Patterns {
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
         case Move.Follow follow when follow.hop().search() != null ->
             search(follow, follow.hop().search());
-        case Move.Follow follow -> walk(follow, requireNonNull(follow.hop().length()));
+        case Move.Follow follow -> walk(follow);
+      }
+    }
+    offerHops(true);
+  }
+
+  /** Says whether paths may be read hop by hop, which they may not before their permission. */
+  private void offerHops(boolean areReadable) {
+    for (Hop hop : match.hops()) {
+      if (areReadable && hop.length() == null && !hop.bound()) {
+        flow.hops.put(hop.edge(), hop);
+      } else {
+        flow.hops.remove(hop.edge());
       }
     }
   }
@@ -240,8 +253,7 @@ final class Patterns {
     }
     Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
     Code edgeHandle = Code.ofSlot(edge.handle());
-    List<Code> tests = testsOfReuse(hop, edgeHandle);
-    used.add(new Used(hop.types(), edgeHandle));
+    List<Code> tests = use(hop, edgeHandle);
     if (hop.bound()) {
       tests.add(Handles.areSame(edgeHandle, expressions.handle(hop.edge(), Kind.EDGE)));
       filters.reach(hop.edge());
@@ -268,48 +280,20 @@ final class Patterns {
             >= statistics.tuning.sharedEdges();
   }
 
-  /** A hop of variable length: a chain of hops, with a way out after each that is far enough. */
-  private void walk(Move.Follow move, Hop.Length length) {
-    Hop hop = move.hop();
-    int end = flow.newSlot();
-    int trail = flow.newSlot();
-    int path = flow.newSlot();
+  private void walk(Move.Follow move) {
     leadOn(move.near());
-    Code vertex = handle(move.near());
-    Code handles = Code.pure(_ -> List.of());
-    Code edges = handles;
-    List<Step> exits = new ArrayList<>();
-    for (int taken = 0; taken <= length.max(); taken++) {
-      if (taken > 0) {
-        HopStep step = HopStep.from(vertex, edges(move), null);
-        Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
-        List<Code> tests = testsOfReuse(hop, Code.ofSlot(edge.handle()));
-        tests.add(Handles.isNotAmong(Code.ofSlot(edge.handle()), handles));
-        if (taken < length.max() || move.far().label() != null) {
-          step.leadOn();
-        }
-        filters.append(step, "expand " + describe(move) + ", edge " + taken, tests);
-        vertex = Code.ofSlot(new Binding.Found(step, Kind.VERTEX, flow).handle());
-        handles = stored(Handles.extended(handles, edge.handle(), true));
-        edges = stored(Handles.extended(edges, edge.value(), move.fromLeft()));
-      }
-      if (taken >= length.min()) {
-        List<Step> onward = flow.tails;
-        flow.assign(
-            match.stage(),
-            List.of(
-                new Assignment(end, vertex),
-                new Assignment(trail, handles),
-                new Assignment(path, edges)),
-            "");
-        exits.addAll(flow.tails);
-        flow.tails = onward;
-      }
+    new Chain(this, filters, flow, move, match.stage()).plan();
+  }
+
+  /** A lookup of one edge of a chain. It leads to the node, if one is given. */
+  HopStep expand(Code near, Move.Follow move, @Nullable PatternVertex node) {
+    Name label = node == null ? null : label(node);
+    HopStep step = HopStep.from(near, edges(move), label);
+    List<Relay> relays = edges(move).relays(label);
+    if (flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays)) {
+      step.relay(relays);
     }
-    flow.tails = exits;
-    used.add(new Used(hop.types(), Code.ofSlot(trail)));
-    filters.bind(hop.edge(), new Binding.Stored(path, Kind.ANY));
-    arrive(move, end);
+    return step;
   }
 
   /** A hop of which only the best chains match. */
@@ -325,7 +309,7 @@ final class Patterns {
   }
 
   /** Binds the far end of a chain, whose handle is in a slot. */
-  private void arrive(Move.Follow move, int end) {
+  void arrive(Move.Follow move, int end) {
     if (move.closes()) {
       filters.append(null, "", List.of(Handles.areSame(Code.ofSlot(end), handle(move.far()))));
     } else {
@@ -334,8 +318,11 @@ final class Patterns {
     }
   }
 
-  /** No edge is used twice in a match. Hops with no type in common need no test. */
-  private List<Code> testsOfReuse(Hop hop, Code handle) {
+  /**
+   * Notes that the match takes an edge, and returns the tests that it has not taken it before. Hops
+   * with no type in common need none.
+   */
+  List<Code> use(Hop hop, Code handle) {
     List<Code> tests = new ArrayList<>();
     Set<String> types = new HashSet<>(hop.types());
     for (Used earlier : used) {
@@ -343,13 +330,14 @@ final class Patterns {
       if (hop.types().isEmpty()
           || earlier.types.isEmpty()
           || !Collections.disjoint(types, earlier.types)) {
-        tests.add(Handles.isNotAmong(handle, earlier.handles));
+        tests.add(Handles.differ(handle, earlier.handle));
       }
     }
+    used.add(new Used(hop.types(), handle));
     return tests;
   }
 
-  private void place(LookupStep step) {
+  void place(LookupStep step) {
     if (site != null) {
       step.reportAs(site);
     }
@@ -364,15 +352,11 @@ final class Patterns {
     }
   }
 
-  private Code stored(Code value) {
-    return Code.ofSlot(flow.store(match.stage(), value));
-  }
-
-  private Code handle(PatternVertex node) {
+  Code handle(PatternVertex node) {
     return expressions.handle(node.variable(), Kind.VERTEX);
   }
 
-  private static Edges edges(Move.Follow move) {
+  static Edges edges(Move.Follow move) {
     return new Edges(move.hop().types().stream().map(Name::of).toList(), move.directions());
   }
 
@@ -381,7 +365,7 @@ final class Patterns {
     return node.label() == null || isSpread(node) ? null : Name.of(node.label());
   }
 
-  private static String describe(Move.Follow move) {
+  static String describe(Move.Follow move) {
     return "("
         + Text.of(move.near().variable())
         + ")"

@@ -119,7 +119,7 @@ final class Subqueries {
         switch (binding) {
           case Binding.Stored stored -> inner.slots.get(stored.slot());
           case Binding.Found found -> inner.slots.get(found.handle());
-          case Binding.Local _, Binding.Moving _ -> false;
+          case Binding.Local _, Binding.Moving _, Binding.Deferred _ -> false;
         };
     if (isOwn) {
       return binding;

@@ -57,7 +57,7 @@ public final class Offers {
   }
 
   /** Those of some slots that are offered here. */
-  BitSet among(BitSet wanted) {
+  public BitSet among(BitSet wanted) {
     BitSet some = (BitSet) wanted.clone();
     some.and(all);
     return some;
