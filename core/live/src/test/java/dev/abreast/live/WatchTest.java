@@ -299,6 +299,22 @@ final class WatchTest {
   }
 
   @Test
+  void everyGroupOfAFullSocketHearsOfItsLagWithinThreeSeconds() {
+    for (int id = 8; id < 12; id++) {
+      screen.subscribe(id, Map.of("fuel", fuelOf(1)));
+    }
+    node.settle();
+    screen.read();
+    screen.setWritable(false);
+    node.commit(truck(1, 51));
+
+    node.pass(2900);
+
+    assertThat(screen.read()).extracting(Response::id).contains(7L, 8L, 9L, 10L, 11L);
+    screen.setWritable(true);
+  }
+
+  @Test
   void aModifyDoesNotMakeAGroupWhosePushIsLateLookUpToDate() {
     screen.setWritable(false);
     node.commit(truck(1, 51));

@@ -12,9 +12,10 @@ final class Notices {
   static final long LAGGING_MILLIS = 1000;
 
   /**
-   * Notices must not crowd out pushes, but news of this much lag goes however full the outlet is.
+   * Notices must not crowd out pushes, but news of this much lag goes however full the outlet is. A
+   * sweep may come 0.7 s later, and the group must still hear of it within 3 s.
    */
-  private static final long URGENT_MILLIS = 3000;
+  private static final long URGENT_MILLIS = 2250;
 
   private static final long GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
 
