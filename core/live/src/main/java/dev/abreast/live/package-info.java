@@ -5,7 +5,8 @@
  *
  * <ul>
  *   <li>The <b>coordinator</b> takes new revisions in batches, finds the views that they concern in
- *       the watch index, advances the cheap ones itself, and cuts groups.
+ *       the watch index, advances the cheap ones itself, and cuts groups. When one cause wakes many
+ *       views or groups, it takes them in slices, between later batches.
  *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the many views of a
  *       large batch (at a low priority if they are thousands), the slow lane first evaluations and
  *       views that passed their budget. The coordinator never waits for either.
@@ -15,9 +16,9 @@
  *
  * <p>A view is <b>current</b> when its newest version holds at the node's revision, and otherwise
  * <b>behind</b>. A <b>cut</b> is one revision with the version of every member at that revision. A
- * group with a member behind has one cut in progress, whose revision is the target of that member's
- * next advance. A console has a cursor and no queue, so one that stalls holds two cuts for each
- * group and nothing of the graph.
+ * group with a member that stays behind has one cut in progress, whose revision is the target of
+ * that member's next advance. A console has a cursor and no queue, so one that stalls holds two
+ * cuts for each group and nothing of the graph.
  *
  * <p>The package owns no socket, thread or clock. All are handed in as {@link
  * dev.abreast.live.terms.Host}, so a test can run it on one thread in any order.

@@ -83,6 +83,10 @@ final class RandomScheduleTest {
       clients.unstall();
       node.settle();
       clients.checkUpToDate(node.history);
+      node.pass(100);
+      long notices = node.engine.stats().laggingNotices();
+      node.pass(2000);
+      assertThat(node.engine.stats().laggingNotices()).as("notices at rest").isEqualTo(notices);
 
       clients.close();
       node.settle();

@@ -24,6 +24,8 @@ public final class Dispatcher {
   /** How many stretches are routed before their events are handed out, which bounds those. */
   private static final int STRETCHES = 64;
 
+  private static final int WORK_TO_SIFT = 4;
+
   private final Context context;
   private final LiveOptions.Pacing pacing;
 
@@ -33,6 +35,8 @@ public final class Dispatcher {
 
   /** As of the last batch. What a batch adds costs a view as much to sift as to read. */
   private long graphSize;
+
+  private long work;
 
   public Dispatcher(Context context, RecentChanges recent, Watchers views) {
     this.context = context;
@@ -56,6 +60,13 @@ public final class Dispatcher {
     } finally {
       graphSize = Growth.sizeOf(upTo);
     }
+  }
+
+  /** What routing has cost since the last call, in the units of an advance. */
+  public long takeWork() {
+    long taken = work;
+    work = 0;
+    return taken;
   }
 
   /** One attempt at a batch. The touches of one that gives up are true, and do no harm. */
@@ -147,6 +158,11 @@ public final class Dispatcher {
           events.detail(event),
           events.before(event) + 1);
     }
+    work +=
+        (long) events.size()
+            + hits.size()
+            + router.probe.candidates
+            + WORK_TO_SIFT * router.probe.sifts;
     router.dropHits();
     context.counters.routed(router);
   }

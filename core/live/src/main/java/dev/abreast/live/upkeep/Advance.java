@@ -58,6 +58,10 @@ final class Advance extends Latecomer {
   private final long earlierWork;
   private final boolean savesRouting;
   @Nullable Growth growth;
+
+  /** Set when it is lent to another thread. */
+  @Nullable Urgency urgency;
+
   private Step step = Step.NEW;
   private boolean sameData;
 

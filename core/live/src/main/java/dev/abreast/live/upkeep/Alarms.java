@@ -104,7 +104,7 @@ final class Alarms {
   private void ring(SharedView view) {
     for (Group group : view.groups) {
       group.rungAt = Math.min(group.rungAt, frontier.revision());
-      cutter.enqueue(group);
     }
+    cutter.enqueueGroups(view, _ -> true);
   }
 }

@@ -4,6 +4,10 @@ import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The views that are behind and wait for the scheduler, with their changes. Coordinator only. */
@@ -18,24 +22,22 @@ final class Backlog {
 
   private final ArrayDeque<SharedView> queuedViews = new ArrayDeque<>();
 
-  /**
-   * Those that one revision woke beyond its first few, which the others of their batch don't wait
-   * for.
-   */
-  private final ArrayDeque<SharedView> queuedHot = new ArrayDeque<>();
-
   /** Those of heavy clients come last, and get only what is left of the turn. */
   private final ArrayDeque<SharedView> queuedHeavy = new ArrayDeque<>();
 
   private final Frontier frontier;
-  private final long fewTouches;
-  private long touchingRevision;
-  private long touches;
+  private final Bursts bursts;
 
-  Backlog(LiveOptions options, Frontier frontier) {
+  /** The views that causes have woken beyond their first few, with a list for each cause. */
+  private final List<List<SharedView>> crowds = new ArrayList<>();
+
+  private long touchingRevision;
+  private int wokenByCause;
+
+  Backlog(LiveOptions options, Frontier frontier, Bursts bursts) {
     this.frontier = frontier;
+    this.bursts = bursts;
     inboxes = new Inboxes(options);
-    fewTouches = options.pacing().batchWork() / Scheduler.WORK_TO_START / 4;
   }
 
   /** Whether a view's work counts against the client that first asked for it. */
@@ -44,40 +46,83 @@ final class Backlog {
   }
 
   boolean isEmpty() {
-    return queuedParts.isEmpty()
-        && queuedViews.isEmpty()
-        && queuedHot.isEmpty()
-        && queuedHeavy.isEmpty();
+    return queuedParts.isEmpty() && queuedViews.isEmpty() && queuedHeavy.isEmpty();
   }
 
-  /** Puts a view behind for a change. Those of one revision must come together. */
+  /**
+   * Puts a view behind for a change. Those of one revision must come together, and {@link
+   * #endCauses} must follow.
+   */
   void touch(SharedView view, long revision) {
-    touches = revision == touchingRevision ? touches + 1 : 1;
+    wokenByCause = revision == touchingRevision ? wokenByCause : 0;
     touchingRevision = revision;
-    putBehind(view, revision - 1, touches > fewTouches ? queuedHot : queuedViews);
+    wake(view, revision - 1);
+  }
+
+  /** The same for a change of a part. */
+  void partMoved(SharedView part, SharedView dependent) {
+    wake(dependent, part.knownThrough);
+    dependent.partsMoved = true;
   }
 
   void putBehind(SharedView view, long knownThrough) {
-    putBehind(view, knownThrough, queuedViews);
+    if (joins(view, knownThrough)) {
+      enqueue(view);
+    }
   }
 
-  private void putBehind(SharedView view, long knownThrough, ArrayDeque<SharedView> usual) {
+  private void wake(SharedView view, long knownThrough) {
+    if (!joins(view, knownThrough)) {
+      return;
+    }
+    if (wokenByCause == bursts.few) {
+      crowds.add(new ArrayList<>());
+    }
+    if (wokenByCause++ < bursts.few) {
+      enqueue(view);
+    } else {
+      crowds.getLast().add(view);
+    }
+  }
+
+  /** Says whether the view has yet to be given a place. */
+  private static boolean joins(SharedView view, long knownThrough) {
     view.fallBehind(knownThrough);
-    if (!view.queued && !view.away) {
-      view.queued = true;
-      (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : usual).add(view);
-    }
+    boolean isNew = !view.queued && !view.away;
+    view.queued |= isNew;
+    return isNew;
   }
 
-  /** Has a hot commit's views wait like any others. */
-  void releaseHot() {
-    for (SharedView view; (view = queuedHot.poll()) != null; ) {
-      queuedViews.add(view);
-    }
+  private void enqueue(SharedView view) {
+    (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : queuedViews).add(view);
   }
 
-  int hot() {
-    return queuedHot.size();
+  /**
+   * Makes a burst of the views of each cause that has woken many, and tells {@code putOff} of each
+   * such view. A view with many users is never put off, since all of them would have to be told.
+   */
+  void endCauses(Consumer<SharedView> putOff) {
+    wokenByCause = 0;
+    if (crowds.isEmpty()) {
+      return;
+    }
+    List<List<SharedView>> ended = List.copyOf(crowds);
+    crowds.clear();
+    for (List<SharedView> crowd : ended) {
+      readAhead(crowd);
+      List<SharedView> burst = new ArrayList<>(crowd.size());
+      for (SharedView view : crowd) {
+        if (crowd.size() <= bursts.few || view.users() > bursts.few) {
+          enqueue(view);
+        } else {
+          burst.add(view);
+          putOff.accept(view);
+        }
+      }
+      if (!burst.isEmpty()) {
+        bursts.add(burst, this::enqueue);
+      }
+    }
   }
 
   void loseTrack(SharedView view) {
@@ -87,18 +132,21 @@ final class Backlog {
     }
   }
 
-  void partMoved(SharedView part, SharedView dependent) {
-    putBehind(dependent, part.knownThrough);
-    dependent.partsMoved = true;
-  }
-
-  /** How many views wait, apart from parts, those of a hot commit and those of heavy clients. */
+  /** How many views wait, apart from parts, bursts and those of heavy clients. */
   int size() {
     return queuedViews.size();
   }
 
   int heavy() {
     return queuedHeavy.size();
+  }
+
+  int parts() {
+    return queuedParts.size();
+  }
+
+  @Nullable SharedView nextPart() {
+    return take(queuedParts);
   }
 
   @Nullable SharedView next() {
@@ -110,13 +158,27 @@ final class Backlog {
     return queuedParts.isEmpty() ? take(queuedHeavy) : null;
   }
 
+  /** About what it will cost to advance the views that {@link #size} counts. */
+  long expectedWork() {
+    readAhead();
+    long work = 0;
+    for (SharedView view : queuedViews) {
+      work += view.expectedWork();
+    }
+    return work;
+  }
+
   /** Brings what a dispatch uses into the processor's cache. */
   void readAhead() {
+    readAhead(queuedViews);
+  }
+
+  private static void readAhead(Collection<SharedView> views) {
     long read = 0;
-    for (SharedView view : queuedViews) {
+    for (SharedView view : views) {
       read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
     }
-    for (SharedView view : queuedViews) {
+    for (SharedView view : views) {
       read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
     }
     ReadAhead.keep(read);

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Owns the views and groups, and works on them in turns. A turn takes back the views that other
  * threads advanced, carries out what lanes asked for, routes all revisions since the last turn as
- * one batch, and cuts the groups that this concerns. So batches grow by themselves under load, and
- * a quiet node adds no delay.
+ * one batch, and cuts the groups that this concerns. Last, it takes a slice of the {@link Bursts}.
+ * So batches grow by themselves under load, and a quiet node adds no delay.
  *
  * <p>Any thread may call the methods that are not private.
  */
@@ -142,8 +142,9 @@ public final class Coordinator {
     if (route()) {
       scheduler.cutter.enqueueWanted();
       scheduler.alarms.ringIfDue();
-      scheduler.work();
-      scheduler.cutter.wakeLanes();
+      if (scheduler.work()) {
+        askForTurn();
+      }
       if (scheduler.takeSurge()) {
         askForArrears.run();
       }
@@ -185,7 +186,7 @@ public final class Coordinator {
     frontier.newest = newest;
     context.routingThrough = newest.revision();
     context.counters.batches.increment();
-    if (replaced || !(views.isEmpty() || scheduler.dispatcher.route(after, newest))) {
+    if (replaced || !(views.isEmpty() || scheduler.route())) {
       context.counters.resyncs.add(context.counters.groups.get());
       scheduler.startOver();
       scheduler.reopenCuts();

@@ -9,10 +9,12 @@ import dev.abreast.view.watch.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens and closes the cuts of groups, and posts them to their lanes. Coordinator only. */
@@ -20,6 +22,7 @@ final class Cutter {
 
   private final Context context;
   private final Frontier frontier;
+  private final Bursts bursts;
   private final Consumer<SharedView> await;
   private final Consumer<SharedView> release;
   private final ArrayDeque<Group> toReview = new ArrayDeque<>();
@@ -40,19 +43,50 @@ final class Cutter {
   Cutter(
       Context context,
       Frontier frontier,
+      Bursts bursts,
       Consumer<SharedView> await,
       Consumer<SharedView> release) {
     this.release = release;
     this.context = context;
     this.frontier = frontier;
+    this.bursts = bursts;
     this.await = await;
   }
 
-  /** Has the group looked at in this turn. */
+  /** Has the group looked at in this turn, unless it waits in a burst. */
   void enqueue(Group group) {
+    enqueue(group, toReview);
+  }
+
+  private void enqueue(Group group, Collection<Group> place) {
+    group.becomeLate(frontier);
     if (!group.queued) {
       group.queued = true;
-      toReview.add(group);
+      place.add(group);
+    }
+  }
+
+  /** Calls {@link #enqueue} for those of a view's groups that pass a test. Many make a burst. */
+  void enqueueGroups(SharedView view, Predicate<Group> test) {
+    List<Group> burst = view.groups.size() > 2 * bursts.few ? new ArrayList<>() : null;
+    for (Group group : view.groups) {
+      if (test.test(group)) {
+        enqueue(group, burst == null ? toReview : burst);
+      }
+    }
+    if (burst != null && !burst.isEmpty()) {
+      burst.forEach(this::keepWaiting);
+      bursts.add(burst, toReview::add);
+    }
+  }
+
+  /**
+   * Its console must be told if the wait grows long. A new group has lagged since it was asked for.
+   */
+  private void keepWaiting(Group group) {
+    if (!group.hasOpenCut() && group.sentRevision() >= 0) {
+      group.becomeLate(frontier);
+      group.mailbox.behindSince(group.behindSinceMillis);
     }
   }
 
@@ -75,34 +109,36 @@ final class Cutter {
     }
   }
 
-  /** Tells a view's groups that it is behind, and will be when this turn ends. */
+  /** Has a view's groups open cuts, since it may be behind for long. */
   void fellBehind(SharedView view) {
-    for (Group group : view.groups) {
-      if (!group.hasOpenCut()) {
-        enqueue(group);
-      }
+    enqueueGroups(view, group -> !group.hasOpenCut());
+  }
+
+  /**
+   * Tells a view's groups that it is behind, but should soon be current. They open no cut for that,
+   * so most are looked at only once, when it is.
+   */
+  void putOff(SharedView view) {
+    for (int i = 0; i < view.groups.size(); i++) {
+      keepWaiting(view.groups.get(i));
     }
   }
 
-  /** Gives a view's new standing to the cuts that await it, and to all its groups if it changed. */
-  void advanced(SharedView view, boolean changed) {
-    if (!changed && !view.awaited) {
-      return;
+  /**
+   * Gives a view's new standing to the cuts that await it.
+   *
+   * @param isNews whether its other groups must look at it too
+   */
+  void advanced(SharedView view, boolean isNews) {
+    if (isNews || view.awaited) {
+      view.awaited = false;
+      enqueueGroups(view, group -> group.hasOpenCut() ? completes(view, group) : isNews);
     }
-    view.awaited = false;
-    for (Group group : view.groups) {
-      if (!group.hasOpenCut()) {
-        if (changed) {
-          enqueue(group);
-        }
-      } else if (!group.fill(view)) {
-        view.awaited = true;
-      } else if (group.isComplete() && !group.queued) {
-        // It has waited already, so it goes before the groups whose cuts are yet to be opened.
-        group.queued = true;
-        toReview.addFirst(group);
-      }
-    }
+  }
+
+  private static boolean completes(SharedView view, Group group) {
+    view.awaited |= !group.fill(view);
+    return group.isComplete();
   }
 
   /**
@@ -191,6 +227,7 @@ final class Cutter {
       reopen(group);
     } else {
       Arrays.stream(group.layOutParts()).forEach(release);
+      enqueue(group);
     }
   }
 
@@ -209,12 +246,16 @@ final class Cutter {
     group.openCut(frontier, await);
   }
 
-  boolean hasGroupsToReview() {
-    return !toReview.isEmpty();
+  /** Looks at the groups that were enqueued, and returns how many those were. */
+  int review() {
+    int count = 0;
+    for (; !toReview.isEmpty(); count += run.size()) {
+      reviewSome();
+    }
+    return count;
   }
 
-  /** Looks at the next few groups that were enqueued, and says whether more wait. */
-  boolean reviewSome() {
+  private void reviewSome() {
     run.clear();
     while (run.size() < context.options.pacing().chunkViews() && !toReview.isEmpty()) {
       run.add(toReview.remove());
@@ -226,7 +267,6 @@ final class Cutter {
         review(group);
       }
     }
-    return hasGroupsToReview();
   }
 
   /** Brings groups, and then their views, into the processor's cache. */
@@ -246,7 +286,7 @@ final class Cutter {
   private void review(Group group) {
     Cut cut = null;
     boolean wasOpen = group.hasOpenCut();
-    long sinceMillis = wasOpen ? group.openedMillis : frontier.turnMillis;
+    long sinceMillis = group.behindSinceMillis;
     if (!wasOpen) {
       group.noteSameSince(frontier);
     } else if (group.isComplete()) {

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * current. It keeps those while the others catch up to that very revision, and closes when no slot
  * is empty. Each version enters through {@link SharedView#versionAt}, so a cut cannot tear.
  *
- * <p>Between two turns of the coordinator, a group with no open cut has only current views.
+ * <p>Between two turns of the coordinator, a group with no open cut has only current views, unless
+ * it is <b>late</b>. A late group only remembers when that was last so. It waits for its review, or
+ * for a view that should be back soon, and is then cut at the node's revision of that time.
  */
 final class Group {
   static final long NEVER = Long.MAX_VALUE;
@@ -65,8 +67,13 @@ final class Group {
   /** One past the last revision before the newest cut at which the group was known. */
   private long first;
 
-  /** When the open cut took its revision, on the monotonic clock. */
-  long openedMillis;
+  /** When it became late, or its open cut took its revision, on the monotonic clock. */
+  long behindSinceMillis;
+
+  /** While it is late: a revision at which all its views were current. Otherwise {@link #NEVER}. */
+  private long currentAt = NEVER;
+
+  private long currentTimeMillis;
 
   /** Whether the open cut has already been moved to a later revision. */
   boolean moved;
@@ -169,17 +176,29 @@ final class Group {
     return sentRevision;
   }
 
-  /** Finds where, in the newest batch, the group that was current before it stops being known. */
+  /**
+   * Must be called before the next batch if a view may not be current, or has changed. It does
+   * nothing to a group that is late already, or has an open cut.
+   */
+  void becomeLate(Frontier frontier) {
+    if (open == null && currentAt == NEVER) {
+      currentAt = frontier.previous.revision();
+      currentTimeMillis = frontier.previous.timeMillis();
+      behindSinceMillis = frontier.turnMillis;
+    }
+  }
+
+  /** Finds where a late group stops being known to be as it was last sent. */
   void noteSameSince(Frontier frontier) {
-    long start = frontier.previous.revision();
+    long start = Math.max(currentAt, sameThrough);
     long same = frontier.revision() - 1;
     for (SharedView view : views) {
-      same = Math.min(same, view.advancedTo > start ? view.knownBefore : view.knownThrough);
+      same = Math.min(same, view.unchangedFrom(start));
     }
     if (!mayHaveLapsed(frontier.newest.timeMillis())) {
-      sameThrough = Math.max(sameThrough, Math.max(start, same));
-    } else if (!mayHaveLapsed(frontier.previous.timeMillis())) {
-      sameThrough = Math.max(sameThrough, start);
+      sameThrough = Math.max(start, same);
+    } else if (!mayHaveLapsed(currentTimeMillis)) {
+      sameThrough = start;
     }
   }
 
@@ -193,7 +212,8 @@ final class Group {
     openRevision = frontier.revision();
     openTimeMillis = frontier.newest.timeMillis();
     openMark = frontier.newest.mark();
-    openedMillis = frontier.turnMillis;
+    behindSinceMillis = frontier.turnMillis;
+    currentAt = NEVER;
     isFixed = false;
     @Nullable Version[] slots = new Version[views.length];
     emptySlots = 0;
@@ -221,11 +241,6 @@ final class Group {
       }
     }
     return null;
-  }
-
-  /** When the open cut took its revision, on the monotonic clock. */
-  long openedMillis() {
-    return openedMillis;
   }
 
   /** Visits the versions of the open cut and of the last one sent, each with its view. */

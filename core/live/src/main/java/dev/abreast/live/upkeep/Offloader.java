@@ -20,15 +20,12 @@ import java.util.function.Consumer;
  * Sends advances to a pool of threads, a chunk at a time, and hands them back as they end. An
  * advance that outlasts one slice goes on alone in the slow lane, so it holds up no other.
  *
- * <p>The chunks of a small batch pass those of a large one, so a hot commit hardly delays the
- * groups that it leaves alone. Only so many may pass, so the large batch ends too.
+ * <p>Chunks start in the order of their {@link Urgency}, so a hot commit hardly delays the groups
+ * that it leaves alone.
  *
  * <p>Only the coordinator calls this.
  */
 final class Offloader {
-  /** Later advances may pass those of a batch until they are this many times its size, less one. */
-  private static final int MOST_PASSING = 4;
-
   private record Chunk(long rank, long serial, Queue<Advance> advances) {}
 
   private final Context context;
@@ -62,12 +59,12 @@ final class Offloader {
     this.handBack = handBack;
   }
 
-  /** Tells about how many advances come next. Without this call, chunks keep their order. */
-  void startBatch(int size) {
-    rank = added + (long) MOST_PASSING * size;
-  }
-
-  void add(Advance advance) {
+  void add(Advance advance, Urgency urgency) {
+    if (urgency.rank() != rank) {
+      flush();
+      rank = urgency.rank();
+    }
+    advance.urgency = urgency;
     added++;
     advance.recordNewWatches();
     chunk.add(advance);

@@ -48,9 +48,9 @@ final class OpenCuts {
         .all()
         .filter(view -> view.awaited)
         .flatMap(view -> view.groups.stream())
-        .filter(group -> group.hasOpenCut() && group.openedMillis() <= millis)
+        .filter(group -> group.hasOpenCut() && group.behindSinceMillis <= millis)
         .distinct()
-        .sorted(Comparator.comparingLong(Group::openedMillis))
+        .sorted(Comparator.comparingLong(group -> group.behindSinceMillis))
         .map(this::keptBy)
         .filter(Objects::nonNull)
         .toList();

@@ -28,6 +28,7 @@ final class Publisher {
   private final Alarms alarms;
   private final BiConsumer<SharedView, Failure> fail;
   private final Consumer<SharedView> release;
+  private final Consumer<SharedView> putOff = this::putOff;
   private long replacedBytes;
 
   Publisher(
@@ -49,7 +50,7 @@ final class Publisher {
     this.release = release;
   }
 
-  void settle(Advance advance, boolean wasAway) {
+  void settle(Advance advance) {
     SharedView view = advance.shared;
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
@@ -66,7 +67,7 @@ final class Publisher {
     context.counters.advances.increment();
     Fallback fallback = advance.stopsSharing ? view.fallback : null;
     if (advance.failure == null) {
-      publish(advance, wasAway);
+      publish(advance);
       if (fallback != null) {
         fallback.noteResult(view);
       }
@@ -117,12 +118,36 @@ final class Publisher {
     }
   }
 
+  /** Tells a view's users that it may be behind for long. */
   void leaveFastPath(SharedView view) {
     cutter.fellBehind(view);
-    view.dependents().forEach(dependent -> backlog.partMoved(view, dependent));
+    markLate(view);
   }
 
-  private void publish(Advance advance, boolean wasAway) {
+  /** The same for a view that only waits for its turn, or for a worker. */
+  void putOff(SharedView view) {
+    cutter.putOff(view);
+    markLate(view);
+  }
+
+  private void markLate(SharedView view) {
+    view.isLate = true;
+    wakeDependents(view);
+  }
+
+  private void wakeDependents(SharedView view) {
+    if (view.isPart()) {
+      view.dependents().forEach(dependent -> backlog.partMoved(view, dependent));
+      endCauses();
+    }
+  }
+
+  /** As {@link Backlog#endCauses}. */
+  void endCauses() {
+    backlog.endCauses(putOff);
+  }
+
+  private void publish(Advance advance) {
     SharedView view = advance.shared;
     Version before = view.version;
     Version version = advance.version;
@@ -133,15 +158,18 @@ final class Publisher {
     boolean changed = before == null || version.differsInDataFrom(before);
     view.wastedAdvances += version == before ? 1 : 0;
     takeParts(view, advance.partKeys);
-    if (wasAway || before == null) {
-      view.dependents().forEach(dependent -> backlog.partMoved(view, dependent));
+    boolean wasLate = view.isLate;
+    view.isLate = false;
+    if (wasLate || before == null) {
+      wakeDependents(view);
     } else if (changed && view.isPart()) {
       view.forEachConcerned(before, version, dependent -> backlog.partMoved(view, dependent));
+      endCauses();
     }
     takeMissed(advance);
     view.take(advance, version, frontier.previous.revision());
     alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
-    cutter.advanced(view, changed && !view.isPart());
+    cutter.advanced(view, wasLate || (changed && !view.isPart()));
     if (!view.isCurrent() || view.awaited) {
       backlog.putBehind(view, frontier.revision());
     }

@@ -24,9 +24,9 @@ final class Returns {
   }
 
   /** Takes those that have come by now. Busy workers could otherwise keep the caller for ever. */
-  void take(Consumer<Advance> taker) {
+  void take(Consumer<List<Advance>> taker) {
     for (int left = count.get() == 0 ? 0 : count.getAndSet(0); left > 0; left--) {
-      chunks.remove().forEach(taker);
+      taker.accept(chunks.remove());
     }
   }
 }

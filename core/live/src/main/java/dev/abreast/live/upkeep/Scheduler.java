@@ -15,6 +15,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.terms.ViewKey;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,9 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Coordinator only.
  *
  * <p>A cheap view is advanced on the spot. One that was expensive last time, passes its budget, or
- * comes in a large batch goes to the workers. A view that must be evaluated from nothing waits in
- * line for the slow lane, and takes its revision only when its turn comes, unless another member
- * has already started over for its group's cut.
+ * is beyond the coordinator's share of a large batch goes to the workers, as do the views of {@link
+ * Bursts}. A view that must be evaluated from nothing waits in line for the slow lane, and takes
+ * its revision only when its turn comes, unless another member has already started over for its
+ * group's cut.
  */
 final class Scheduler {
   /** What an advance costs besides the work that the view reports. */
@@ -45,8 +47,8 @@ final class Scheduler {
   /** A view that nobody uses is dropped when it has more changes than this to catch up with. */
   private static final int MOST_UNUSED_CHANGES = 16;
 
-  /** A batch is bulk if it is this many times what the coordinator would do itself. */
-  private static final int BULK_BATCHES = 24;
+  /** What it costs the coordinator to lend a view, to take it back or to cut a group. */
+  private static final int WORK_TO_HANDLE = 6;
 
   /** It does so many times more itself for views that would keep many waiting. */
   private static final int SHARED_BATCHES = 4;
@@ -54,7 +56,6 @@ final class Scheduler {
   /** The advances of heavy clients wait as if they were this many times as many. */
   private static final int HEAVY_RANK = 16;
 
-  final Dispatcher dispatcher;
   final Cutter cutter;
   final Alarms alarms;
   private final Context context;
@@ -63,6 +64,7 @@ final class Scheduler {
   private final Views views;
   private final Backlog backlog;
   private final Touches touches;
+  private final Dispatcher dispatcher;
   private final Publisher publisher;
   private final Reconciler<Advance> reconciler;
   private final Offloader toWorkers;
@@ -71,9 +73,16 @@ final class Scheduler {
   private final BiConsumer<SharedView, Failure> fail;
 
   private final Returns returns;
-  private final Consumer<Advance> taker = this::takeBack;
+  private final Bursts bursts;
+  private final Urgency firstEvaluations;
   private final AdmissionQueue line = new AdmissionQueue();
+
+  /** What routing and advances have cost the coordinator in this turn. */
   private long workInTurn;
+
+  /** How many views and groups it has handled besides. */
+  private long handledInTurn;
+
   private long labelsVersion;
 
   /** No view starts over before this revision, where the graph, its labels or a plan changed. */
@@ -99,7 +108,9 @@ final class Scheduler {
     this.fail = fail;
     this.returns = returns;
     pacing = context.options.pacing();
-    backlog = new Backlog(context.options, frontier);
+    bursts = new Bursts(pacing, frontier);
+    firstEvaluations = bursts.rank(0, Urgency.Kind.PROMPT);
+    backlog = new Backlog(context.options, frontier, bursts);
     reconciler = new Reconciler<>(context, frontier, returns::add);
     touches = new Touches(views, backlog, frontier);
     dispatcher = new Dispatcher(context, reconciler.recent, touches);
@@ -107,9 +118,18 @@ final class Scheduler {
     toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns::add);
     toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns::add);
     toSlowLane = new Offloader(context, indexes, overlap, context.slowLane, returns::add);
-    cutter = new Cutter(context, frontier, this::await, release);
+    cutter = new Cutter(context, frontier, bursts, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
+  }
+
+  /** As {@link Dispatcher#route}, for the newest batch. */
+  boolean route() {
+    boolean isRouted = dispatcher.route(frontier.previous.revision(), frontier.newest);
+    // The more that routing takes, the more advances go to the workers, but never the first few.
+    workInTurn += Math.min(dispatcher.takeWork(), pacing.batchWork() / 2);
+    publisher.endCauses();
+    return isRouted;
   }
 
   /** Has every view evaluated from nothing, since the changes of this batch cannot be listed. */
@@ -157,65 +177,91 @@ final class Scheduler {
         });
   }
 
-  /** Advances views and cuts groups until nothing more can be done in this turn. */
-  void work() {
-    workInTurn = 0;
-    if (isBulk(backlog.hot())) {
-      dispatchAll(offloaderFor(backlog.size()));
-      review();
-      cutter.wakeLanes();
+  /**
+   * Advances the views and cuts the groups that are due, and then takes a slice of the bursts.
+   *
+   * @return whether those need another turn
+   */
+  boolean work() {
+    drain(null);
+    // Workers have often ended their share of a batch by now.
+    takeBack();
+    drain(null);
+    cutter.wakeLanes();
+    // However busy the node is, bursts get about half of the coordinator.
+    long end = spent() + Math.max(pacing.batchWork() / 2, spent());
+    for (Urgency urgency; spent() <= end && (urgency = bursts.next()) != null; ) {
+      handledInTurn += bursts.releaseSome();
+      drain(urgency);
     }
-    backlog.releaseHot();
-    Offloader offloader = offloaderFor(backlog.size());
-    do {
-      dispatchAll(offloader);
-      if (backlog.heavy() > 0) {
-        workForHeavy();
-      }
-    } while (admit() || review() || !backlog.isEmpty());
+    toWorkers.flush();
+    toBulk.flush();
     toSlowLane.flush();
     reconciler.flush();
+    cutter.wakeLanes();
+    workInTurn = 0;
+    handledInTurn = 0;
+    return bursts.next() != null;
   }
 
-  /** Where a batch of so many views goes. The coordinator takes no share of a large one. */
-  private Offloader offloaderFor(int viewCount) {
-    if ((long) viewCount * WORK_TO_START > pacing.batchWork()) {
-      workInTurn = Math.max(workInTurn, pacing.batchWork());
+  private long spent() {
+    return workInTurn + handledInTurn * WORK_TO_HANDLE;
+  }
+
+  /** Empties the queues, which hold a few items of a burst, or else what is due at once. */
+  private void drain(@Nullable Urgency burst) {
+    do {
+      if (burst == null) {
+        dispatchBatch();
+        dispatchHeavy();
+      } else {
+        dispatchBurst(burst);
+      }
+    } while (admit() || review() || !backlog.isEmpty());
+  }
+
+  /** The coordinator lends first, so that it does its own share while the workers do theirs. */
+  private void dispatchBatch() {
+    Urgency urgency = bursts.rank(backlog.parts() + backlog.size(), Urgency.Kind.PROMPT);
+    for (SharedView part; (part = backlog.nextPart()) != null; ) {
+      dispatch(part, urgency, false);
     }
-    return isBulk(viewCount) ? toBulk : toWorkers;
-  }
-
-  private boolean isBulk(int viewCount) {
-    return (long) viewCount * WORK_TO_START > BULK_BATCHES * pacing.batchWork();
-  }
-
-  private void dispatchAll(Offloader offloader) {
-    offloader.startBatch(backlog.size());
-    backlog.readAhead();
+    long left = backlog.expectedWork();
+    long room = pacing.batchWork() - workInTurn;
+    long share = left <= room ? left : room / 2;
+    for (SharedView view; left > share && (view = backlog.next()) != null; ) {
+      left -= view.expectedWork();
+      dispatch(view, urgency, true);
+    }
+    toWorkers.flush();
     for (SharedView view; (view = backlog.next()) != null; ) {
-      dispatch(view, offloader);
+      dispatch(view, urgency, false);
     }
-    offloader.flush();
+    toWorkers.flush();
   }
 
-  /**
-   * Cuts the groups that wait. Where they are many, as after a hot commit, it takes views back
-   * meanwhile: the first pushes then leave at once, and most groups are looked at only once.
-   */
+  private void dispatchBurst(Urgency urgency) {
+    backlog.readAhead();
+    for (SharedView view;
+        (view = backlog.next()) != null || (view = backlog.nextHeavy()) != null; ) {
+      dispatch(view, urgency, true);
+    }
+  }
+
+  private void dispatchHeavy() {
+    if (backlog.heavy() > 0) {
+      Urgency urgency = bursts.rank(backlog.heavy(), HEAVY_RANK, Urgency.Kind.BULK);
+
+      for (SharedView view; (view = backlog.nextHeavy()) != null; ) {
+        dispatch(view, urgency, false);
+      }
+    }
+  }
+
   private boolean review() {
-    boolean any = cutter.hasGroupsToReview();
-    while (cutter.reviewSome()) {
-      takeBack();
-    }
-    return any;
-  }
-
-  private void workForHeavy() {
-    toBulk.startBatch(HEAVY_RANK * backlog.heavy());
-    for (SharedView view; (view = backlog.nextHeavy()) != null; ) {
-      dispatch(view, toBulk);
-    }
-    toBulk.flush();
+    int groups = cutter.review();
+    handledInTurn += groups;
+    return groups > 0;
   }
 
   /** As {@link Publisher#takeSurge}. */
@@ -225,7 +271,16 @@ final class Scheduler {
 
   /** Takes back the views that other threads have advanced. */
   void takeBack() {
-    returns.take(taker);
+    returns.take(this::takeBack);
+  }
+
+  private void takeBack(List<Advance> chunk) {
+    Urgency urgency = chunk.isEmpty() ? null : chunk.getFirst().urgency;
+    if (urgency == null || urgency.isPrompt()) {
+      chunk.forEach(this::takeBack);
+    } else {
+      bursts.add(urgency, chunk, this::takeBack);
+    }
   }
 
   private void takeBack(Advance advance) {
@@ -238,7 +293,7 @@ final class Scheduler {
     if (advance.shared.dropped) {
       discard(advance.shared);
     } else {
-      publisher.settle(advance, true);
+      publisher.settle(advance);
     }
   }
 
@@ -258,7 +313,8 @@ final class Scheduler {
     backlog.putBehind(view, frontier.revision());
   }
 
-  private void dispatch(SharedView view, Offloader offloader) {
+  /** With {@code lends}, it advances the view itself only if many would otherwise have to wait. */
+  private void dispatch(SharedView view, Urgency urgency, boolean lends) {
     if (view.dropped || view.away || view.isCurrent() || view.state() == ViewState.IN_LINE) {
       return;
     }
@@ -277,18 +333,30 @@ final class Scheduler {
     if (advance == null) {
       return;
     }
-    long users = (long) view.groups.size() + view.dependents().size();
-    long budget = pacing.viewWork() + users * WORK_TO_TELL;
-    boolean isDearToAwait = users * WORK_TO_AWAIT >= WORK_TO_START + view.lastWork;
-    long batches = (isDearToAwait ? SHARED_BATCHES : 1) + (users - 1) / 64;
-    boolean busy = workInTurn >= batches * pacing.batchWork();
+    long budget = pacing.viewWork() + (long) view.users() * WORK_TO_TELL;
     if (advance.from == null) {
-      sendAway(advance, toSlowLane);
-    } else if (busy || view.lastWork > budget || advance.touchCount() > budget) {
-      sendAway(advance, offloader);
+      sendAway(advance, toSlowLane, firstEvaluations);
+    } else if (view.lastWork > budget || advance.touchCount() > budget) {
+      sendAway(advance, poolFor(urgency), urgency);
+    } else if (hasTimeFor(view, urgency, lends)) {
+      runHere(advance, budget, urgency);
     } else {
-      runHere(advance, budget, offloader);
+      markAway(advance);
+      publisher.putOff(view);
+      poolFor(urgency).add(advance, urgency);
     }
+  }
+
+  private boolean hasTimeFor(SharedView view, Urgency urgency, boolean lends) {
+    long users = view.users();
+    boolean isDearToAwait =
+        users * WORK_TO_AWAIT >= view.expectedWork() && (urgency.isPrompt() || users > bursts.few);
+    long batches = (isDearToAwait ? SHARED_BATCHES : lends ? 0 : 1) + (users - 1) / 64;
+    return workInTurn < batches * pacing.batchWork();
+  }
+
+  private Offloader poolFor(Urgency urgency) {
+    return urgency.kind() == Urgency.Kind.BULK ? toBulk : toWorkers;
   }
 
   private void joinLine(SharedView view) {
@@ -370,31 +438,32 @@ final class Scheduler {
     return results;
   }
 
-  private void runHere(Advance advance, long budget, Offloader offloader) {
+  private void runHere(Advance advance, long budget, Urgency urgency) {
     if (advance.to.revision() < frontier.revision()) {
       advance.recordNewWatches();
     }
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {
-      sendAway(advance, offloader);
+      sendAway(advance, poolFor(urgency), urgency);
     } else if (reconciler.reconcile(advance)) {
-      publisher.settle(advance, false);
+      publisher.settle(advance);
     } else {
       markAway(advance);
+      publisher.leaveFastPath(advance.shared);
     }
   }
 
-  private void sendAway(Advance advance, Offloader offloader) {
+  /** For an advance that may take long. */
+  private void sendAway(Advance advance, Offloader offloader, Urgency urgency) {
     markAway(advance);
-    offloader.add(advance);
+    publisher.leaveFastPath(advance.shared);
+    offloader.add(advance, urgency);
   }
 
   private void markAway(Advance advance) {
-    SharedView view = advance.shared;
-    view.away = true;
+    advance.shared.away = true;
     backlog.inboxes.lend(advance);
     context.counters.viewsAway.incrementAndGet();
-    publisher.leaveFastPath(view);
   }
 }

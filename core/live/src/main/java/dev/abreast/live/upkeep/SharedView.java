@@ -24,24 +24,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
-final class SharedView {
-  /** The {@link #knownThrough} of a view that nothing has touched since its last advance. */
-  static final long CURRENT = Long.MAX_VALUE;
-
+final class SharedView extends Standing {
   final int id;
   final ViewKey key;
   final Member member;
   final Runner runner;
   final Account client;
 
-  /** The shared parts that its last advance asked for. */
-  List<SharedView> parts = List.of();
-
-  /** Their keys, as the view gave them. */
+  /** The keys of its parts, as the view gave them. */
   List<ViewKey> partKeys = List.of();
-
-  /** How many advances in a row have lacked a part. While any has, it has no version. */
-  int unwhole;
 
   /** Whether one of its parts was too expensive, so that it does without any from then on. */
   boolean hasLostParts;
@@ -58,23 +49,11 @@ final class SharedView {
   /** The same views, arranged so that a change finds those that it concerns. */
   private @Nullable Dependents<SharedView> byConcern;
 
-  /** The newest version, which holds from {@link #advancedTo} through {@link #knownThrough}. */
-  @Nullable Version version;
-
-  long advancedTo = -1;
-  long knownThrough = -1;
-
-  /** The last revision before {@link #advancedTo} at which the view was known. */
-  long knownBefore = -1;
-
   /**
    * Up to here, the inbox may name revisions inside a merged batch, since a scan of history merges
    * nothing. The view is known to be true only at the ends of such a batch.
    */
   private long scannedThrough = -1;
-
-  /** The time from which the version no longer holds, whatever the data does. */
-  long thresholdMillis = Long.MAX_VALUE;
 
   /** The end of the last advance that passed its threshold. */
   private long lapsedAt = -1;
@@ -96,7 +75,10 @@ final class SharedView {
   /** Whether another thread has the runner. */
   boolean away;
 
-  /** Whether it is on the scheduler's list. */
+  /** Whether its users have been told that it is behind, and must hear of its next version. */
+  boolean isLate;
+
+  /** Whether it is on the scheduler's list, or in a burst. */
   boolean queued;
 
   /** Whether some cut in progress may lack this view's version. */
@@ -157,38 +139,9 @@ final class SharedView {
     dropped = next == ViewState.DROPPED;
   }
 
-  /** Reads from both ends of this object. The result means nothing. */
-  long readAhead() {
-    return knownThrough + (version == null ? 0 : 1);
-  }
-
-  boolean isCurrent() {
-    return knownThrough == CURRENT;
-  }
-
-  /** A part that is touched tells its dependents only once it has changed or gone away. */
-  boolean isCurrentWithParts() {
-    for (int i = 0; i < parts.size(); i++) {
-      if (!parts.get(i).isCurrent()) {
-        return false;
-      }
-    }
-    return isCurrent();
-  }
-
   /** Whether the clock may have changed it after a revision, and by a time. */
   boolean mayHaveLapsed(long afterRevision, long timeMillis) {
     return lapsedAt > afterRevision || timeMillis >= thresholdMillis;
-  }
-
-  /** The version at a revision that has been routed and has this time, if that is known. */
-  @Nullable Version versionAt(long revision, long timeMillis) {
-    boolean holds =
-        unwhole == 0
-            && advancedTo <= revision
-            && revision <= knownThrough
-            && timeMillis < thresholdMillis;
-    return holds ? version : null;
   }
 
   /**
@@ -229,7 +182,10 @@ final class SharedView {
     }
     unwhole = outcome == null ? unwhole + 1 : 0;
     // A second advance in one batch must not hide the gap that the first one left.
-    knownBefore = advancedTo > batchStart ? knownBefore : knownThrough;
+    if (advancedTo <= batchStart) {
+      earlierFrom = advancedTo;
+      earlierThrough = knownThrough;
+    }
     advancedTo = advance.to.revision();
     lapsedAt = advance.to.timeMillis() >= thresholdMillis ? advancedTo : lapsedAt;
     scannedThrough = Math.max(scannedThrough, advance.checkedThrough);
@@ -281,6 +237,16 @@ final class SharedView {
   ViewCost cost() {
     return new ViewCost(
         member, isPart(), 1, groups.size(), totalWork, advances, wastedAdvances, memoryBytes);
+  }
+
+  /** How many groups and views wait while it is behind. */
+  int users() {
+    return groups.size() + dependents().size();
+  }
+
+  /** About what its next advance will cost. */
+  long expectedWork() {
+    return Scheduler.WORK_TO_START + lastWork;
   }
 
   boolean isUsed() {

@@ -1,0 +1,96 @@
+package dev.abreast.live.upkeep;
+
+import dev.abreast.live.route.Frontier;
+import dev.abreast.live.terms.LiveOptions;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work that is too much for one turn. A <b>burst</b> is the many views or groups that one cause
+ * has woken: a revision, a shared part or a shared view. The coordinator takes a slice of that work
+ * in each turn, so later commits, and the groups that a burst leaves alone, do not wait for it.
+ *
+ * <p>Small jobs pass large ones, but only so many may, so a large one ends too. Coordinator only.
+ */
+final class Bursts {
+  /** Later work may pass a job until it is this many times the job's size, less one. */
+  private static final int MOST_PASSING = 4;
+
+  /** A burst is bulk if it is this many times what the coordinator would do itself. */
+  private static final int BULK_BATCHES = 24;
+
+  private record Burst(Urgency urgency, long serial, Queue<?> left, Runnable releaseNext) {}
+
+  /** So many views or groups of one cause are no burst. */
+  final int few;
+
+  private final LiveOptions.Pacing pacing;
+  private final Frontier frontier;
+  private final Queue<Burst> waiting =
+      new PriorityQueue<>(
+          Comparator.<Burst>comparingLong(burst -> burst.urgency.rank())
+              .thenComparingLong(Burst::serial));
+  private long ranked;
+  private long serials;
+
+  Bursts(LiveOptions.Pacing pacing, Frontier frontier) {
+    this.pacing = pacing;
+    this.frontier = frontier;
+    few = Math.clamp(pacing.batchWork() / Scheduler.WORK_TO_START / 2, 1, Integer.MAX_VALUE);
+  }
+
+  /** Gives a job its place after those that have come so far. */
+  Urgency rank(int size, Urgency.Kind kind) {
+    return rank(size, 1, kind);
+  }
+
+  /** The same for a job that must wait as if it were {@code weight} times as large. */
+  Urgency rank(int size, int weight, Urgency.Kind kind) {
+    var urgency = new Urgency(ranked + (long) MOST_PASSING * weight * size, kind);
+    ranked += size;
+    return urgency;
+  }
+
+  /** Adds a new burst, whose items {@code release} is given when their turn comes. */
+  <T> void add(List<T> items, Consumer<T> release) {
+    boolean isHuge =
+        (long) items.size() * Scheduler.WORK_TO_START > BULK_BATCHES * pacing.batchWork();
+    // A node that is far behind has only huge batches, and would starve all its views.
+    boolean isBehind =
+        frontier.revision() - frontier.previous.revision() > pacing.mergedRevisions();
+    add(
+        rank(items.size(), isHuge && !isBehind ? Urgency.Kind.BULK : Urgency.Kind.BURST),
+        items,
+        release);
+  }
+
+  /** The same for a later step of one that has its place. */
+  <T> void add(Urgency urgency, List<T> items, Consumer<T> release) {
+    Queue<T> left = new ArrayDeque<>(items);
+    waiting.add(new Burst(urgency, serials++, left, () -> release.accept(left.remove())));
+  }
+
+  /** That of the burst whose turn it is, if any waits. */
+  @Nullable Urgency next() {
+    Burst first = waiting.peek();
+    return first == null ? null : first.urgency;
+  }
+
+  /** Releases the next few items of that burst, and returns how many. */
+  int releaseSome() {
+    Burst first = waiting.remove();
+    int count = Math.min(first.left.size(), pacing.chunkViews());
+    for (int i = 0; i < count; i++) {
+      first.releaseNext.run();
+    }
+    if (!first.left.isEmpty()) {
+      waiting.add(first);
+    }
+    return count;
+  }
+}
