@@ -72,6 +72,11 @@ public final class RandomQueries {
     return new Member(new ChainQueries(dice).query());
   }
 
+  /** A query whose subqueries can lead to its vertices. */
+  public Member nextOfSemiJoins() {
+    return new Member(new SemiJoinQueries(dice).query());
+  }
+
   /** A query of the kind that fills a panel. */
   public Member nextOfPanels() {
     return new PanelQueries(dice).member();

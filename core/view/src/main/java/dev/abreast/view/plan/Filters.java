@@ -16,7 +16,6 @@ import dev.abreast.view.operator.walk.Condition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -223,20 +222,6 @@ final class Filters {
   /** Whether a condition has marked any row as failing. */
   boolean canFail() {
     return mark != Conditions.NO_MARK;
-  }
-
-  /** The first condition to be tested on a variable, if there is any and it is no key. */
-  @Nullable Expr firstOn(Variable variable) {
-    List<Expr> all =
-        waiting.stream()
-            .filter(each -> flow.draft.within(each).anyMatch(variable::equals))
-            .sorted(Comparator.comparingInt(clearance::rank))
-            .toList();
-    return all.isEmpty() || clearance.rank(all.getFirst()) == 0 ? null : all.getFirst();
-  }
-
-  boolean isBound(Variable variable) {
-    return !unbound.contains(variable);
   }
 
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */

@@ -50,4 +50,9 @@ final class LateReads {
   boolean pay(Variable edge, Variable far, boolean testsEdge) {
     return read.contains(far) && !ranked.contains(far) && (testsEdge || ranked.contains(edge));
   }
+
+  /** Whether the query keeps only the rows that are first by something of this variable. */
+  boolean ranks(Variable variable) {
+    return ranked.contains(variable);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.graph.Direction;
@@ -15,7 +16,7 @@ sealed interface Move {
       case Seek seek -> List.of(seek.node.variable(), seek.property);
       case Range range -> List.of(range.node.variable(), range.property);
       case Follow follow -> List.of(follow.hop.edge(), follow.fromLeft);
-      case Scan _, EndOf _ -> null;
+      case Scan _, EndOf _, Same _, Accepted _ -> null;
     };
   }
 
@@ -33,6 +34,12 @@ sealed interface Move {
       return new Range(node, property, hasLower || other.hasLower, hasUpper || other.hasUpper);
     }
   }
+
+  /** The vertex that another variable holds, which a condition says the node is. */
+  record Same(PatternVertex node, Variable other) implements Move {}
+
+  /** The vertices that a condition's subqueries lead to, each once. */
+  record Accepted(Candidates candidates) implements Move {}
 
   /** The ends of an edge that an earlier clause has bound. */
   record EndOf(PatternVertex node, Hop hop) implements Move {}

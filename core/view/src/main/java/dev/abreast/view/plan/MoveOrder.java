@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
@@ -54,8 +56,15 @@ final class MoveOrder {
 
   private static final double FEW_VERTICES = 16;
 
-  /** A guess. A search stops at its target, so one is worth finding first. */
-  private static final double SEARCH_VISITS = 1000;
+  /**
+   * Guesses, in visits: running a subquery for a row, and keeping one of its {@link Candidates}.
+   */
+  private static final double SUBQUERY_VISITS = 4;
+
+  private static final double CANDIDATE_VISITS = 2;
+
+  /** A guess at the rows that a ranking keeps, with its spares. */
+  private static final double RANKED_ROWS = 50;
 
   private final Clause.Match match;
   private final Statistics statistics;
@@ -64,6 +73,8 @@ final class MoveOrder {
   private final Map<Variable, PatternVertex> nodes = new HashMap<>();
   private final List<Anchor> anchors = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
+  private final List<Move.Same> aliases = new ArrayList<>();
+  private final List<Candidates> candidates = new ArrayList<>();
 
   /** The conditions that read each variable, and the least share of its label that a seek keeps. */
   private final Map<Variable, List<Filter>> filters = new HashMap<>();
@@ -90,6 +101,10 @@ final class MoveOrder {
     boolean walksPaths() {
       return move instanceof Move.Follow follow && follow.hop().length() != null;
     }
+
+    boolean searches() {
+      return move instanceof Move.Follow follow && follow.hop().search() != null;
+    }
   }
 
   private MoveOrder(Clause.Match match, Draft draft) {
@@ -105,6 +120,7 @@ final class MoveOrder {
               condition instanceof Expr.Subquery ? SUBQUERY_SHARE : CONDITION_SHARE);
       filter.reads.forEach(
           read -> filters.computeIfAbsent(read, _ -> new ArrayList<>()).add(filter));
+      addCandidates(condition);
       if (condition instanceof Expr.Or(var operands)) {
         addAlternatives(condition, operands);
       }
@@ -147,8 +163,14 @@ final class MoveOrder {
    *
    * @param pending the variables still to be bound at the start, and after each move
    * @param visits a guess at how many vertices and edges it visits for each row
+   * @param rows a guess at how many matches it finds for each
    */
-  record Chosen(List<Move> moves, List<Set<Variable>> pending, double visits) {}
+  record Chosen(
+      List<Move> moves,
+      List<Set<Variable>> pending,
+      double visits,
+      double rows,
+      boolean hasOwnAnchor) {}
 
   static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
@@ -169,7 +191,67 @@ final class MoveOrder {
     return variables;
   }
 
+  private void addCandidates(Expr condition) {
+    if (draft.within(condition).noneMatch(Expr.Subquery.class::isInstance)) {
+      return;
+    }
+    Set<Variable> reads = Parts.freeVariables(condition);
+    for (PatternVertex node : match.nodes()) {
+      if (!node.bound() && reads.contains(node.variable()) && mayGoFirst(condition, node)) {
+        Stream.ofNullable(Candidates.of(condition, node, match, draft))
+            .filter(this::beatsRanking)
+            .forEach(candidates::add);
+      }
+    }
+  }
+
+  /**
+   * A ranking takes its vertices best first, and stops once enough have passed. The more that a
+   * condition accepts, the sooner that is. A permission has to see them all.
+   */
+  private boolean beatsRanking(Candidates found) {
+    return permission.isNeeded()
+        || !draft.lateReads.ranks(found.node().variable())
+        || found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
+  }
+
+  /**
+   * Whether a condition may see a node's vertices before any other does. One that a caller's
+   * parameters steer must be the whole permission. Any other need not wait for flags.
+   */
+  private boolean mayGoFirst(Expr condition, PatternVertex node) {
+    if (!permission.isNeeded()) {
+      return true;
+    }
+    boolean isSteered =
+        draft
+            .within(condition)
+            .anyMatch(part ->
+                part instanceof Expr.Parameter
+                    && !match.trusted().contains(part)
+                    && !match.constants().contains(part));
+    List<Expr> others =
+        permission.ordered().stream().filter(each -> !each.equals(condition)).toList();
+    if (isSteered
+        && (match.nodes().stream().anyMatch(each -> match.trusted().contains(each.variable()))
+            || others.stream().flatMap(draft::within).anyMatch(match.trusted()::contains))) {
+      return false;
+    }
+    return permission.ordered().stream()
+        .filter(each -> variablesOf(each).contains(node.variable()))
+        .filter(each -> isSteered || !Permission.isFlag(each))
+        .findFirst()
+        .filter(condition::equals)
+        .isPresent();
+  }
+
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
+    if (side instanceof Variable own
+        && value instanceof Variable other
+        && !anyOf
+        && nodes.containsKey(own)) {
+      aliases.add(new Move.Same(node(own), other));
+    }
     if (side instanceof Expr.Call(var function, var arguments)
         && function == ScalarFunction.ELEMENT_ID) {
       // The condition itself is still tested, and rules out the same id under another label.
@@ -275,7 +357,7 @@ final class MoveOrder {
         }
         pending.add(Set.copyOf(left));
       }
-      return new Chosen(moves, pending, visits);
+      return new Chosen(moves, pending, visits, rows, hasOwnAnchor);
     }
 
     Attempt complete(Option first) {
@@ -289,7 +371,13 @@ final class MoveOrder {
     /** The possible moves, cheapest first. */
     List<Option> options() {
       List<Option> options = new ArrayList<>();
-      draft.charge(hops.size() + anchors.size() + bounds.size() + nodes.size());
+      draft.charge(
+          hops.size()
+              + anchors.size()
+              + bounds.size()
+              + nodes.size()
+              + aliases.size()
+              + candidates.size());
       for (Hop hop : hops) {
         addFollow(hop, true, options);
         addFollow(hop, false, options);
@@ -307,6 +395,12 @@ final class MoveOrder {
                   statistics.atLeastAsMet(anchor.seek, anchor.visits)));
         }
       }
+      for (Move.Same alias : aliases) {
+        if (unbound.contains(alias.node().variable()) && !unbound.contains(alias.other())) {
+          options.add(new Option(alias, 1, 1));
+        }
+      }
+      candidates.stream().filter(this::canFind).map(this::find).forEach(options::add);
       for (Move.Range range : ranges()) {
         options.add(start(range, range.node(), statistics.atLeastAsMet(range, visits(range))));
       }
@@ -326,6 +420,10 @@ final class MoveOrder {
       }
       if (options.stream().anyMatch(option -> !option.walksPaths())) {
         options.removeIf(this::searchesUnpermitted);
+      }
+      // Many rows and many more ends would be searched pair by pair.
+      if (rows > FEW_VERTICES && options.stream().anyMatch(Option::searches)) {
+        options.removeIf(option -> !option.walksPaths() && option.kept > FEW_VERTICES);
       }
       Set<Variable> postponed = permission.postponed(unbound);
       if (options.stream()
@@ -350,6 +448,8 @@ final class MoveOrder {
         case Move.Seek seek -> seek.node().variable();
         case Move.Range range -> range.node().variable();
         case Move.EndOf end -> end.node().variable();
+        case Move.Same alias -> alias.node().variable();
+        case Move.Accepted(Candidates found) -> found.node().variable();
         case Move.Follow follow -> follow.far().variable();
       };
     }
@@ -360,6 +460,23 @@ final class MoveOrder {
           && follow.hop().search() != null
           && permission.leadingTo(follow.near().variable()).stream()
               .anyMatch(each -> unbound.contains(each) && !each.equals(follow.hop().edge()));
+    }
+
+    private boolean canFind(Candidates found) {
+      Variable vertex = found.node().variable();
+      return unbound.contains(vertex)
+          && Stream.concat(
+                  found.imports().stream(), permission.waitsFor(found.condition()).stream())
+              .noneMatch(each -> !each.equals(vertex) && unbound.contains(each));
+    }
+
+    private Option find(Candidates found) {
+      double weight =
+          hasOwnAnchor && !found.isOwn() && found.rows() > FEW_VERTICES ? COMMON_WEIGHT : 1;
+      return new Option(
+          new Move.Accepted(found),
+          weight * (found.visits() + CANDIDATE_VISITS * found.rows()),
+          weight * found.rows());
     }
 
     private Option start(Move move, PatternVertex node, double found) {
@@ -396,16 +513,18 @@ final class MoveOrder {
           statistics.atLeastAsMet(
               follow, statistics.degree(near.label(), hop.types(), follow.directions()));
       Hop.Length length = hop.length();
-      double visits =
-          hop.search() != null
-              ? SEARCH_VISITS
-              : length != null
-                  ? Math.pow(degree, length.max())
-                  : closes ? 1 - CLOSING_SHARE / degree : degree;
-      double share =
-          closes && hop.search() != null
-              ? 1 / SEARCH_VISITS
-              : closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
+      double visits = closes ? 1 - CLOSING_SHARE / degree : degree;
+      double share = closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
+      if (hop.search() != null) {
+        visits = Math.max(2, statistics.reach(hop.types(), follow.directions()));
+        share = closes ? 1 / visits : share;
+      } else if (length != null) {
+        // Only a walk from the left can stop at a test that may fail.
+        boolean isRuled =
+            fromLeft
+                && match.conditions().stream().anyMatch(each -> StepRule.of(each, hop) != null);
+        visits = Math.pow(degree, length.max()) * (isRuled ? CONDITION_SHARE : 1);
+      }
       options.add(new Option(follow, visits, visits * share));
     }
 
@@ -418,6 +537,12 @@ final class MoveOrder {
       if (option.move instanceof Move.Follow follow) {
         hops.remove(follow.hop());
         unbound.remove(follow.hop().edge());
+      }
+      for (Candidates each : candidates) {
+        if (each.node().variable().equals(target(option.move))
+            && !(each.isExact() && option.move.equals(new Move.Accepted(each)))) {
+          cost += rows * SUBQUERY_VISITS;
+        }
       }
     }
 

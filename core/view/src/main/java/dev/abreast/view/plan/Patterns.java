@@ -39,6 +39,9 @@ final class Patterns {
   private final Filters filters;
   private final List<Used> used = new ArrayList<>();
 
+  /** Candidates that later moves may reject. They are visited again for what later clauses read. */
+  private final List<PatternVertex> readLate = new ArrayList<>();
+
   /** That of the move being planned. */
   private @Nullable Object site;
 
@@ -79,7 +82,10 @@ final class Patterns {
       switch (move) {
         case Move.Scan(PatternVertex node) when isSpread(node) -> scanSpread(node);
         case Move.Range range when isSpread(range.node()) -> scanSpread(range.node());
-        case Move.Scan(PatternVertex node) -> scan(node);
+        case Move.Scan(PatternVertex node) ->
+            find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
+        case Move.Same(PatternVertex node, Variable other) -> visit(node, other);
+        case Move.Accepted(Candidates candidates) -> accept(candidates);
         case Move.Seek seek -> seek(seek);
         case Move.Range range -> seek(range);
         case Move.EndOf(PatternVertex node, Hop hop) -> endOf(node, hop);
@@ -87,6 +93,12 @@ final class Patterns {
         case Move.Follow follow when follow.hop().search() != null ->
             search(follow, follow.hop().search());
         case Move.Follow follow -> walk(follow);
+      }
+    }
+    site = null;
+    for (PatternVertex node : readLate) {
+      if (flow.binding(node.variable()) instanceof Binding.Stored) {
+        visit(node, node.variable());
       }
     }
     offerHops(true);
@@ -103,18 +115,25 @@ final class Patterns {
     }
   }
 
-  private void scan(PatternVertex node) {
-    Variable vertex = node.variable();
-    Grant grant = match.trusted().isEmpty() ? null : Grant.of(node, match, filters, flow.draft);
-    if (grant == null) {
-      find(node, SeekStep.scan(label(node)), "scan " + Text.of(node));
-      return;
+  private void accept(Candidates candidates) {
+    PatternVertex node = candidates.node();
+    boolean canFail = Subqueries.candidates(candidates, match.stage(), flow);
+    if (candidates.isExact() && !canFail) {
+      filters.drop(candidates.condition());
     }
-    if (!Subqueries.candidates(grant.pattern(), grant.imports(), vertex, flow)) {
-      filters.drop(grant.condition());
+    visit(node, node.variable());
+    if (!order.moves().getLast().equals(new Move.Accepted(candidates))
+        && flow.binding(node.variable()) instanceof Binding.Found found) {
+      flow.bind(node.variable(), new Binding.Stored(found.value(), Kind.VERTEX));
+      readLate.add(node);
     }
-    site = null;
-    find(node, SeekStep.visit(handle(node), label(node)), "visit " + Text.of(node));
+  }
+
+  private void visit(PatternVertex node, Variable holder) {
+    find(
+        node,
+        SeekStep.visit(expressions.handle(holder, Kind.VERTEX), label(node)),
+        "visit " + Text.of(node));
   }
 
   private List<Code> testsOfBoundNodes() {

@@ -5,6 +5,11 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Cache;
+import dev.abreast.view.operator.walk.Edges;
+import dev.abreast.view.operator.walk.Walk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +31,11 @@ public final class Samples {
   private static final int ENDS_TRIED = 64;
 
   private static final int LABELS_TRIED = 64;
+
+  /** A search that passes this many edges is followed no further, and so many are tried. */
+  static final int FAR = 1000;
+
+  private static final int SEARCHES_TRIED = 16;
 
   /** With fewer values than this in a sample, equal pairs say little. */
   private static final int FEW_VALUES = 32;
@@ -91,15 +101,7 @@ public final class Samples {
     double weights = 0;
     double logs = 0;
     double degrees = 0;
-    // Commits change the counts meanwhile, and a sort needs keys that hold still.
-    List<Name> labels =
-        graph.labels().stream()
-            .map(label -> Map.entry(label, graph.estimates().vertices(label)))
-            .sorted(Comparator.comparingLong(counted -> -counted.getValue()))
-            .limit(LABELS_TRIED)
-            .map(Map.Entry::getKey)
-            .toList();
-    for (Name label : labels) {
+    for (Name label : largestLabels(graph)) {
       int[] vertices = vertices(graph, label);
       int tried = Math.min(ENDS_TRIED, vertices.length);
       for (int i = 0; i < tried; i++) {
@@ -121,6 +123,70 @@ public final class Samples {
     return weights == 0
         ? new Degree(0, 0)
         : new Degree(Math.exp(logs / weights), degrees / weights);
+  }
+
+  /** How many edges a search passes on average, up to {@link #FAR}. */
+  double reach(Snapshot graph, List<Name> types, List<Direction> directions, long count) {
+    var edges = new Edges(types, directions);
+    return (Double)
+        get(
+            graph,
+            List.of("reach", types, directions),
+            count,
+            () -> {
+              int[] ends =
+                  largestLabels(graph).stream()
+                      .flatMapToInt(label -> Arrays.stream(vertices(graph, label)))
+                      .filter(vertex -> edges.reversed().estimateDegree(vertex, graph) > 0)
+                      .limit(SEARCHES_TRIED)
+                      .toArray();
+              return IntStream.range(0, ends.length)
+                  .map(i -> passed(stepBack(ends[i], 1 + i, edges, graph), edges, graph))
+                  .average()
+                  .orElse(FAR);
+            });
+  }
+
+  /** Going back from random ends finds the starts that reach most, such as a tree's root. */
+  private static int stepBack(int end, int steps, Edges edges, Snapshot graph) {
+    Walk walk = Walk.take();
+    int vertex = end;
+    for (int i = 0;
+        i < steps && edges.reversed().advance(walk.reset(), vertex, Snapshot.NONE, graph);
+        i++) {
+      vertex = walk.vertex;
+    }
+    walk.giveBack();
+    return vertex;
+  }
+
+  private static int passed(int start, Edges edges, Snapshot graph) {
+    var seen = new IntOpenHashSet(new int[] {start});
+    var pending = IntArrayList.of(start);
+    Walk walk = Walk.take();
+    int passed = 0;
+    while (!pending.isEmpty() && passed < FAR) {
+      int vertex = pending.popInt();
+      for (walk.reset();
+          passed < FAR && edges.advance(walk, vertex, Snapshot.NONE, graph);
+          passed++) {
+        if (seen.add(walk.vertex)) {
+          pending.add(walk.vertex);
+        }
+      }
+    }
+    walk.giveBack();
+    return passed;
+  }
+
+  private static List<Name> largestLabels(Snapshot graph) {
+    // Commits change the counts meanwhile, and a sort needs keys that hold still.
+    return graph.labels().stream()
+        .map(label -> Map.entry(label, graph.estimates().vertices(label)))
+        .sorted(Comparator.comparingLong(counted -> -counted.getValue()))
+        .limit(LABELS_TRIED)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Distinct vertices of a label, in no order. */

@@ -140,6 +140,15 @@ public final class Statistics {
     return typical == 0 ? usual : directions.size() * typical;
   }
 
+  /** The edges that a search along these passes, or a guess if that is many or unknown. */
+  double reach(List<String> types, List<Direction> directions) {
+    if (types.isEmpty() || types.size() > Edges.FEW_TYPES) {
+      return Samples.FAR;
+    }
+    long edges = types.stream().mapToLong(type -> count(type, false)).sum();
+    return samples.reach(graph, types.stream().map(Name::of).toList(), directions, edges);
+  }
+
   /** Whether relays cost less than a watch on each vertex that a hop finds. */
   boolean areWorthRunning(List<Relay> along) {
     for (Relay relay : along) {

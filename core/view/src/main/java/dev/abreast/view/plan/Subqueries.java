@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Routines;
 import dev.abreast.view.operator.Step;
@@ -14,6 +15,7 @@ import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.nested.Yields;
 import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.pipeline.Subquery;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Plans a subquery: a fork, the steps of its block, and a join. */
@@ -29,20 +31,36 @@ final class Subqueries {
   }
 
   /**
-   * Binds a variable to each vertex, once, that a pattern may accept.
+   * Binds the candidates' variable to each of them, once.
    *
-   * @return whether a condition of the pattern can fail. Such a row counts as accepted
+   * @return whether a condition of their patterns can fail. Such a row counts as accepted
    */
-  static boolean candidates(
-      Clause.Match pattern, List<Variable> imports, Variable vertex, Flow flow) {
+  static boolean candidates(Candidates candidates, int stage, Flow flow) {
+    Variable vertex = candidates.node().variable();
     List<Clause> distinct =
-        List.of(new Clause.Aggregate(pattern.stage(), List.of(vertex), List.of(), List.of()));
-    var body = new Block(imports, distinct, List.of(vertex), List.of());
+        List.of(new Clause.Aggregate(stage, List.of(vertex), List.of(), List.of()));
+    var body = new Block(candidates.imports(), distinct, List.of(vertex), List.of());
     Flow inner = flow.subquery(false);
-    JoinStep join = open(body, "find what the permission accepts", flow, inner);
-    boolean canFail = Patterns.planLeniently(pattern, Permission.of(pattern), inner);
+    JoinStep join =
+        open(
+            body,
+            "find the " + Text.of(vertex) + " that " + Text.of(candidates.condition()) + " accepts",
+            flow,
+            inner);
+    int slot = inner.newSlot();
+    List<Step> ends = new ArrayList<>();
+    boolean canFail = false;
+    for (Clause.Match pattern : candidates.patterns()) {
+      Flow branch = inner.branch();
+      canFail |= Patterns.planLeniently(pattern, Permission.of(pattern), branch);
+      Code found = new Expressions(branch).compile(vertex).code();
+      branch.assign(stage, List.of(new Assignment(slot, found)), "");
+      ends.addAll(branch.tails);
+    }
+    inner.tails = ends;
+    inner.bind(vertex, new Binding.Stored(slot, Kind.VERTEX));
     new Clauses(inner).plan(distinct);
-    export(new Clause.Apply(pattern.stage(), body, false), join, flow, inner);
+    export(new Clause.Apply(stage, body, false), join, flow, inner);
     return canFail;
   }
 
