@@ -3,7 +3,7 @@ package dev.abreast.view;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.plan.Gate;
-import dev.abreast.view.row.Row;
+import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,8 +96,8 @@ public final class Dependents<T> {
   private static List<Span> spans(Gate gate, Output old, Output now) {
     int position = now.position(gate.column());
     Map<List<@Nullable Object>, Alike> changes = new LinkedHashMap<>();
-    for (Row row : now.changesSince(old.tree())) {
-      Object value = comparable(row.values()[position]);
+    for (PackedRow row : now.changesSince(old.tree())) {
+      Object value = comparable(row.value(position));
       if (value != null) {
         List<@Nullable Object> seen = Arrays.asList(row.values().clone());
         if (!gate.isReadLater() && gate.passes() != Gate.Passes.NO_OTHER) {

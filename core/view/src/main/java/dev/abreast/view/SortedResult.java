@@ -6,7 +6,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Failure;
 import dev.abreast.view.eval.PlainList;
 import dev.abreast.view.operator.Output;
-import dev.abreast.view.row.Row;
+import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -76,7 +76,8 @@ final class SortedResult extends Output implements Result {
         old.tree(),
         tree(),
         order(),
-        (row, position, weight) -> {
+        (row, position) -> {
+          long weight = row.weight();
           for (int i = 0; i < Math.abs(weight); i++) {
             (weight < 0 ? removed : addedAt).add((int) position + i);
           }
@@ -143,7 +144,7 @@ final class SortedResult extends Output implements Result {
     return rows;
   }
 
-  private void addCopies(Row row, long copies, List<List<@Nullable Object>> rows) {
+  private void addCopies(PackedRow row, long copies, List<List<@Nullable Object>> rows) {
     if (copies > 0) {
       List<@Nullable Object> visible = visible(row);
       for (int i = 0; i < copies; i++) {
@@ -152,10 +153,11 @@ final class SortedResult extends Output implements Result {
     }
   }
 
-  private List<@Nullable Object> visible(Row row) {
+  private List<@Nullable Object> visible(PackedRow row) {
+    @Nullable Object[] stored = row.values();
     @Nullable Object[] values = new Object[columns.size()];
     for (int i = 0; i < values.length; i++) {
-      Object value = row.values()[position(i)];
+      Object value = stored[position(i)];
       values[i] =
           value instanceof Number || value instanceof String || value instanceof PlainList
               ? value

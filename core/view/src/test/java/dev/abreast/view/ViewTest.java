@@ -164,7 +164,7 @@ class ViewTest {
         "WITH range(1, 10000) AS l UNWIND l AS x RETURN count(DISTINCT l)",
         "WITH reduce(s = 'a', i IN range(1, 16) | s + s) AS s"
             + " RETURN size([x IN range(1, 9000) WHERE s =~ '.*c'])",
-        "UNWIND range(1, 300) AS x UNWIND range(1, 300) AS y RETURN count(DISTINCT x * 1000 + y)",
+        "UNWIND range(1, 300) AS x UNWIND range(1, 300) AS y RETURN count(DISTINCT x * 1000 + y + 0.1)",
         "WITH reduce(s = 'a', i IN range(1, 16) | s + s) AS s RETURN size([s + 1, s + 2, s + 3, s + 4, s + 5, s + 6, s + 7, s + 8])",
         "RETURN [x IN [1] | COUNT { UNWIND range(1, 900) AS y UNWIND range(x, 900) AS z RETURN z }]",
       })

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class ExactSum {
   private static final int FRACTION_BITS = 52;
 
+  /** Every integer that is no further from 0 is also a float. */
+  private static final long EXACT = 1L << 53;
+
   /**
    * The sum is {@code small + high + low + large * 2^exponent}. Integers use {@code large} only to
    * overflow, and floats only where two doubles can't hold their sum exactly.
@@ -43,14 +46,63 @@ public final class ExactSum {
         addScaled(integer, 0, weight);
       }
     } else if (value instanceof Double real) {
-      numbers += weight;
-      floats += weight;
-      addFloat(real, weight);
+      addReal(real, weight);
     } else if (value instanceof IsoDuration length) {
       durations = durations == null ? new DurationSum() : durations;
       durations.add(length, weight);
     } else if (value != null) {
       others += weight;
+    }
+  }
+
+  /** The same for a float. */
+  public void addReal(double real, long weight) {
+    numbers += weight;
+    floats += weight;
+    addFloat(real, weight);
+  }
+
+  /** Whether every value has been taken back. */
+  public boolean isEmpty() {
+    return numbers == 0 && others == 0 && (durations == null || durations.count() == 0);
+  }
+
+  /** The state of most sums is a few words. */
+  public enum Word {
+    /** How many numbers are in it. */
+    NUMBERS,
+    /** The sum of its integers. */
+    INTEGERS,
+    FLOATS,
+    HIGH,
+    LOW
+  }
+
+  /** Whether its {@link Word}s are all of its state. */
+  public boolean fitsWords() {
+    return large.signum() == 0
+        && (nans | positiveInfinities | negativeInfinities | others) == 0
+        && durations == null;
+  }
+
+  public long word(Word word) {
+    return switch (word) {
+      case NUMBERS -> numbers;
+      case INTEGERS -> small;
+      case FLOATS -> floats;
+      case HIGH -> Double.doubleToRawLongBits(high);
+      case LOW -> Double.doubleToRawLongBits(low);
+    };
+  }
+
+  /** Changes a sum that {@link #fitsWords}. */
+  public void setWord(Word word, long value) {
+    switch (word) {
+      case NUMBERS -> numbers = value;
+      case INTEGERS -> small = value;
+      case FLOATS -> floats = value;
+      case HIGH -> high = Double.longBitsToDouble(value);
+      case LOW -> low = Double.longBitsToDouble(value);
     }
   }
 
@@ -95,11 +147,7 @@ public final class ExactSum {
   /** The whole state as a list of plain values, so that another sum can take it in exactly. */
   public List<Object> part() {
     List<Object> words = new ArrayList<>(List.of(numbers, small, floats, high, low));
-    boolean isRare =
-        large.signum() != 0
-            || (nans | positiveInfinities | negativeInfinities | others) != 0
-            || durations != null;
-    if (isRare) {
+    if (!fitsWords()) {
       words.addAll(
           List.of(
               large.toString(),
@@ -152,20 +200,33 @@ public final class ExactSum {
       positiveInfinities += weight;
     } else if (real == Double.NEGATIVE_INFINITY) {
       negativeInfinities += weight;
-    } else if (!addsToPair(real, weight)) {
-      addExactly(real, weight);
+    } else if (weight == 1 || weight == -1) {
+      addFinite(real * (double) weight);
+    } else {
+      double product = real * (double) weight;
+      if (weight >= -EXACT && weight <= EXACT && Double.isFinite(product)) {
+        addFinite(product);
+        addFinite(Math.fma(real, (double) weight, -product));
+      } else {
+        addExactly(real, weight);
+      }
+    }
+  }
+
+  private void addFinite(double term) {
+    if (!addsToPair(term)) {
+      addExactly(term, 1);
     }
   }
 
   /** Adds to {@link #high} and {@link #low}, unless anything would be lost. */
-  private boolean addsToPair(double real, long weight) {
-    double term = real * (double) weight;
+  private boolean addsToPair(double term) {
     double sum = high + term;
     double error = lost(high, term, sum);
     double rest = low + error;
     double total = sum + rest;
     double remainder = lost(sum, rest, total);
-    if (Math.abs(weight) != 1 || lost(low, error, rest) != 0 || !Double.isFinite(remainder)) {
+    if (lost(low, error, rest) != 0 || !Double.isFinite(remainder)) {
       return false;
     }
     high = total;
@@ -216,6 +277,14 @@ public final class ExactSum {
     }
     if (large.signum() == 0 && (small == 0 || high == 0)) {
       return (double) small + high;
+    }
+    if (large.signum() == 0 && small >= -EXACT && small <= EXACT) {
+      ExactSum pair = new ExactSum();
+      pair.high = high;
+      pair.low = low;
+      if (pair.addsToPair((double) small)) {
+        return pair.high + 0.0;
+      }
     }
     spill();
     // Keep 62 bits, and set the last if any were dropped: the cast then rounds as the whole would.

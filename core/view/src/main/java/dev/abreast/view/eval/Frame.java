@@ -135,18 +135,6 @@ public class Frame extends Registers implements GraphReader {
     return true;
   }
 
-  /** Whether the slots hold these very objects, which costs no more to tell than to read them. */
-  @SuppressWarnings("ReferenceEquality") // That is the point.
-  public final boolean holdsTheVery(int[] which, @Nullable Object[] values) {
-    for (int i = 0; i < which.length; i++) {
-      Object held = get(which[i]);
-      if (tag(which[i]) == Tag.OBJECT ? held != values[i] : !Objects.equals(held, values[i])) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** The values of the query's parameters. Not to be changed. */
   public final @Nullable Object[] arguments() {
     return arguments;

@@ -3,6 +3,7 @@ package dev.abreast.view.eval;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.ValueSink;
+import dev.abreast.model.Ranks;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -158,6 +159,25 @@ public class Registers implements ValueSink {
     }
   }
 
+  /** The values in these slots as objects. */
+  public final @Nullable Object[] values(int[] slots) {
+    @Nullable Object[] values = new Object[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      values[i] = get(slots[i]);
+    }
+    return values;
+  }
+
+  /** As {@link Ranks#of}. */
+  public final long rank(int slot) {
+    return switch (tags[slot]) {
+      case Tag.INTEGER -> Ranks.ofInteger(bits[slot]);
+      case Tag.FLOAT -> Ranks.ofNumber(real(slot));
+      case Tag.TEXT -> ShortText.rank(bits[slot]);
+      default -> Ranks.of(get(slot));
+    };
+  }
+
   /** The object for a value with any tag but {@link Tag#OBJECT}. */
   public static @Nullable Object box(byte tag, long bits) {
     return switch (tag) {
@@ -176,6 +196,15 @@ public class Registers implements ValueSink {
     return tag == other.tags[otherSlot]
         && bits[slot] == other.bits[otherSlot]
         && (tag != Tag.OBJECT || object(slot).equals(other.objects[otherSlot]));
+  }
+
+  /** The same, but an object must be that very one, which costs nothing to tell. */
+  @SuppressWarnings("ReferenceEquality") // That is the point.
+  public final boolean identical(int slot, Registers other, int otherSlot) {
+    byte tag = tags[slot];
+    return tag == other.tags[otherSlot]
+        && bits[slot] == other.bits[otherSlot]
+        && (tag != Tag.OBJECT || objects[slot] == other.objects[otherSlot]);
   }
 
   /** The hash of the row in these slots: {@link #fold} over each value's word, from 0. */

@@ -1,5 +1,6 @@
 package dev.abreast.view.eval;
 
+import dev.abreast.model.Ranks;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -11,6 +12,8 @@ public final class ShortText {
   public static final long NONE = -1;
 
   private static final int ASCII = 128;
+
+  private static final long FIRST_RANK = Ranks.of("");
 
   private ShortText() {}
 
@@ -48,6 +51,11 @@ public final class ShortText {
 
   public static int length(long bits) {
     return Long.BYTES - Long.numberOfTrailingZeros(bits) / Byte.SIZE;
+  }
+
+  /** As {@link Ranks#of}, for any string that starts with these eight characters too. */
+  public static long rank(long bits) {
+    return FIRST_RANK + (bits >>> Byte.SIZE);
   }
 
   public static String toString(long bits) {

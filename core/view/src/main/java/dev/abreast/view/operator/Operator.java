@@ -1,7 +1,7 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.view.watch.Watches;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** What one view keeps for one step between advances. What lasts only for one is a {@link Task}. */
 public abstract class Operator {
@@ -9,7 +9,7 @@ public abstract class Operator {
   public void begin(Run run) {}
 
   /** The operator's share of an advance. One that has nothing to do is never asked. */
-  public abstract Task newTask();
+  public abstract Task newTask(Run run);
 
   /** The first time at which the clock alone gives this operator work. */
   public long nextThresholdMillis() {
@@ -20,11 +20,11 @@ public abstract class Operator {
   public void release(Watches watches) {}
 
   /** For a step that keeps nothing. All views can share it. */
-  public static Operator keepingNothing(Supplier<Task> tasks) {
+  public static Operator keepingNothing(Function<Run, Task> tasks) {
     return new Operator() {
       @Override
-      public Task newTask() {
-        return tasks.get();
+      public Task newTask(Run run) {
+        return tasks.apply(run);
       }
     };
   }

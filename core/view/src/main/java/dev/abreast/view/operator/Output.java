@@ -1,7 +1,7 @@
 package dev.abreast.view.operator;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.row.Row;
+import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
@@ -28,7 +28,7 @@ public class Output {
    */
   public record Columns(RowOrder order, List<Integer> positions, boolean hasHiddenKeys) {}
 
-  private record Changes(RowTree since, List<Row> rows) {}
+  private record Changes(RowTree since, List<PackedRow> rows) {}
 
   public Output(@Nullable QueryError error, RowTree rows, Columns columns) {
     this.error = error;
@@ -70,13 +70,13 @@ public class Output {
 
   /** The rows that came and went, with their weights. */
   @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
-  public final List<Row> changesSince(RowTree old) {
+  public final List<PackedRow> changesSince(RowTree old) {
     Changes known = changes;
     if (known != null && known.since == old) {
       return known.rows;
     }
-    List<Row> found = new ArrayList<>();
-    TreeDiff.between(old, rows, order(), (row, _, n) -> found.add(new Row(row.values(), n)));
+    List<PackedRow> found = new ArrayList<>();
+    TreeDiff.between(old, rows, order(), (row, _) -> found.add(row));
     if (found.size() <= FEW_CHANGES) {
       changes = new Changes(old, found);
     }

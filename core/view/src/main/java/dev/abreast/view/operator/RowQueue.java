@@ -119,10 +119,14 @@ public final class RowQueue {
     }
   }
 
-  public void clear(Run run) {
-    while (!isEmpty()) {
+  public void removeFirst(Run run, int rows) {
+    for (int i = 0; i < rows; i++) {
       removeFirst(run);
     }
+  }
+
+  public void clear(Run run) {
+    removeFirst(run, size());
   }
 
   /** Gets it ready for rows of so many values. */

@@ -5,9 +5,11 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.RowBuffer;
 import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class Run extends Frame {
   private static final ThreadLocal<@Nullable Run[]> IDLE =
       ThreadLocal.withInitial(() -> new Run[1]);
+
+  private static final int MOST_IDLE_BUFFERS = 8;
 
   public ViewState state;
 
@@ -48,6 +52,9 @@ public final class Run extends Frame {
   /** Set by an operator whose state can't take it to the new revision. */
   public boolean mustStartOver;
 
+  /** Whether the rows of the result have been replaced. */
+  public boolean hasNewRows;
+
   /** Whether its ranking has more than doubled its candidates in one pass. */
   public boolean hasLeapt;
 
@@ -63,6 +70,7 @@ public final class Run extends Frame {
 
   private @Nullable Map<IndexDefinition, StandIn> tables;
   private final Pool<RowQueue> queues = new Pool<>(RowQueue::new, RowQueue::close);
+  private final List<RowBuffer> idleBuffers = new ArrayList<>();
 
   /** What takes the place of a missing index until the advance ends. */
   public interface StandIn {
@@ -109,6 +117,7 @@ public final class Run extends Frame {
     watches = null;
     fromScratch = false;
     mustStartOver = false;
+    hasNewRows = false;
     hasLeapt = false;
     surprise = null;
     excusedWork = 0;
@@ -130,6 +139,18 @@ public final class Run extends Frame {
     return queue;
   }
 
+  /** An empty buffer, which should be {@linkplain #giveBack given back}. */
+  public RowBuffer takeBuffer() {
+    return idleBuffers.isEmpty() ? new RowBuffer() : idleBuffers.removeLast();
+  }
+
+  public void giveBack(RowBuffer buffer) {
+    if (idleBuffers.size() < MOST_IDLE_BUFFERS && buffer.isSmall()) {
+      buffer.clear();
+      idleBuffers.add(buffer);
+    }
+  }
+
   /** The count of work at which a slice that begins now should end. */
   public long sliceEnd() {
     return work() + state.setting.tuning().slice();
@@ -142,7 +163,7 @@ public final class Run extends Frame {
   public Task task(Step step) {
     Task task = tasks[step.stateIndex];
     if (task == null) {
-      task = operator(step).newTask();
+      task = operator(step).newTask(this);
       tasks[step.stateIndex] = task;
     }
     return task;

@@ -31,6 +31,9 @@ public abstract class ViewState {
 
   public long spareRows;
 
+  /** Whether an extreme has run out of spares, so that each keeps all of its values. */
+  public boolean keepsAllValues;
+
   /** Whether its ranking may do no more than double its candidates in one pass. */
   public boolean isWary;
 

@@ -157,6 +157,7 @@ public final class Pipeline extends ViewState {
     isBurdened = other.isBurdened;
     isRunning = other.isRunning;
     isWary = other.isWary;
+    keepsAllValues = other.keepsAllValues;
   }
 
   /** Whether its ranking has more than doubled its candidates in one pass of this advance. */
@@ -367,7 +368,7 @@ public final class Pipeline extends ViewState {
         task.end(current);
       }
     }
-    mayHaveChanged |= current.fromScratch || current.tasks[plan.last.stateIndex] != null;
+    mayHaveChanged |= current.fromScratch || current.hasNewRows;
     mostMemoryBytes = Math.max(mostMemoryBytes, heldBytes());
     fullWork = current.fromScratch ? current.work() : fullWork;
     growthWork =

@@ -87,9 +87,8 @@ final class Expressions {
       case Expr.And _ -> junction(expr, false);
       case Expr.Or _ -> junction(expr, true);
       case Expr.Tentative _ -> over(expr, parts -> Scalars.tentative(parts[0], parts[1]));
-      case Expr.Coalesce _ -> over(expr, Routines::coalesce);
-      case Expr.Case choice ->
-          over(expr, parts -> Routines.choice(choice.subject() != null, parts));
+      case Expr.Coalesce _ -> over(expr, Routines::coalesce, true);
+      case Expr.Case choice -> choice(choice);
       case Expr.ListOf _ -> over(expr, Scalars::list);
       case Expr.MapOf map -> over(expr, values -> Scalars.map(map.keys(), values));
       case Expr.Comprehension comprehension -> comprehension(comprehension);
@@ -395,11 +394,27 @@ final class Expressions {
     return expr instanceof Variable variable ? flow.binding(variable) : null;
   }
 
-  /** An expression that may fail, and may hold whatever its operands do. */
-  private Typed over(Expr expr, Function<Scalar[], Scalar> build) {
+  private Typed choice(Expr.Case choice) {
+    boolean hasSubject = choice.subject() != null;
+    List<Expr> parts = choice.children();
+    boolean testsFit =
+        hasSubject
+            || IntStream.range(0, parts.size() / 2)
+                .allMatch(i -> Syntax.isBoolean(parts.get(2 * i)));
+    return over(choice, scalars -> Routines.choice(hasSubject, scalars), testsFit);
+  }
+
+  /** An expression that may hold whatever its operands do. A safe one fails only by those. */
+  private Typed over(Expr expr, Function<Scalar[], Scalar> build, boolean isSafe) {
     List<Typed> parts = expr.children().stream().map(this::compile).toList();
     Scalar scalar = build.apply(parts.stream().map(Typed::scalar).toArray(Scalar[]::new));
-    return new Typed(combine(scalar, parts), kindOf(parts));
+    Code code = Code.over(scalar, parts.stream().map(Typed::code).toArray(Code[]::new));
+    return new Typed(code.failingIf(!isSafe), kindOf(parts));
+  }
+
+  /** An expression that may fail, and may hold whatever its operands do. */
+  private Typed over(Expr expr, Function<Scalar[], Scalar> build) {
+    return over(expr, build, false);
   }
 
   private static Code combine(Scalar scalar, List<Typed> parts) {

@@ -15,13 +15,13 @@ import java.util.stream.Stream;
  */
 final class Layout {
   private final List<Variable> variables;
-  private final List<Integer> slots;
+  private final int[] slots;
   private final RowOrder order;
 
   Layout(List<SortKey> keys, List<Variable> others, Flow flow) {
     this.variables =
         Stream.concat(keys.stream().map(SortKey::variable), others.stream()).distinct().toList();
-    this.slots = variables.stream().map(new Expressions(flow)::slot).toList();
+    this.slots = variables.stream().mapToInt(new Expressions(flow)::slot).toArray();
     this.order =
         new RowOrder(
             keys.stream().mapToInt(key -> variables.indexOf(key.variable())).toArray(),
@@ -35,10 +35,6 @@ final class Layout {
   /** With columns, the step holds the plan's result. */
   SortStep sort(SortStep.Range range, int scope, List<Variable> columns) {
     return new SortStep(
-        slots.stream().mapToInt(Integer::intValue).toArray(),
-        order,
-        columns.stream().map(variables::indexOf).toList(),
-        range,
-        scope);
+        slots, order, columns.stream().map(variables::indexOf).toList(), range, scope);
   }
 }

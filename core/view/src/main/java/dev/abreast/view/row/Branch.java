@@ -1,10 +1,6 @@
 package dev.abreast.view.row;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An inner node of a {@link RowTree}. It holds what a search, a copy and a diff need to know of
@@ -21,33 +17,27 @@ final class Branch extends RowTree {
   private static final int BYTES = 3;
   private static final int FACTS = 4;
 
-  private final RowTree[] children;
-  private final long[] facts;
   private final int height;
+  private RowTree[] children;
+  private long[] facts;
 
-  private Branch(RowTree[] children, long[] facts, int height) {
-    super(sum(facts, SIZE), Math.toIntExact(sum(facts, ENTRIES)));
-    this.children = children;
-    this.facts = facts;
+  /** It still has to be given its children, and to be {@linkplain #counted counted}. */
+  private Branch(long epoch, int height, int items) {
+    super(epoch);
     this.height = height;
+    this.children = new RowTree[items];
+    this.facts = new long[items * FACTS];
   }
 
-  /** The parents of some nodes of one height. */
-  static List<RowTree> above(List<RowTree> nodes) {
-    Builder builder = new Builder(nodes.getFirst().height() + 1, nodes.size());
-    nodes.forEach(builder::add);
-    List<RowTree> parents = new ArrayList<>();
-    builder.build(parents);
-    return parents;
+  /** Replaces some nodes of one height by their parents. */
+  static void raise(List<RowTree> nodes, long epoch) {
+    Branch all = new Branch(epoch, nodes.getFirst().height() + 1, nodes.size());
+    all.takeChildren(0, nodes, 0);
+    all.divideInto(nodes);
   }
 
   RowTree child(int item) {
     return children[item];
-  }
-
-  @Override
-  public long bytes() {
-    return sum(facts, BYTES);
   }
 
   @Override
@@ -71,8 +61,8 @@ final class Branch extends RowTree {
   }
 
   @Override
-  @Nullable Object[] valuesAt(int item) {
-    return children[item].valuesAt(0);
+  PackedRow point(int item, PackedRow target) {
+    return children[item].point(0, target);
   }
 
   @Override
@@ -93,117 +83,136 @@ final class Branch extends RowTree {
   }
 
   @Override
-  void withChanges(List<Row> changes, Comparator<Row> order, List<RowTree> nodes) {
-    Builder builder = new Builder(height, children.length);
-    List<RowTree> changed = new ArrayList<>(2);
-    int next = 0;
-    for (int start = 0, end; start < changes.size(); start = end) {
-      int item = firstAfter(changes.get(start), next + 1, order) - 1;
-      end = item + 1 == children.length ? changes.size() : start + 1;
-      if (end < changes.size()) {
-        Row fence = head(item + 1);
-        while (end < changes.size() && order.compare(changes.get(end), fence) < 0) {
-          end++;
-        }
+  void edit(TreeEdit edit, int from, int to) {
+    Branch own = epoch == edit.epoch ? this : copyOf(0, items(), edit.epoch);
+    for (int start = from, end, next = 0; start < to; start = end) {
+      int item = own.itemFor(edit, start, next);
+      end = item + 1 == own.items() ? to : start + 1;
+      while (end < to && edit.compare(end, own, item + 1) < 0) {
+        end++;
       }
-      builder.add(this, next, item);
-      next = item + 1;
-      children[item].withChanges(changes.subList(start, end), order, changed);
-      if (changed.size() == 1 && changed.getFirst().isSmall() && builder.count > 0) {
-        builder.children[--builder.count].withNeighbour(changed.removeLast(), changed);
-      }
-      changed.forEach(builder::add);
-      changed.clear();
+      next = own.editChild(edit, item, start, end);
     }
-    builder.add(this, next, children.length);
-    builder.build(nodes);
+    own.divideInto(edit.nodes);
   }
 
   @Override
-  void withNeighbour(RowTree next, List<RowTree> nodes) {
-    Builder builder = new Builder(height, items() + next.items());
-    builder.add(this, 0, items());
-    builder.add((Branch) next, 0, next.items());
-    builder.build(nodes);
+  void join(RowTree next, TreeEdit edit) {
+    Branch both = new Branch(edit.epoch, height, items() + next.items());
+    both.copy(0, this, 0, items());
+    both.copy(items(), (Branch) next, 0, next.items());
+    both.divideInto(edit.nodes);
   }
 
   @Override
   RowTree part(long from, long to) {
-    Builder builder = new Builder(height, 1);
+    int first = 0;
     long start = 0;
-    for (int item = 0; item < children.length && start < to; item++) {
-      long end = start + sizeAt(item);
-      if (from <= start && end <= to) {
-        builder.add(this, item, item + 1);
-      } else if (from < end) {
-        builder.add(children[item].cut(from - start, to - start));
-      }
-      start = end;
+    while (start + sizeAt(first) <= from) {
+      start += sizeAt(first++);
     }
-    return builder.branch(0, builder.count);
+    int last = first;
+    long lastStart = start;
+    while (last + 1 < items() && lastStart + sizeAt(last) < to) {
+      lastStart += sizeAt(last++);
+    }
+    Branch part = copyOf(first, last + 1, FROZEN);
+    part.put(0, children[first].cut(from - start, to - start));
+    if (last > first) {
+      part.put(last - first, children[last].cut(0, to - lastStart));
+    }
+    return part.counted();
   }
 
-  private static long sum(long[] facts, int fact) {
+  /** The last item from {@code least} on that doesn't start after a change, or else that one. */
+  private int itemFor(TreeEdit edit, int change, int least) {
+    int low = least + 1;
+    for (int high = items(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (edit.compare(change, this, middle) >= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
+  }
+
+  /** Has a child take a range of changes, and returns the item after those that replace it. */
+  private int editChild(TreeEdit edit, int item, int from, int to) {
+    List<RowTree> nodes = edit.nodes;
+    int base = nodes.size();
+    int first = item;
+    edit.arrive(from, this, item);
+    children[item].edit(edit, from, to);
+    if (nodes.size() == base + 1 && item > 0 && nodes.getLast().isSmall()) {
+      children[--first].join(nodes.removeLast(), edit);
+    }
+    int end = first + nodes.size() - base;
+    if (end != item + 1) {
+      Branch resized = new Branch(epoch, height, items() + end - item - 1);
+      resized.copy(0, this, 0, first);
+      resized.copy(end, this, item + 1, items());
+      children = resized.children;
+      facts = resized.facts;
+    }
+    takeChildren(first, nodes, base);
+    return end;
+  }
+
+  /** Moves the nodes from some index on into its items, from one on. */
+  private void takeChildren(int item, List<RowTree> nodes, int base) {
+    while (nodes.size() > base) {
+      put(item + nodes.size() - base - 1, nodes.removeLast());
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Storing a reference in an old object is not free.
+  private void put(int item, RowTree child) {
+    int at = item * FACTS;
+    facts[at + RANK] = child.rankAt(0);
+    facts[at + SIZE] = child.size();
+    facts[at + ENTRIES] = child.entries();
+    facts[at + BYTES] = child.bytes();
+    if (children[item] != child) {
+      children[item] = child;
+    }
+  }
+
+  /** Spreads its children evenly over as few branches as can hold them. */
+  private void divideInto(List<RowTree> nodes) {
+    long count = items();
+    long pieces = Math.ceilDiv(count, MAX_CHILDREN);
+    for (long i = 0; i < pieces; i++) {
+      Branch piece =
+          pieces == 1
+              ? this
+              : copyOf((int) (i * count / pieces), (int) ((i + 1) * count / pieces), epoch);
+      nodes.add(piece.counted());
+    }
+  }
+
+  private Branch copyOf(int from, int to, long newEpoch) {
+    Branch copy = new Branch(newEpoch, height, to - from);
+    copy.copy(0, this, from, to);
+    return copy;
+  }
+
+  private void copy(int item, Branch source, int from, int to) {
+    System.arraycopy(source.children, from, children, item, to - from);
+    System.arraycopy(source.facts, from * FACTS, facts, item * FACTS, (to - from) * FACTS);
+  }
+
+  private Branch counted() {
+    setTotals(sum(SIZE), Math.toIntExact(sum(ENTRIES)), sum(BYTES));
+    return this;
+  }
+
+  private long sum(int fact) {
     long sum = 0;
     for (int at = fact; at < facts.length; at += FACTS) {
       sum = Math.addExact(sum, facts[at]);
     }
     return sum;
-  }
-
-  /** Gathers children in order, and cuts them into branches. */
-  private static final class Builder {
-    RowTree[] children;
-    int count;
-
-    private final int height;
-    private long[] facts;
-
-    Builder(int height, int expected) {
-      this.height = height;
-      this.children = new RowTree[expected];
-      this.facts = new long[expected * FACTS];
-    }
-
-    void add(Branch branch, int from, int to) {
-      reserve(to - from);
-      System.arraycopy(branch.children, from, children, count, to - from);
-      System.arraycopy(branch.facts, from * FACTS, facts, count * FACTS, (to - from) * FACTS);
-      count += to - from;
-    }
-
-    void add(RowTree child) {
-      reserve(1);
-      int at = count * FACTS;
-      facts[at + RANK] = child.rankAt(0);
-      facts[at + SIZE] = child.size();
-      facts[at + ENTRIES] = child.entries();
-      facts[at + BYTES] = child.bytes();
-      children[count++] = child;
-    }
-
-    /** Spreads the children evenly over as few branches as can hold them. */
-    void build(List<RowTree> nodes) {
-      long pieces = Math.ceilDiv(count, MAX_CHILDREN);
-      for (long i = 0; i < pieces; i++) {
-        nodes.add(branch((int) (i * count / pieces), (int) ((i + 1) * count / pieces)));
-      }
-    }
-
-    Branch branch(int from, int to) {
-      return to - from == children.length
-          ? new Branch(children, facts, height)
-          : new Branch(
-              Arrays.copyOfRange(children, from, to),
-              Arrays.copyOfRange(facts, from * FACTS, to * FACTS),
-              height);
-    }
-
-    private void reserve(int more) {
-      if (count + more > children.length) {
-        children = Arrays.copyOf(children, Math.max(count + more, 2 * count));
-        facts = Arrays.copyOf(facts, children.length * FACTS);
-      }
-    }
   }
 }

@@ -72,6 +72,13 @@ public final class FlatBags extends FlatTable {
     firsts = size() == 0 ? NO_BAGS : firsts;
   }
 
+  /** Empties a bag. */
+  public void discardAll(int bag) {
+    while (!isEmpty(bag)) {
+      discard(first(bag));
+    }
+  }
+
   @Override
   long otherBytes() {
     return ARRAY_BYTES + (long) Integer.BYTES * firsts.length;

@@ -1,47 +1,36 @@
 package dev.abreast.view.row;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The lowest node of a {@link RowTree}. Its rows are {@linkplain Packer records} in one array, so a
- * change reads a few adjacent cache lines, and leaves the collector two objects to move.
+ * change reads a few adjacent cache lines, and leaves the collector at most two objects to move.
  */
 final class Leaf extends RowTree {
-  static final Leaf EMPTY = new Leaf(new byte[0], null, 0, 0, 0);
-
+  static final Leaf EMPTY = new Leaf(FROZEN, new byte[0]);
   static final int MAX_ROWS = 64;
   static final int MAX_BYTES = 640;
   static final int END_BYTES = 2;
+  static final VarHandle ENDS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int SMALL_SHARE = 4;
 
-  /** The records, and then where each ends. A boxed row's adds its rank and its values' bytes. */
+  /** The records, perhaps some room, and then where each ends, from the last back to the first. */
   final byte[] data;
 
   /** The values of each boxed row, or null if there is none. */
-  final @Nullable Object @Nullable [] @Nullable [] boxes;
+  @Nullable Object @Nullable [] @Nullable [] boxes;
 
-  private final long boxedBytes;
-
-  Leaf(
-      byte[] data,
-      @Nullable Object @Nullable [] @Nullable [] boxes,
-      long boxedBytes,
-      long size,
-      int entries) {
-    super(size, entries);
+  /** A {@link LeafBuilder} fills it. */
+  Leaf(long epoch, byte[] data) {
+    super(epoch);
     this.data = data;
-    this.boxes = boxes;
-    this.boxedBytes = boxedBytes;
-  }
-
-  @Override
-  public long bytes() {
-    return data.length + boxedBytes;
   }
 
   /** A changed leaf shares the boxes of its other rows with the one that it replaced. */
@@ -66,8 +55,7 @@ final class Leaf extends RowTree {
 
   /** Where a row's record starts, or where the last one ends. */
   int start(int item) {
-    int at = data.length - END_BYTES * (entries() - item + 1);
-    return item == 0 ? 0 : (data[at] & 0xFF) | ((data[at + 1] & 0xFF) << Byte.SIZE);
+    return item == 0 ? 0 : (char) ENDS.get(data, data.length - END_BYTES * item);
   }
 
   @Override
@@ -81,9 +69,8 @@ final class Leaf extends RowTree {
   }
 
   @Override
-  @Nullable Object[] valuesAt(int item) {
-    @Nullable Object[] box = boxAt(item);
-    return box != null ? box : Records.values(data, start(item));
+  PackedRow point(int item, PackedRow target) {
+    return target.point(data, start(item), boxAt(item));
   }
 
   @Override
@@ -107,28 +94,28 @@ final class Leaf extends RowTree {
 
   @Override
   boolean isSmall() {
-    return entries() < MAX_ROWS / SMALL_SHARE && data.length < MAX_BYTES / SMALL_SHARE;
+    return entries() < MAX_ROWS / SMALL_SHARE && start(entries()) < MAX_BYTES / SMALL_SHARE;
   }
 
   @Override
-  void withChanges(List<Row> changes, Comparator<Row> order, List<RowTree> nodes) {
+  void edit(TreeEdit edit, int from, int to) {
     LeafBuilder builder = LeafBuilder.take();
     builder.fetch(this);
-    Row probe = new Row(this, 0, 0, 0);
     int next = 0;
-    for (int i = 0; i < changes.size(); i++) {
-      Row row = changes.get(i);
+    for (int i = from; i < to; i++) {
+      PackedRow row = edit.change(i);
       int kept = next;
       int high = entries();
       int replaced = 0;
       while (kept < high && replaced == 0) {
         // The more changes are left, the nearer the next one is likely to be.
-        int middle = kept + (high - kept) / (kept == next ? changes.size() - i + 1 : 2);
-        int comparison = order.compare(probe.probing(this, middle), row);
+        int middle = kept + (high - kept) / (kept == next ? to - i + 1 : 2);
+        int comparison = edit.order.compare(point(middle, edit.probe), row);
         replaced = comparison == 0 ? 1 : 0;
         high = comparison > 0 ? middle : high;
         kept = comparison < 0 ? middle + 1 : comparison == 0 ? middle : kept;
       }
+      edit.arrive(i, this, kept);
       builder.add(this, next, kept);
       next = kept + replaced;
       long weight = replaced == 0 ? row.weight() : Math.addExact(sizeAt(kept), row.weight());
@@ -138,18 +125,18 @@ final class Leaf extends RowTree {
       if (weight > 0) {
         builder.add(row, weight);
       }
-      builder.buildIfFull(nodes);
+      builder.buildIfFull(edit);
     }
     builder.add(this, next, entries());
-    builder.build(nodes);
+    builder.build(edit, epoch == edit.epoch ? this : null);
   }
 
   @Override
-  void withNeighbour(RowTree next, List<RowTree> nodes) {
+  void join(RowTree next, TreeEdit edit) {
     LeafBuilder builder = LeafBuilder.take();
     builder.add(this, 0, entries());
     builder.add((Leaf) next, 0, next.entries());
-    builder.build(nodes);
+    builder.build(edit, null);
   }
 
   @Override
@@ -157,7 +144,7 @@ final class Leaf extends RowTree {
     LeafBuilder builder = LeafBuilder.take();
     if (size() == entries()) {
       builder.add(this, Math.clamp(from, 0, entries()), Math.clamp(to, 0, entries()));
-      return builder.buildOne();
+      return builder.buildFrozen();
     }
     long start = 0;
     for (int item = 0; item < entries() && start < to; item++) {
@@ -170,7 +157,7 @@ final class Leaf extends RowTree {
       }
       start = end;
     }
-    return builder.buildOne();
+    return builder.buildFrozen();
   }
 
   private @Nullable Object @Nullable [] boxAt(int item) {

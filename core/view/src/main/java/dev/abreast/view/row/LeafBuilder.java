@@ -1,8 +1,6 @@
 package dev.abreast.view.row;
 
-import dev.abreast.view.eval.Sizes;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers rows in order, and cuts them into leaves. Each thread reuses one. */
@@ -11,10 +9,14 @@ final class LeafBuilder {
   private static final int FULL_ROWS = 4 * Leaf.MAX_ROWS;
 
   private static final int LINE_BYTES = 64;
+
+  /** A leaf that is edited again and again gets this part of its size as room to grow. */
+  private static final int ROOM_SHARE = 6;
+
   private static final int ROOM_ROWS = FULL_ROWS + 2 * Leaf.MAX_ROWS;
   private static final ThreadLocal<LeafBuilder> OWN = ThreadLocal.withInitial(LeafBuilder::new);
 
-  private final byte[] records = new byte[ROOM_ROWS * Packer.MAX_BYTES];
+  private final byte[] records = new byte[ROOM_ROWS * (Packer.MAX_BYTES + Packer.MAX_WEIGHT_BYTES)];
   private final int[] starts = new int[ROOM_ROWS + 1];
 
   /** Null until a row is boxed. */
@@ -61,63 +63,72 @@ final class LeafBuilder {
     isWeighted |= leaf.size() != leaf.entries();
   }
 
-  void add(Row row, long weight) {
-    Packer packer = Packer.of(row.values(), weight, Packer.MAX_BYTES);
-    if (packer.isBoxed()) {
-      boxes(1)[count] = row.values();
-      packer.integer(row.rank);
-      packer.integer(Sizes.ofRow(row.values()));
+  void add(PackedRow row, long weight) {
+    if (row.box != null) {
+      boxes(1)[count] = row.box;
     }
-    System.arraycopy(packer.bytes, 0, records, starts[count], packer.length);
-    starts[count + 1] = starts[count] + packer.length;
+    starts[count + 1] = Packer.copy(row.data, row.at, weight, records, starts[count]);
     count++;
     isWeighted |= weight != 1;
   }
 
-  void buildIfFull(List<RowTree> leaves) {
+  void buildIfFull(TreeEdit edit) {
     if (count >= FULL_ROWS) {
-      build(leaves);
+      build(edit, null);
     }
   }
 
-  /** Spreads the rows evenly over as few leaves as can hold them. */
-  void build(List<RowTree> leaves) {
+  /**
+   * Spreads the rows evenly over as few leaves as can hold them.
+   *
+   * @param spare a leaf that nobody needs any more, which it may fill again
+   */
+  void build(TreeEdit edit, @Nullable Leaf spare) {
     int pieces =
         Math.max(Math.ceilDiv(count, Leaf.MAX_ROWS), Math.ceilDiv(starts[count], Leaf.MAX_BYTES));
     for (int i = 0; i < pieces; i++) {
-      leaves.add(leaf(i * count / pieces, (i + 1) * count / pieces));
+      int from = i * count / pieces;
+      int to = (i + 1) * count / pieces;
+      int bytes = bytesOf(from, to);
+      Leaf leaf = spare;
+      if (leaf == null || pieces > 1 || bytes > leaf.data.length || 2 * bytes < leaf.data.length) {
+        leaf = new Leaf(edit.epoch, new byte[bytes + (spare == null ? 0 : bytes / ROOM_SHARE)]);
+      }
+      edit.nodes.add(fill(leaf, from, to));
     }
     clear();
   }
 
-  Leaf buildOne() {
-    Leaf leaf = leaf(0, count);
+  Leaf buildFrozen() {
+    Leaf leaf = fill(new Leaf(RowTree.FROZEN, new byte[bytesOf(0, count)]), 0, count);
     clear();
     return leaf;
   }
 
-  private Leaf leaf(int from, int to) {
+  private int bytesOf(int from, int to) {
+    return starts[to] - starts[from] + Leaf.END_BYTES * (to - from);
+  }
+
+  private Leaf fill(Leaf leaf, int from, int to) {
+    byte[] data = leaf.data;
     int first = starts[from];
-    int at = starts[to] - first;
-    byte[] data = new byte[at + Leaf.END_BYTES * (to - from)];
-    System.arraycopy(records, first, data, 0, at);
-    for (int item = from; item < to; item++) {
-      int end = starts[item + 1] - first;
-      data[at++] = (byte) end;
-      data[at++] = (byte) (end >> Byte.SIZE);
+    System.arraycopy(records, first, data, 0, starts[to] - first);
+    for (int item = from + 1, at = data.length; item <= to; item++) {
+      at -= Leaf.END_BYTES;
+      Leaf.ENDS.set(data, at, (char) (starts[item] - first));
     }
-    if (!isWeighted && boxes == null) {
-      return new Leaf(data, null, 0, to - from, to - from);
-    }
-    long size = 0;
+    long size = isWeighted ? 0 : (long) to - from;
     long boxedBytes = 0;
-    for (int item = from; item < to; item++) {
+    for (int item = from; (isWeighted || boxes != null) && item < to; item++) {
       int record = starts[item];
-      size = Math.addExact(size, Records.weight(records, record));
+      size = isWeighted ? Math.addExact(size, Records.weight(records, record)) : size;
       boxedBytes += Records.isBoxed(records, record) ? Records.boxBytes(records, record) : 0;
     }
-    var own = boxedBytes == 0 ? null : Arrays.copyOfRange(boxes(0), from, to);
-    return new Leaf(data, own, boxedBytes, size, to - from);
+    if (boxedBytes != 0 || leaf.boxes != null) {
+      leaf.boxes = boxedBytes == 0 ? null : Arrays.copyOfRange(boxes(0), from, to);
+    }
+    leaf.setTotals(size, to - from, bytesOf(from, to) + boxedBytes);
+    return leaf;
   }
 
   /** The boxes, with room for some more. */

@@ -1,6 +1,10 @@
 package dev.abreast.view.row;
 
 import dev.abreast.model.CompoundType;
+import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.ShortText;
+import dev.abreast.view.eval.Sizes;
+import dev.abreast.view.eval.Tag;
 import dev.abreast.view.eval.VertexRef;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
@@ -14,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * payload for each value. Rows that are equal get equal records, and no record begins another.
  *
  * <p>A row that is long, or that holds a value with no tag, is <em>boxed</em>: its record has only
- * the weight, and the collection keeps the values beside it.
+ * the weight, its rank and the size of its values, and the collection keeps the values beside it.
  */
 final class Packer {
   static final int MAX_BYTES = 120;
+  static final int MAX_WEIGHT_BYTES = 1 + Long.BYTES;
 
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -60,6 +65,32 @@ final class Packer {
     return packer;
   }
 
+  /** This thread's packer, which holds the row's record until the thread packs another. */
+  static Packer of(Registers row, int[] slots) {
+    Packer packer = OWN.get();
+    packer.start(PACKED + slots.length, 1);
+    for (int slot : slots) {
+      if (!packer.value(row, slot)) {
+        packer.start(BOXED, 1);
+        packer.integer(row.rank(slots[0]));
+        packer.integer(Sizes.ofRow(row.values(slots)));
+        break;
+      }
+    }
+    return packer;
+  }
+
+  /** Writes a record with another weight, and returns where that ends. */
+  static int copy(byte[] data, int record, long weight, byte[] target, int at) {
+    int body = Records.body(data, record);
+    int bodyBytes = Records.endOfRow(data, record) - body;
+    int header = Records.header(data, record);
+    target[at] = (byte) (weight == 1 ? header : header | WEIGHTED);
+    int next = weight == 1 ? at + 1 : integer(weight, target, at + 1);
+    System.arraycopy(data, body, target, next, bodyBytes);
+    return next + bodyBytes;
+  }
+
   /** This thread's packer, with a copy of a record. */
   static Packer copyOf(byte[] data, int at, int length) {
     Packer packer = OWN.get();
@@ -82,12 +113,43 @@ final class Packer {
     return (int) (HashCommon.mix(hash) >> Integer.SIZE);
   }
 
-  void integer(long value) {
-    if (value >= 0 && value < BYTE_VALUES - SMALL_INTEGER) {
-      bytes[length++] = (byte) (SMALL_INTEGER + value);
-    } else {
-      number(INTEGER, value);
+  private void integer(long value) {
+    length = integer(value, bytes, length);
+  }
+
+  private static int integer(long value, byte[] target, int at) {
+    if (value < 0 || value >= BYTE_VALUES - SMALL_INTEGER) {
+      return number(INTEGER, value, target, at);
     }
+    target[at] = (byte) (SMALL_INTEGER + value);
+    return at + 1;
+  }
+
+  private boolean value(Registers row, int slot) {
+    long bits = row.bits(slot);
+    switch (row.tag(slot)) {
+      case Tag.INTEGER -> integer(bits);
+      case Tag.FLOAT -> real(bits);
+      case Tag.HANDLE -> length = number(HANDLE, bits, bytes, length);
+      case Tag.NULL -> bytes[length++] = NULL;
+      case Tag.BOOLEAN -> bytes[length++] = (byte) (bits != 0 ? TRUE : FALSE);
+      case Tag.TEXT -> {
+        int size = ShortText.length(bits);
+        sized(LATIN_STRING, size);
+        LONGS.set(bytes, length, Long.reverseBytes(bits));
+        length += size;
+      }
+      default -> {
+        return longValue(row.object(slot));
+      }
+    }
+    return length <= MAX_BYTES;
+  }
+
+  private void real(long bits) {
+    bytes[length] = DOUBLE;
+    LONGS.set(bytes, length + 1, bits);
+    length += 1 + Long.BYTES;
   }
 
   private boolean pack(@Nullable Object[] values, long weight) {
@@ -113,11 +175,9 @@ final class Packer {
     if (value instanceof Long integer) {
       integer(integer);
     } else if (value instanceof Integer handle) {
-      number(HANDLE, handle);
+      length = number(HANDLE, handle, bytes, length);
     } else if (value instanceof Double real) {
-      bytes[length] = DOUBLE;
-      LONGS.set(bytes, length + 1, Double.doubleToLongBits(real));
-      length += 1 + Long.BYTES;
+      real(Double.doubleToLongBits(real));
     } else if (value == null) {
       bytes[length++] = NULL;
     } else if (value instanceof Boolean truth) {
@@ -176,10 +236,11 @@ final class Packer {
     return size <= MAX_BYTES - length;
   }
 
-  private void number(int tag, long value) {
+  /** Returns where it ends, and may write up to seven bytes past that. */
+  private static int number(int tag, long value, byte[] target, int at) {
     int size = (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
-    bytes[length] = (byte) (tag + size);
-    LONGS.set(bytes, length + 1, value);
-    length += 1 + size;
+    target[at] = (byte) (tag + size);
+    LONGS.set(target, at + 1, value);
+    return at + 1 + size;
   }
 }

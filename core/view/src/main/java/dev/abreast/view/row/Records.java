@@ -3,11 +3,16 @@ package dev.abreast.view.row;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Order;
 import dev.abreast.model.CompoundType;
 import dev.abreast.model.Ranks;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.ShortText;
+import dev.abreast.view.eval.Tag;
 import dev.abreast.view.eval.VertexRef;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records that a {@link Packer} wrote, each given by an array and where it starts. */
@@ -27,7 +32,7 @@ final class Records {
     return values(data, body(data, record), header(data, record) - Packer.PACKED);
   }
 
-  /** The {@link Ranks rank} of a leaf's row, without an object for a number. */
+  /** The {@link Ranks rank} of a row's first value. */
   static long rank(byte[] data, int record) {
     if (header(data, record) == Packer.PACKED) {
       return 0;
@@ -38,7 +43,72 @@ final class Records {
       long integer = integer(data, at);
       return isBoxed(data, record) ? integer : Ranks.ofInteger(integer);
     }
-    return tag == Packer.DOUBLE ? Ranks.ofNumber(real(data, at)) : Ranks.of(value(data, at));
+    if (tag == Packer.LATIN_STRING) {
+      long start = ShortText.of(data, at + 2, at + 2 + Math.min(data[at + 1], Long.BYTES));
+      return start == ShortText.NONE ? Ranks.of(value(data, at)) : ShortText.rank(start);
+    }
+    return switch (tag) {
+      case Packer.DOUBLE -> Ranks.ofNumber(real(data, at));
+      case Packer.VERTEX, Packer.LIST -> Ranks.of(List.of());
+      default -> Ranks.of(value(data, at));
+    };
+  }
+
+  /** Where one of a packed row's values starts. */
+  static int seek(byte[] data, int record, int position) {
+    return endOfAll(data, body(data, record), position);
+  }
+
+  static int endOfRow(byte[] data, int record) {
+    return seek(data, record, isBoxed(data, record) ? 2 : header(data, record) - Packer.PACKED);
+  }
+
+  /** Puts the value that starts here into a slot. */
+  static void load(byte[] data, int at, Registers target, int slot) {
+    int tag = data[at] & 0xFF;
+    if (tag > Packer.INTEGER) {
+      target.setInteger(slot, integer(data, at));
+    } else if (tag > Packer.HANDLE) {
+      target.setHandle(slot, (int) number(data, at, tag - Packer.HANDLE));
+    } else if (tag == Packer.DOUBLE) {
+      target.setFloat(slot, real(data, at));
+    } else {
+      long text =
+          tag == Packer.LATIN_STRING ? ShortText.of(data, at + 2, end(data, at)) : ShortText.NONE;
+      if (text != ShortText.NONE) {
+        target.setBits(slot, Tag.TEXT, text);
+      } else {
+        target.set(slot, value(data, at));
+      }
+    }
+  }
+
+  /** Compares two values as an order does, and unpacks only those that differ and are rare. */
+  static int compare(Order order, byte[] left, int a, byte[] right, int b) {
+    int tag = left[a] & 0xFF;
+    int otherTag = right[b] & 0xFF;
+    int ascending;
+    if (tag > Packer.INTEGER && otherTag > Packer.INTEGER) {
+      ascending = Long.compare(integer(left, a), integer(right, b));
+    } else if (tag == Packer.DOUBLE && otherTag == tag) {
+      // Only the total order tells -0.0 from 0.0, which adding 0.0 makes of it.
+      double zero = order == Order.TOTAL ? -0.0 : 0.0;
+      ascending = Double.compare(real(left, a) + zero, real(right, b) + zero);
+    } else if (tag == Packer.LATIN_STRING && otherTag == tag) {
+      ascending = Arrays.compareUnsigned(left, a + 2, end(left, a), right, b + 2, end(right, b));
+    } else if (tag == Packer.VERTEX && otherTag == tag) {
+      int label = end(left, a + 1);
+      int otherLabel = end(right, b + 1);
+      int byLabel = compare(order, left, label, right, otherLabel);
+      return byLabel != 0
+          ? byLabel
+          : compare(order, left, end(left, label), right, end(right, otherLabel));
+    } else {
+      return Arrays.equals(left, a, end(left, a), right, b, end(right, b))
+          ? 0
+          : order.compare(value(left, a), value(right, b));
+    }
+    return order == Order.DESCENDING ? -ascending : ascending;
   }
 
   /** What the values of a leaf's boxed row take. */
@@ -46,11 +116,11 @@ final class Records {
     return integer(data, end(data, body(data, record)));
   }
 
-  private static int header(byte[] data, int record) {
+  static int header(byte[] data, int record) {
     return data[record] & (Packer.WEIGHTED - 1);
   }
 
-  private static int body(byte[] data, int record) {
+  static int body(byte[] data, int record) {
     return data[record] < 0 ? end(data, record + 1) : record + 1;
   }
 
@@ -62,7 +132,7 @@ final class Records {
     return values;
   }
 
-  private static @Nullable Object value(byte[] data, int at) {
+  static @Nullable Object value(byte[] data, int at) {
     int tag = data[at] & 0xFF;
     if (tag > Packer.INTEGER) {
       return Long.valueOf(integer(data, at));
@@ -82,7 +152,7 @@ final class Records {
   }
 
   /** Where the value that starts here ends. */
-  private static int end(byte[] data, int at) {
+  static int end(byte[] data, int at) {
     int tag = data[at] & 0xFF;
     if (tag > Packer.HANDLE) {
       return at

@@ -1,31 +1,41 @@
 package dev.abreast.view.row;
 
 import dev.abreast.cypher.value.Order;
-import dev.abreast.model.Ranks;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
-/** Orders rows by some of their values. The first on which two rows differ decides. */
-public final class RowOrder implements Comparator<Row> {
+/**
+ * Orders rows by some of their values. The first on which two rows differ decides. It compares
+ * numbers, strings and vertices where they are packed.
+ */
+public final class RowOrder implements Comparator<PackedRow> {
   private final int[] positions;
   private final Order[] orders;
+
+  /** -1 if the whole order is turned round, and else 1. */
+  private final int sign;
 
   /** How a row compares with one of lower {@linkplain Ranks rank}. */
   private final int direction;
 
   /** The first key, if there is any, must be a row's first value. */
   public RowOrder(int[] positions, Order[] orders) {
+    this(positions, orders, 1);
+  }
+
+  private RowOrder(int[] positions, Order[] orders, int sign) {
     if (positions.length > 0 && positions[0] != 0) {
       throw new IllegalArgumentException("the first key is at position " + positions[0]);
     }
     this.positions = positions;
     this.orders = orders;
-    this.direction = orders.length == 0 ? 0 : orders[0] == Order.DESCENDING ? -1 : 1;
+    this.sign = sign;
+    this.direction = orders.length == 0 ? 0 : orders[0] == Order.DESCENDING ? -sign : sign;
   }
 
-  /** A row that this order can compare. */
-  public Row row(@Nullable Object[] values, long weight) {
-    return new Row(values, weight, values.length == 0 ? 0 : Ranks.of(values[0]));
+  @Override
+  public RowOrder reversed() {
+    return new RowOrder(positions, orders, -sign);
   }
 
   /** Whether the first key descends. */
@@ -42,23 +52,36 @@ public final class RowOrder implements Comparator<Row> {
     return positions[key];
   }
 
-  /** Compares a value with a row's, as one key of the order does. */
-  public int compareKey(int key, @Nullable Object value, Row row) {
-    long rank = key == 0 ? Ranks.of(value) : row.rank;
-    return rank != row.rank
-        ? compareRanks(rank, row.rank)
-        : orders[key].compare(value, row.values()[positions[key]]);
+  /** How two rows compare whose first values have these ranks, or 0 if those don't tell. */
+  public int compareRanks(long left, long right) {
+    return left == right ? 0 : left < right ? -direction : direction;
   }
 
   @Override
-  public int compare(Row left, Row right) {
-    return left.rank != right.rank
-        ? compareRanks(left.rank, right.rank)
-        : compareValues(left.values(), right.values());
-  }
-
-  private int compareRanks(long left, long right) {
-    return left < right ? -direction : direction;
+  public int compare(PackedRow left, PackedRow right) {
+    if (left.box != null || right.box != null) {
+      int byRank = compareRanks(left.rank(), right.rank());
+      return byRank != 0 ? byRank : compareValues(left.values(), right.values());
+    }
+    int a = 0;
+    int b = 0;
+    int reached = Integer.MAX_VALUE;
+    for (int key = 0; key < positions.length; key++) {
+      if (positions[key] < reached) {
+        a = Records.body(left.data, left.at);
+        b = Records.body(right.data, right.at);
+        reached = 0;
+      }
+      for (; reached < positions[key]; reached++) {
+        a = Records.end(left.data, a);
+        b = Records.end(right.data, b);
+      }
+      int order = Records.compare(orders[key], left.data, a, right.data, b);
+      if (order != 0) {
+        return sign * order;
+      }
+    }
+    return 0;
   }
 
   @SuppressWarnings("ReferenceEquality") // A long list is often compared with itself.
@@ -67,7 +90,7 @@ public final class RowOrder implements Comparator<Row> {
       int at = positions[key];
       int order = left[at] == right[at] ? 0 : orders[key].compare(left[at], right[at]);
       if (order != 0) {
-        return order;
+        return sign * order;
       }
     }
     return 0;

@@ -11,22 +11,23 @@ public final class TreeDiff {
     /**
      * Copies of a row went or came.
      *
+     * @param row whose weight says how many copies, and is negative if they went
      * @param position of the first copy: in the old tree if it went, in the new tree if it came
-     * @param weight how many copies; negative if they went
      */
-    void differs(Row row, long position, long weight);
+    void differs(PackedRow row, long position);
   }
 
   private final Cursor before;
   private final Cursor after;
-  private final Comparator<Row> order;
+  private final Comparator<PackedRow> order;
 
   /** Null if the walk is to stop at the first difference. */
   private final @Nullable Visitor visitor;
 
   private boolean differs;
 
-  private TreeDiff(RowTree old, RowTree now, Comparator<Row> order, @Nullable Visitor visitor) {
+  private TreeDiff(
+      RowTree old, RowTree now, Comparator<PackedRow> order, @Nullable Visitor visitor) {
     this.before = new Cursor(old);
     this.after = new Cursor(now);
     this.order = order;
@@ -34,14 +35,15 @@ public final class TreeDiff {
   }
 
   /** Whether the trees differ at all. */
-  public static boolean any(RowTree old, RowTree now, Comparator<Row> order) {
+  public static boolean any(RowTree old, RowTree now, Comparator<PackedRow> order) {
     return old != now
         && (old.size() != now.size()
             || old.bytes() != now.bytes()
             || new TreeDiff(old, now, order, null).walk());
   }
 
-  public static void between(RowTree old, RowTree now, Comparator<Row> order, Visitor visitor) {
+  public static void between(
+      RowTree old, RowTree now, Comparator<PackedRow> order, Visitor visitor) {
     if (old != now) {
       var _ = new TreeDiff(old, now, order, visitor).walk();
     }
@@ -74,8 +76,8 @@ public final class TreeDiff {
   }
 
   private void compareRows() {
-    Row old = before.row();
-    Row now = after.row();
+    PackedRow old = before.row();
+    PackedRow now = after.row();
     int comparison = order.compare(old, now);
     long common =
         comparison == 0 && old.hasValuesOf(now) ? Math.min(old.weight(), now.weight()) : 0;
@@ -89,11 +91,11 @@ public final class TreeDiff {
 
   /** Passes the cursor's row, of which the other tree holds {@code common} copies. */
   private void report(Cursor cursor, int sign, long common) {
-    Row row = cursor.row();
+    PackedRow row = cursor.row();
     if (row.weight() > common) {
       differs = true;
       if (visitor != null) {
-        visitor.differs(row, cursor.position + common, sign * (row.weight() - common));
+        visitor.differs(row.weigh(sign * (row.weight() - common)), cursor.position + common);
       }
     }
     cursor.skip(1);
@@ -115,7 +117,7 @@ public final class TreeDiff {
     int item;
     long position;
 
-    private @Nullable Row row;
+    private @Nullable PackedRow row;
     private @Nullable Above above;
 
     private record Above(RowTree node, int item, @Nullable Above next) {}
@@ -133,7 +135,7 @@ public final class TreeDiff {
       return item < node.items();
     }
 
-    Row row() {
+    PackedRow row() {
       row = row == null ? node.head(item) : row;
       return row;
     }

@@ -3,16 +3,26 @@ package dev.abreast.view.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.model.Ranks;
+import dev.abreast.model.VertexId;
+import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.VertexRef;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RowOrderTest {
+  private static final int[] ONE_SLOT = {0};
   private static final List<Object> VALUES =
       Arrays.asList(
           Map.of(),
+          new VertexRef(7, new VertexId("A", "x")),
+          new VertexRef(3, new VertexId("A", 2L)),
+          new VertexRef(4, new VertexId("A", 300L)),
+          new VertexRef(1, new VertexId("B", 1L)),
           List.of(1L),
           "",
           "\0",
@@ -20,6 +30,8 @@ class RowOrderTest {
           "a\0",
           "abcdefg",
           "abcdefgh",
+          "abcdefghi",
+          "abcdefgþ",
           "abcdefh",
           "þz",
           "ÿa",
@@ -52,15 +64,40 @@ class RowOrderTest {
 
   @ParameterizedTest
   @EnumSource
-  void ranksNeverContradictTheOrder(Order order) {
+  void packedRowsAndTheirRanksFollowTheOrder(Order order) {
     RowOrder rows = new RowOrder(new int[] {0}, new Order[] {order});
     for (Object a : VALUES) {
       for (Object b : VALUES) {
-        int comparison = rows.compare(rows.row(new Object[] {a}, 1), rows.row(new Object[] {b}, 1));
+        int comparison = rows.compare(row(a), row(b));
+        int byRank = rows.compareRanks(row(a).rank(), row(b).rank());
+        assertThat(byRank).as("ranks of %s and %s", a, b).isIn(0, Integer.signum(comparison));
+        assertThat(Integer.signum(rows.reversed().compare(row(a), row(b))))
+            .isEqualTo(-Integer.signum(comparison));
         assertThat(Integer.signum(comparison))
             .as("%s against %s", a, b)
             .isEqualTo(Integer.signum(order.compare(a, b)));
       }
     }
+  }
+
+  @Test
+  void aValueComesBackAsItWasPacked() {
+    for (Object value : VALUES) {
+      Registers loaded = new Registers(1);
+      row(value).load(loaded, ONE_SLOT);
+      assertThat(loaded.same(0, holding(value), 0)).as("%s", value).isTrue();
+      assertThat(loaded.get(0)).isEqualTo(value);
+      assertThat(loaded.rank(0)).isEqualTo(Ranks.of(value)).isEqualTo(row(value).rank());
+    }
+  }
+
+  private static PackedRow row(Object value) {
+    return PackedRow.of(holding(value), ONE_SLOT).detached();
+  }
+
+  private static Registers holding(Object value) {
+    Registers registers = new Registers(1);
+    registers.set(0, value);
+    return registers;
   }
 }

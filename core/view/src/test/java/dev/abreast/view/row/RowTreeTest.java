@@ -3,11 +3,14 @@ package dev.abreast.view.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.view.eval.Registers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,19 +25,24 @@ class RowTreeTest {
     Random random = new Random(distinctValues);
     List<Long> model = new ArrayList<>();
     List<RowTree> versions = new ArrayList<>(List.of(RowTree.empty()));
+    List<List<Long>> contents = new ArrayList<>(List.of(List.of()));
+    SortedBag bag = new SortedBag();
     for (int round = 0; round < 400; round++) {
-      List<Row> changes = new ArrayList<>();
+      List<Long> earlier = List.copyOf(model);
+      RowBuffer changes = new RowBuffer();
       for (int n = random.nextInt(random.nextBoolean() ? 3 : 120); n >= 0; n--) {
         if (!model.isEmpty() && random.nextInt(10) < (round < 200 ? 2 : 9)) {
           int at = random.nextBoolean() ? random.nextInt(model.size()) : model.size() / 2;
-          changes.add(row(model.remove(at), -1));
+          add(changes, model.remove(at), -1);
         } else {
           model.add((long) random.nextInt(distinctValues));
-          changes.add(row(model.getLast(), 1));
+          add(changes, model.getLast(), 1);
         }
       }
       Collections.sort(model);
-      RowTree tree = versions.getLast().plus(changes, ORDER);
+      int unchanged = (int) Math.min(bag.apply(changes, ORDER), model.size());
+      assertThat(model.subList(0, unchanged)).isEqualTo(earlier.subList(0, unchanged));
+      RowTree tree = bag.peek();
       assertThat(values(tree)).isEqualTo(model);
       assertThat(tree.entries()).isEqualTo(model.stream().distinct().count());
 
@@ -48,28 +56,61 @@ class RowTreeTest {
       }
       checkDiff(versions.getLast(), tree);
       checkDiff(versions.get(random.nextInt(versions.size())), slice);
-      versions.add(tree);
+      if (random.nextInt(4) == 0) {
+        boolean isWhole = random.nextBoolean();
+        versions.add(isWhole ? bag.freeze(0, model.size()) : bag.freeze(from, to));
+        contents.add(List.copyOf(isWhole ? model : model.subList(from, to)));
+      }
     }
+    assertThat(versions).map(RowTreeTest::values).isEqualTo(contents);
   }
 
   @Test
   void aChangeAndItsDiffLookAtFewRowsOfALargeTree() {
     int[] comparisons = {0};
-    Comparator<Row> counting =
+    Comparator<PackedRow> counting =
         (a, b) -> {
           comparisons[0]++;
           return ORDER.compare(a, b);
         };
-    List<Row> rows =
-        new ArrayList<>(LongStream.range(0, 100_000).mapToObj(i -> row(i, 1)).toList());
-    RowTree old = RowTree.empty().plus(rows, ORDER);
+    SortedBag bag = new SortedBag();
+    RowBuffer rows = new RowBuffer();
+    LongStream.range(0, 100_000).forEach(i -> add(rows, i, 1));
+    bag.apply(rows, ORDER);
+    RowTree old = bag.freeze(0, Long.MAX_VALUE);
+    Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
+    long oldBytes = old.bytesBesides(counted);
+    rows.clear();
+    add(rows, 7, -1);
+    add(rows, 90_000, 1);
     List<Long> positions = new ArrayList<>();
 
-    RowTree now = old.plus(new ArrayList<>(List.of(row(7, -1), row(90_000, 1))), counting);
-    TreeDiff.between(old, now, counting, (_, position, _) -> positions.add(position));
+    assertThat(bag.apply(rows, ORDER)).isEqualTo(7);
+    TreeDiff.between(old, bag.peek(), counting, (_, position) -> positions.add(position));
 
+    assertThat(bag.peek().bytesBesides(counted)).isLessThan(oldBytes / 500);
     assertThat(positions).containsExactly(7L, 90_000L);
     assertThat(comparisons[0]).isLessThan(100);
+  }
+
+  @Test
+  void aTreeIsEditedInPlaceUntilItIsFrozen() {
+    SortedBag bag = new SortedBag();
+    RowBuffer rows = new RowBuffer();
+    LongStream.range(0, 20).forEach(i -> add(rows, i, 1));
+    bag.apply(rows, ORDER);
+    RowTree first = bag.peek();
+    rows.clear();
+    add(rows, 3, -1);
+    bag.apply(rows, ORDER);
+    assertThat(bag.freeze(0, 100)).isSameAs(first);
+
+    rows.clear();
+    add(rows, 4, -1);
+    bag.apply(rows, ORDER);
+
+    assertThat(values(first)).hasSize(19).contains(4L);
+    assertThat(values(bag.peek())).hasSize(18).doesNotContain(4L);
   }
 
   private static void checkDiff(RowTree old, RowTree now) {
@@ -80,7 +121,8 @@ class RowTreeTest {
         old,
         now,
         ORDER,
-        (row, position, weight) -> {
+        (row, position) -> {
+          long weight = row.weight();
           if (weight > 0) {
             added.add(new long[] {position, weight, (Long) row.values()[0]});
           } else {
@@ -93,8 +135,10 @@ class RowTreeTest {
     assertThat(rows).isEqualTo(values(now));
   }
 
-  private static Row row(long value, long weight) {
-    return ORDER.row(new Object[] {value}, weight);
+  private static void add(RowBuffer changes, long value, long weight) {
+    Registers row = new Registers(1);
+    row.setInteger(0, value);
+    changes.add(row, new int[] {0}, weight);
   }
 
   private static List<Long> values(RowTree tree) {

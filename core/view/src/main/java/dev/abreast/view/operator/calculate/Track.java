@@ -6,18 +6,16 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.walk.Readers;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBags;
-import dev.abreast.view.row.RowTable;
+import dev.abreast.view.row.FlatBags;
+import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -42,10 +40,10 @@ final class Track extends Operator {
   private final TrackStep step;
 
   /** Numbers the entries, by the values in {@link TrackStep#given}. */
-  private final RowTable keys = new RowTable(0);
+  private final FlatTable keys;
 
   /** The rest of each entry's rows. */
-  private final RowBags rows = new RowBags();
+  private final FlatBags rows;
 
   private final List<@Nullable Entry> entries = new ArrayList<>(0);
   private final Readers<Entry> readers = new Readers<>();
@@ -79,6 +77,8 @@ final class Track extends Operator {
 
   Track(TrackStep step) {
     this.step = step;
+    this.keys = new FlatTable(step.given.length, 0);
+    this.rows = new FlatBags(step.carried.length);
   }
 
   @Override
@@ -95,8 +95,8 @@ final class Track extends Operator {
   }
 
   @Override
-  public Task newTask() {
-    return new Work();
+  public Task newTask(Run run) {
+    return new Work(run);
   }
 
   @Override
@@ -118,7 +118,11 @@ final class Track extends Operator {
 
     private @Nullable Object oldOutcome;
     private @Nullable Object newOutcome;
-    private Iterator<Row> untold = Collections.emptyIterator();
+    private final RowQueue untold;
+
+    Work(Run run) {
+      untold = run.newQueue(step.carried.length);
+    }
 
     @Override
     public void accept(Run run, long weight) {
@@ -128,31 +132,32 @@ final class Track extends Operator {
     @Override
     public void work(Run run) {
       ObjectLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
-      if (!untold.hasNext()) {
+      if (untold.isEmpty()) {
         refresh(run, pending.removeFirst());
       }
-      for (long end = run.sliceEnd(); run.work() < end && untold.hasNext(); ) {
-        Row row = untold.next();
+      for (long end = run.sliceEnd(); run.work() < end && !untold.isEmpty(); ) {
+        long weight = untold.weight(0);
         run.charge(1);
         run.restore(step.given, key);
-        run.restore(step.carried, row.values());
-        emit(run, newOutcome, row.weight());
-        emit(run, oldOutcome, -row.weight());
+        untold.load(0, run, step.carried);
+        untold.removeFirst(run);
+        emit(run, newOutcome, weight);
+        emit(run, oldOutcome, -weight);
       }
-      busy = untold.hasNext() || !pending.isEmpty();
+      busy = !untold.isEmpty() || !pending.isEmpty();
     }
 
     private void refresh(Run run, Entry entry) {
-      key = keys.key(entry.number);
+      keys.load(entry.number, run, step.given);
+      key = run.values(step.given);
       oldOutcome = entry.outcome;
-      run.restore(step.given, key);
       recalculate(run, entry);
       newOutcome = entry.outcome;
       if (!Objects.deepEquals(oldOutcome, newOutcome)) {
-        untold = rows.rows(entry.number).iterator();
+        untold.addAll(rows, entry.number);
       }
       if (!entry.canChange()) {
-        rows.take(entry.number);
+        rows.discardAll(entry.number);
         drop(run, entry);
       }
     }
@@ -167,7 +172,8 @@ final class Track extends Operator {
 
   /** Counts the frame's row towards its entry, and returns its outcome. */
   private @Nullable Object keep(Run run, long weight) {
-    int number = keys.findOrAdd(run.capture(step.given));
+    run.chargeForSlots(step.given);
+    int number = keys.findOrAdd(run, step.given);
     if (number == entries.size()) {
       entries.add(null);
     }
@@ -179,7 +185,8 @@ final class Track extends Operator {
     }
     Object outcome = entry.outcome;
     if (entry.canChange()) {
-      rows.add(number, run.capture(step.carried), weight);
+      run.chargeForSlots(step.carried);
+      rows.add(number, run, step.carried, weight);
     }
     if (rows.isEmpty(number)) {
       drop(run, entry);

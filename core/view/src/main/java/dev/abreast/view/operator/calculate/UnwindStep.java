@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.calculate;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Operator;
@@ -52,20 +50,22 @@ public final class UnwindStep extends StatefulStep {
   }
 
   private final class Unwind extends Task {
-    private @Nullable RowQueue queue;
+    private final RowQueue rows;
     private @Nullable List<?> elements;
     private int next;
 
+    Unwind(Run run) {
+      rows = run.newQueue(input.length);
+    }
+
     @Override
     public void accept(Run run, long weight) {
-      queue = queue == null ? run.newQueue(input.length) : queue;
-      queue.add(run, input, weight);
+      rows.add(run, input, weight);
       busy = true;
     }
 
     @Override
     public void work(Run run) {
-      RowQueue rows = requireNonNull(queue);
       rows.load(0, run, input);
       List<?> values = elements != null ? elements : Lists.unwind(list.scalar().eval(run));
       for (long end = run.sliceEnd(); run.work() < end && next < values.size(); next++) {

@@ -143,7 +143,7 @@ abstract class Lookup extends Operator {
   }
 
   @Override
-  public final Task newTask() {
+  public final Task newTask(Run run) {
     return new LookupTask(this, step);
   }
 

@@ -16,8 +16,7 @@ import java.util.List;
 public final class ForkStep extends StatefulStep {
 
   private final JoinStep join;
-  private final Operator operator = Operator.keepingNothing(Fork::new);
-  private int[] imports = NO_SLOTS;
+  private final Operator operator = Operator.keepingNothing(_ -> new Fork());
 
   public ForkStep(JoinStep join) {
     this.join = join;
@@ -26,7 +25,7 @@ public final class ForkStep extends StatefulStep {
   @Override
   public BitSet require(BitSet later) {
     later.clear(join.scope);
-    imports = later.stream().toArray();
+    join.imports = later.stream().toArray();
     later.or(slotSet(join.outer));
     return later;
   }
@@ -44,7 +43,7 @@ public final class ForkStep extends StatefulStep {
 
     @Override
     public void accept(Run run, long weight) {
-      Scope scope = join.changes(run).acceptOuter(run, run.capture(imports), weight);
+      Scope scope = join.changes(run).acceptOuter(run, weight);
       if (!scope.hasOuterChanges) {
         scope.hasOuterChanges = true;
         changed.add(scope);
@@ -59,8 +58,8 @@ public final class ForkStep extends StatefulStep {
         run.charge(1);
         Scope scope = changed.get(flushed++);
         if (scopes.isNeeded(scope) == scope.isNew) {
-          run.restore(imports, scopes.imports(scope));
-          run.set(join.scope, scope.number);
+          scopes.loadImports(run, scope);
+          run.setHandle(join.scope, scope.number);
           emit(run, scope.isNew ? 1 : -1);
         }
       }

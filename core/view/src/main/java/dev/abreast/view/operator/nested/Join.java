@@ -1,13 +1,14 @@
 package dev.abreast.view.operator.nested;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBags;
-import dev.abreast.view.row.RowTable;
-import java.util.ArrayDeque;
+import dev.abreast.view.row.FlatBags;
+import dev.abreast.view.row.FlatTable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +33,22 @@ public final class Join extends Operator {
   private final JoinStep step;
 
   /** By their imports. */
-  private final RowTable scopes = new RowTable(3);
+  private final FlatTable scopes;
 
-  private final RowBags outer = new RowBags();
+  private final FlatBags outer;
   private final Yield results;
 
-  private record Product(List<Row> outer, List<Row> yielded) {}
+  /** The outer rows of the next product. */
+  private enum Phase {
+    GOING,
+    STAYING,
+    COMING
+  }
 
   Join(JoinStep step) {
     this.step = step;
+    this.scopes = new FlatTable(step.imports.length, CHANGE + 1);
+    this.outer = new FlatBags(step.outer.length);
     this.results = Yield.start(step, scopes);
   }
 
@@ -50,31 +58,47 @@ public final class Join extends Operator {
   }
 
   @Override
-  public Task newTask() {
-    return new Changes();
+  public Task newTask(Run run) {
+    return new Changes(run);
   }
 
   final class Changes extends Task {
     private final List<Scope> changed = new ArrayList<>(2);
 
     /** The rows that wait to be joined, by {@link Scope#index}. A new scope's don't have to. */
-    private final RowBags outerChanges = new RowBags();
+    private @Nullable FlatBags outerChanges;
 
-    private final RowBags innerChanges = new RowBags();
-    private final ArrayDeque<Product> products = new ArrayDeque<>(3);
+    private @Nullable FlatBags innerChanges;
+
+    /** The two sides of the product that is being emitted. */
+    private final RowQueue outerRows;
+
+    private final RowQueue yieldedRows;
+
+    /** How many yielded rows the first outer row has been emitted with. */
+    private int done;
+
     private int committed;
+    private Phase phase = Phase.GOING;
 
-    /** How many pairs of the first product have been emitted. */
-    private long done;
+    Changes(Run run) {
+      outerRows = run.newQueue(step.outer.length);
+      yieldedRows = run.newQueue(step.yields instanceof Yields.Rows ? step.yielded.length : 1);
+    }
 
     /** Takes the outer row in the frame, and returns its scope. */
-    Scope acceptOuter(Run run, @Nullable Object[] imports, long weight) {
+    Scope acceptOuter(Run run, long weight) {
+      run.chargeForSlots(step.imports);
+      run.chargeForSlots(step.outer);
       int size = scopes.size();
-      int number = scopes.findOrAdd(imports);
+      int number = scopes.findOrAdd(run, step.imports);
       Scope scope = change(run, number, scopes.size() > size);
       scopes.addToWord(number, OUTER_WEIGHT, weight);
-      RowBags bags = scope.isNew ? outer : outerChanges;
-      bags.add(scope.isNew ? number : scope.index, run.capture(step.outer), weight);
+      if (!scope.isNew && outerChanges == null) {
+        outerChanges = new FlatBags(step.outer.length);
+      }
+      FlatBags bags = scope.isNew ? outer : requireNonNull(outerChanges);
+      bags.add(scope.isNew ? number : scope.index, run, step.outer, weight);
       run.holdGrowth(scopes);
       run.holdGrowth(bags);
       return scope;
@@ -85,15 +109,23 @@ public final class Join extends Operator {
       return scopes.word(scope.number, OUTER_WEIGHT) > 0;
     }
 
-    @Nullable Object[] imports(Scope scope) {
-      return scopes.key(scope.number);
+    void loadImports(Run run, Scope scope) {
+      scopes.load(scope.number, run, step.imports);
+    }
+
+    /** The subquery's rows that wait to be joined. */
+    FlatBags innerChanges() {
+      if (innerChanges == null) {
+        innerChanges = new FlatBags(step.yielded.length);
+      }
+      return innerChanges;
     }
 
     @Override
     public void accept(Run run, long weight) {
       Scope scope = change(run, run.scope(step.scope), false);
       scopes.addToWord(scope.number, MATCHES, weight);
-      results.add(run, scope, weight, innerChanges);
+      results.add(run, scope, weight, this);
     }
 
     void fail(Run run, QueryError error, long weight) {
@@ -119,69 +151,87 @@ public final class Join extends Operator {
     @Override
     public void flush(Run run) {
       for (long end = run.sliceEnd(); run.work() < end && unflushed; ) {
-        run.charge(1);
-        if (products.isEmpty()) {
-          commit(run, changed.get(committed++));
+        if (outerRows.isEmpty()) {
+          yieldedRows.clear(run);
+          beginProduct(run, changed.get(committed));
+          if (yieldedRows.isEmpty()) {
+            outerRows.clear(run);
+          }
         } else {
           emitOne(run);
         }
-        unflushed = committed < changed.size() || !products.isEmpty();
+        unflushed = committed < changed.size() || !outerRows.isEmpty();
       }
+    }
+
+    private void beginProduct(Run run, Scope scope) {
+      if (scope.isNew) {
+        outerRows.addAll(outer, scope.number);
+        results.addRows(run, scope, yieldedRows);
+        commit(run, scope);
+      } else if (phase == Phase.GOING) {
+        if (takeOuterChanges(run, scope, -1)) {
+          results.addOldRows(run, scope, yieldedRows);
+        }
+        phase = Phase.STAYING;
+      } else if (phase == Phase.STAYING) {
+        results.commit(run, scope, innerChanges, yieldedRows);
+        if (!yieldedRows.isEmpty()) {
+          outerRows.addAll(outer, scope.number);
+        }
+        phase = Phase.COMING;
+      } else {
+        if (takeOuterChanges(run, scope, 1)) {
+          results.addRows(run, scope, yieldedRows);
+        }
+        phase = Phase.GOING;
+        commit(run, scope);
+      }
+    }
+
+    /** Moves those with weights of one sign into the state and the product, if there are any. */
+    private boolean takeOuterChanges(Run run, Scope scope, int sign) {
+      FlatBags changes = outerChanges;
+      if (changes == null) {
+        return false;
+      }
+      for (int row = changes.first(scope.index), next; row != FlatTable.NONE; row = next) {
+        next = changes.next(row);
+        long weight = changes.weight(row);
+        if (Long.signum(weight) == sign) {
+          outerRows.add(changes, row, weight);
+          changes.load(row, run, step.outer);
+          outer.add(scope.number, run, step.outer, weight);
+          changes.discard(row);
+        }
+      }
+      run.holdGrowth(changes);
+      run.holdGrowth(outer);
+      return !outerRows.isEmpty();
     }
 
     private void commit(Run run, Scope scope) {
-      if (scope.isNew) {
-        schedule(outer.rows(scope.number), results.rows(run, scope));
-      } else {
-        commitChanges(run, scope);
-      }
+      run.charge(1);
+      committed++;
       scopes.setWord(scope.number, CHANGE, 0);
       run.hold(-CHANGE_BYTES);
       if (!isNeeded(scope)) {
-        results.forget(scope);
+        results.forget(run, scope);
         scopes.remove(scope.number);
-        run.holdGrowth(scopes);
       }
-    }
-
-    private void commitChanges(Run run, Scope scope) {
-      List<Row> going = new ArrayList<>(0);
-      List<Row> coming = new ArrayList<>(0);
-      outerChanges.take(scope.index).forEach(row -> (row.weight() < 0 ? going : coming).add(row));
-      if (!going.isEmpty()) {
-        going.forEach(row -> outer.add(scope.number, row.values(), row.weight()));
-        schedule(going, results.oldRows(run, scope));
-      }
-      List<Row> changes = results.commit(run, scope, innerChanges);
-      if (!changes.isEmpty()) {
-        schedule(outer.rows(scope.number), changes);
-      }
-      if (!coming.isEmpty()) {
-        coming.forEach(row -> outer.add(scope.number, row.values(), row.weight()));
-        schedule(coming, results.rows(run, scope));
-      }
-      run.holdGrowth(outerChanges);
-      run.holdGrowth(outer);
-    }
-
-    private void schedule(List<Row> outerRows, List<Row> yielded) {
-      if (!outerRows.isEmpty() && !yielded.isEmpty()) {
-        products.add(new Product(outerRows, yielded));
-      }
+      run.holdGrowth(scopes);
     }
 
     private void emitOne(Run run) {
-      Product product = products.getFirst();
-      int count = product.yielded.size();
-      Row outerRow = product.outer.get((int) (done / count));
-      Row yielded = product.yielded.get((int) (done % count));
-      if (++done == (long) count * product.outer.size()) {
-        products.removeFirst();
+      run.charge(1);
+      outerRows.load(0, run, step.outer);
+      yieldedRows.load(done, run, step.yielded);
+      long weight = Math.multiplyExact(outerRows.weight(0), yieldedRows.weight(done));
+      if (++done == yieldedRows.size()) {
+        outerRows.removeFirst(run);
         done = 0;
       }
-      run.restore(step.outer, outerRow.values());
-      run.restore(step.yielded, yielded.values());
-      step.emit(run, Math.multiplyExact(outerRow.weight(), yielded.weight()));
+      step.emit(run, weight);
     }
   }
 }

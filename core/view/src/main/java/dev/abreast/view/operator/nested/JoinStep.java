@@ -13,6 +13,9 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
   /** The slot of the {@link Scope}'s number. */
   final int scope;
 
+  /** What the subquery reads of the outer row. Its {@link ForkStep} sets them. */
+  int[] imports = NO_SLOTS;
+
   /** What later steps read: of the outer row, and of what is yielded. */
   int[] outer = NO_SLOTS;
 
@@ -58,7 +61,7 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
     yielded = later.stream().toArray();
     BitSet input = yields instanceof Yields.Rows ? later : new BitSet();
     if (yields instanceof Yields.Collected(Listing listing)) {
-      listing.slots().forEach(input::set);
+      input.or(slotSet(listing.slots()));
     }
     return withScope(input, scope);
   }

@@ -7,12 +7,13 @@ import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.VertexRef;
 import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Output;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.Tuning;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBag;
+import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayDeque;
@@ -40,22 +41,27 @@ public final class PartJoin extends Operator {
   private int waiting;
   private long weight;
 
-  private static final class Entry {
-    final RowBag rows = new RowBag();
+  /** The input rows that take one part. The one word of each is its weight. */
+  private static final class Entry extends FlatTable {
     boolean isJoined;
+
+    Entry(int values) {
+      super(values, 1);
+    }
   }
 
   /**
-   * Input rows with some rows of a part: a list of changes, or a tree that is unpacked bit by bit.
+   * So many of the task's input rows with some rows of a part: a list of changes, or a tree that is
+   * unpacked bit by bit.
    */
   private static final class Product {
-    final List<Row> inputs;
+    final int inputs;
     final Output part;
-    List<Row> rows;
+    List<PackedRow> rows;
     RowTree rest;
     long done;
 
-    Product(List<Row> inputs, Output part, List<Row> rows, RowTree rest) {
+    Product(int inputs, Output part, List<PackedRow> rows, RowTree rest) {
       this.inputs = inputs;
       this.part = part;
       this.rows = rows;
@@ -90,22 +96,18 @@ public final class PartJoin extends Operator {
       if (now != null && !entry.isJoined) {
         waiting--;
         join(run, entry, now);
-        task(run).add(run, new Product(entry.rows.rows(), now, List.of(), now.tree()));
+        task(run).addAll(run, entry, now, List.of(), now.tree());
       } else if (now != null && before != null && !before.equals(now)) {
         fail(run, before, -1);
         fail(run, now, 1);
-        task(run)
-            .add(
-                run,
-                new Product(
-                    entry.rows.rows(), now, now.changesSince(before.tree()), RowTree.empty()));
+        task(run).addAll(run, entry, now, now.changesSince(before.tree()), RowTree.empty());
       }
     });
   }
 
   @Override
-  public Task newTask() {
-    return new Work();
+  public Task newTask(Run run) {
+    return new Work(run);
   }
 
   private Work task(Run run) {
@@ -130,7 +132,22 @@ public final class PartJoin extends Operator {
     /** The entries that lost their last row, and may get another before the advance ends. */
     private final List<ViewKey> emptied = new ArrayList<>(0);
 
-    void add(Run run, Product product) {
+    /** The input rows of each product in turn. */
+    private final RowQueue inputRows;
+
+    Work(Run run) {
+      inputRows = run.newQueue(step.carried.length);
+    }
+
+    /** Has all of an entry's rows joined with some of its part's. */
+    void addAll(Run run, Entry entry, Output part, List<PackedRow> rows, RowTree rest) {
+      for (int row = entry.after(FlatTable.NONE); row != FlatTable.NONE; row = entry.after(row)) {
+        inputRows.add(entry, row, entry.word(row, 0));
+      }
+      add(run, new Product(entry.size(), part, rows, rest));
+    }
+
+    private void add(Run run, Product product) {
       run.hold((long) ROW_BYTES * product.rows.size());
       products.add(product);
       busy = true;
@@ -146,7 +163,7 @@ public final class PartJoin extends Operator {
       Output part = run.parts.get(key);
       Entry entry = entries.get(key);
       if (entry == null) {
-        entry = new Entry();
+        entry = new Entry(step.carried.length);
         entries.put(key, entry);
         needed = null;
         run.hold(ENTRY_BYTES);
@@ -156,15 +173,19 @@ public final class PartJoin extends Operator {
           join(run, entry, part);
         }
       }
-      @Nullable Object[] values = run.capture(step.carried);
-      entry.rows.add(values, change);
-      run.holdGrowth(entry.rows);
+      run.chargeForSlots(step.carried);
+      int row = entry.findOrAdd(run, step.carried);
+      if (entry.addToWord(row, 0, change) == 0) {
+        entry.remove(row);
+      }
+      run.holdGrowth(entry);
       weight = Math.addExact(weight, change);
-      if (entry.rows.size() == 0) {
+      if (entry.size() == 0) {
         emptied.add(key);
       }
       if (part != null) {
-        add(run, new Product(List.of(new Row(values, change)), part, List.of(), part.tree()));
+        inputRows.add(run, step.carried, change);
+        add(run, new Product(1, part, List.of(), part.tree()));
       }
     }
 
@@ -179,17 +200,17 @@ public final class PartJoin extends Operator {
         product.rest = rest.slice(count, rest.size());
         run.hold((long) ROW_BYTES * product.rows.size());
       }
-      int inputs = product.inputs.size();
+      int inputs = product.inputs;
       long pairs = (long) inputs * product.rows.size();
       for (long end = run.sliceEnd(); run.work() < end && product.done < pairs; product.done++) {
-        Row input = product.inputs.get((int) (product.done % inputs));
-        Row row = product.rows.get((int) (product.done / inputs));
-        run.restore(step.carried, input.values());
+        int input = (int) (product.done % inputs);
+        PackedRow row = product.rows.get((int) (product.done / inputs));
+        inputRows.load(input, run, step.carried);
         for (int i = 0; i < step.columns.length; i++) {
-          run.set(step.columns[i], row.values()[product.part.position(i)]);
+          row.load(product.part.position(i), run, step.columns[i]);
         }
         run.charge(1);
-        step.emit(run, Math.multiplyExact(input.weight(), row.weight()));
+        step.emit(run, Math.multiplyExact(inputRows.weight(input), row.weight()));
       }
       if (product.done == pairs) {
         run.hold((long) -ROW_BYTES * product.rows.size());
@@ -197,6 +218,7 @@ public final class PartJoin extends Operator {
         product.done = 0;
         if (product.rest.isEmpty()) {
           products.removeFirst();
+          inputRows.removeFirst(run, inputs);
         }
       }
       busy = !products.isEmpty();
@@ -206,7 +228,7 @@ public final class PartJoin extends Operator {
     public void end(Run run) {
       for (ViewKey key : emptied) {
         Entry entry = entries.get(key);
-        if (entry != null && entry.rows.size() == 0) {
+        if (entry != null && entry.size() == 0) {
           entries.remove(key);
           needed = null;
           run.hold(-ENTRY_BYTES);

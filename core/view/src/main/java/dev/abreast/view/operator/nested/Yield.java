@@ -2,21 +2,21 @@ package dev.abreast.view.operator.nested;
 
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.operator.Errors;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.reduce.Accumulator;
+import dev.abreast.view.operator.reduce.Collected;
 import dev.abreast.view.operator.reduce.Listing;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBags;
-import dev.abreast.view.row.RowTable;
+import dev.abreast.view.operator.sort.Ranking;
+import dev.abreast.view.row.FlatBags;
+import dev.abreast.view.row.FlatTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the scopes of one subquery yield, as rows of the slots in {@link JoinStep#yielded}. */
 sealed interface Yield {
-  static Yield start(JoinStep step, RowTable scopes) {
+  static Yield start(JoinStep step, FlatTable scopes) {
     return step.yields instanceof Yields.Rows(boolean optional)
         ? new Table(step.yielded, optional)
         : new Value(step.yields, scopes);
@@ -25,41 +25,47 @@ sealed interface Yield {
   /** A scope that isn't new is about to change. */
   void remember(Run run, Scope scope);
 
-  /** Takes the subquery's row in the frame. It may wait in {@code changes} for the commit. */
-  void add(Run run, Scope scope, long weight, RowBags changes);
+  /** Takes the subquery's row in the frame. It may wait in the task for the commit. */
+  void add(Run run, Scope scope, long weight, Join.Changes task);
 
   void fail(Run run, Scope scope, QueryError error, long weight);
 
-  /** Before the {@link #commit}: the rows before this advance. */
-  List<Row> oldRows(Run run, Scope scope);
+  /** Before the {@link #commit}: appends the rows before this advance. */
+  void addOldRows(Run run, Scope scope, RowQueue target);
 
-  /** Brings a scope that isn't new up to date, and returns the changes to its rows. */
-  List<Row> commit(Run run, Scope scope, RowBags changes);
+  /**
+   * Brings a scope that isn't new up to date, and appends the changes to its rows.
+   *
+   * @param waiting the task's {@link Join.Changes#innerChanges}, if it has had any
+   */
+  void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target);
 
-  /** The rows of a scope that is new or has been committed. */
-  List<Row> rows(Run run, Scope scope);
+  /** Appends the rows of a scope that is new or has been committed. */
+  void addRows(Run run, Scope scope, RowQueue target);
 
   /** The scope, which has no rows left, is gone. */
-  void forget(Scope scope);
+  void forget(Run run, Scope scope);
 
   /** The rows of CALL or OPTIONAL MATCH. */
   final class Table implements Yield {
     private final int[] slots;
     private final boolean optional;
-    private final RowBags rows = new RowBags();
+    private final FlatBags rows;
 
     Table(int[] slots, boolean optional) {
       this.slots = slots;
       this.optional = optional;
+      this.rows = new FlatBags(slots.length);
     }
 
     @Override
     public void remember(Run run, Scope scope) {}
 
     @Override
-    public void add(Run run, Scope scope, long weight, RowBags changes) {
-      RowBags bags = scope.isNew ? rows : changes;
-      bags.add(scope.isNew ? scope.number : scope.index, run.capture(slots), weight);
+    public void add(Run run, Scope scope, long weight, Join.Changes task) {
+      run.chargeForSlots(slots);
+      FlatBags bags = scope.isNew ? rows : task.innerChanges();
+      bags.add(scope.isNew ? scope.number : scope.index, run, slots, weight);
       run.holdGrowth(bags);
     }
 
@@ -70,46 +76,53 @@ sealed interface Yield {
     }
 
     @Override
-    public List<Row> oldRows(Run run, Scope scope) {
-      return rows(run, scope);
+    public void addOldRows(Run run, Scope scope, RowQueue target) {
+      addRows(run, scope, target);
     }
 
     @Override
-    public List<Row> commit(Run run, Scope scope, RowBags changes) {
-      List<Row> delta = changes.take(scope.index);
+    public void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target) {
+      if (waiting == null || waiting.isEmpty(scope.index)) {
+        return;
+      }
       boolean wasEmpty = rows.isEmpty(scope.number);
-      delta.forEach(change -> rows.add(scope.number, change.values(), change.weight()));
-      run.holdGrowth(changes);
+      target.addAll(waiting, scope.index);
+      waiting.discardAll(scope.index);
+      for (int row = 0; row < target.size(); row++) {
+        target.load(row, run, slots);
+        rows.add(scope.number, run, slots, target.weight(row));
+      }
+      run.holdGrowth(waiting);
       run.holdGrowth(rows);
       if (optional && wasEmpty != rows.isEmpty(scope.number)) {
-        delta = new ArrayList<>(delta);
-        delta.add(new Row(new Object[slots.length], wasEmpty ? -1 : 1));
+        target.addNulls(wasEmpty ? -1 : 1);
       }
-      return delta;
     }
 
     @Override
-    public List<Row> rows(Run run, Scope scope) {
-      return optional && rows.isEmpty(scope.number)
-          ? List.of(new Row(new Object[slots.length], 1))
-          : rows.rows(scope.number);
+    public void addRows(Run run, Scope scope, RowQueue target) {
+      if (optional && rows.isEmpty(scope.number)) {
+        target.addNulls(1);
+      } else {
+        target.addAll(rows, scope.number);
+      }
     }
 
     @Override
-    public void forget(Scope scope) {}
+    public void forget(Run run, Scope scope) {}
   }
 
   /** The value of EXISTS, COUNT or COLLECT. An error takes the value's place. */
   final class Value implements Yield {
     private final Yields yields;
-    private final RowTable scopes;
+    private final FlatTable scopes;
 
     /** By scope, for those that have had any. */
-    private @Nullable Int2ObjectOpenHashMap<Accumulator> lists;
+    private @Nullable Int2ObjectOpenHashMap<Collected> lists;
 
     private @Nullable Int2ObjectOpenHashMap<Errors> errors;
 
-    Value(Yields yields, RowTable scopes) {
+    Value(Yields yields, FlatTable scopes) {
       this.yields = yields;
       this.scopes = scopes;
     }
@@ -120,12 +133,13 @@ sealed interface Yield {
     }
 
     @Override
-    public void add(Run run, Scope scope, long weight, RowBags changes) {
+    public void add(Run run, Scope scope, long weight, Join.Changes task) {
       if (yields instanceof Yields.Collected(Listing listing)) {
         lists = lists == null ? new Int2ObjectOpenHashMap<>(1) : lists;
-        lists
-            .computeIfAbsent(scope.number, _ -> new Accumulator.Collect(listing, false))
-            .add(run, scope, weight);
+        int size = lists.size();
+        Collected list = lists.computeIfAbsent(scope.number, _ -> new Collected());
+        run.hold(lists.size() > size ? Ranking.BYTES : 0);
+        list.add(run, listing, weight);
       }
     }
 
@@ -136,27 +150,28 @@ sealed interface Yield {
     }
 
     @Override
-    public List<Row> oldRows(Run run, Scope scope) {
-      return List.of(rowOf(scope.oldValue, 1));
+    public void addOldRows(Run run, Scope scope, RowQueue target) {
+      append(scope.oldValue, 1, target);
     }
 
     @Override
-    public List<Row> commit(Run run, Scope scope, RowBags changes) {
+    public void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target) {
       Object value = value(run, scope);
-      return Objects.equals(scope.oldValue, value)
-          ? List.of()
-          : List.of(rowOf(value, 1), rowOf(scope.oldValue, -1));
+      if (!Objects.equals(scope.oldValue, value)) {
+        append(value, 1, target);
+        append(scope.oldValue, -1, target);
+      }
     }
 
     @Override
-    public List<Row> rows(Run run, Scope scope) {
-      return List.of(rowOf(value(run, scope), 1));
+    public void addRows(Run run, Scope scope, RowQueue target) {
+      append(value(run, scope), 1, target);
     }
 
     @Override
-    public void forget(Scope scope) {
-      if (lists != null) {
-        lists.remove(scope.number);
+    public void forget(Run run, Scope scope) {
+      if (lists != null && lists.remove(scope.number) != null) {
+        run.hold(-Ranking.BYTES);
       }
       if (errors != null) {
         errors.remove(scope.number);
@@ -175,16 +190,18 @@ sealed interface Yield {
         long matches = scopes.word(scope.number, Join.MATCHES);
         return onlyExistence ? (Object) (matches > 0) : (Object) matches;
       }
-      Accumulator list = lists == null ? null : lists.get(scope.number);
+      Listing listing = ((Yields.Collected) yields).listing();
+      Collected list = lists == null ? null : lists.get(scope.number);
       try {
-        return list == null ? List.of() : list.value(run);
+        return list == null ? List.of() : list.list(run, listing, false);
       } catch (QueryError error) {
         return error;
       }
     }
 
-    private static Row rowOf(@Nullable Object value, long weight) {
-      return new Row(new @Nullable Object[] {value}, weight);
+    private static void append(@Nullable Object value, long weight, RowQueue target) {
+      int at = target.addNulls(weight);
+      target.cells().set(at, value);
     }
   }
 }

@@ -1,247 +1,280 @@
 package dev.abreast.view.operator.reduce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Aggregation;
-import dev.abreast.cypher.value.Bounds;
-import dev.abreast.cypher.value.Equality;
-import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
-import dev.abreast.view.eval.PlainList;
-import dev.abreast.view.eval.Sizes;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.sort.SortedRows;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBag;
+import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
-import dev.abreast.view.row.TreeDiff;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The state of one aggregate in one group. A value can be taken back, and leaves no trace. */
-public sealed interface Accumulator {
-  /** Adds the argument of the frame's row, which is not null. */
-  void add(Run run, Object value, long weight);
+/**
+ * How one aggregate of a plan is kept in a view's {@link Groups}. It has no state of its own. A
+ * value can be taken back, and leaves no trace.
+ */
+abstract sealed class Accumulator
+    permits Accumulator.Count, Accumulator.Distinct, Accumulator.Sorted, Sum {
+  /** The slot of its argument, or {@link Aggregator#EVERY_ROW}. */
+  final int argument;
 
-  /** The aggregate, or a thrown {@link dev.abreast.cypher.value.QueryError}. */
-  @Nullable Object value(Run run);
+  /** Its position among the step's aggregates, and its first word. */
+  final int index;
 
-  /** count(DISTINCT). */
-  final class DistinctCount implements Accumulator {
-    private final RowBag values = new RowBag();
+  final int word;
+
+  Accumulator(Aggregator aggregator, int index, int word) {
+    this.argument = aggregator.argument();
+    this.index = index;
+    this.word = word;
+  }
+
+  static Accumulator of(Aggregator aggregator, int index, int word) {
+    Accumulator plain =
+        switch (aggregator.kind()) {
+          case COUNT -> new Count(aggregator, index, word);
+          case SUM, AVG, PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS ->
+              new Sum(aggregator, index, word);
+          case MIN, MAX, FIRST -> new Best(aggregator, index, word);
+          case COLLECT -> new Collect(aggregator, index, word);
+        };
+    return aggregator.distinct() && !(plain instanceof Sorted)
+        ? new Distinct(aggregator, plain)
+        : plain;
+  }
+
+  /** How many words it has in each group. */
+  abstract int words();
+
+  /** Adds the frame's row, whose argument is in a slot and is not null. */
+  abstract void add(Run run, Groups groups, int group, int slot, long weight);
+
+  /** Puts the aggregate into a slot, or throws a {@link QueryError}. */
+  abstract void read(Run run, Groups groups, int group, Registers target, int slot);
+
+  /** Drops whatever a change has left empty, once the aggregate has been read. */
+  void tidy(Run run, Groups groups, int group) {}
+
+  /** count(). */
+  static final class Count extends Accumulator {
+    Count(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+    }
 
     @Override
-    public void add(Run run, Object value, long weight) {
-      values.add(new @Nullable Object[] {Equality.groupKey(value)}, weight);
+    int words() {
+      return 1;
+    }
+
+    @Override
+    void add(Run run, Groups groups, int group, int slot, long weight) {
+      groups.addToWord(group, word, weight);
+    }
+
+    @Override
+    void read(Run run, Groups groups, int group, Registers target, int slot) {
+      target.setInteger(slot, groups.word(group, word));
+    }
+  }
+
+  /** Gives a count or a sum only the least of the values that are alike. */
+  static final class Distinct extends Accumulator {
+    private final Accumulator inner;
+    private final int[] slots;
+
+    Distinct(Aggregator aggregator, Accumulator inner) {
+      super(aggregator, inner.index, inner.word);
+      this.inner = inner;
+      this.slots = new int[] {argument};
+    }
+
+    @Override
+    int words() {
+      return inner.words();
+    }
+
+    @Override
+    void add(Run run, Groups groups, int group, int slot, long weight) {
+      run.chargeForSlot(slot);
+      Variants values = groups.distinct();
+      Registers key = Variants.keyOf(run, slots, 1);
+      int alike = values.open(run, groups.placeOf(group, index), slots, key);
+      passOn(run, groups, group, alike, -1);
+      if (key == null || inner instanceof Count) {
+        values.count(alike, weight);
+      } else {
+        values.countVariant(run, alike, slots, weight);
+      }
+      passOn(run, groups, group, alike, 1);
+      if (values.isEmpty(alike)) {
+        values.remove(alike);
+      }
       run.holdGrowth(values);
     }
 
+    private void passOn(Run run, Groups groups, int group, int alike, long weight) {
+      if (!groups.distinct().isEmpty(alike)) {
+        groups.distinct().loadLeast(alike, 1, run, run.result());
+        inner.add(run, groups, group, run.result(), weight);
+      }
+    }
+
     @Override
-    public Object value(Run run) {
-      return (long) values.size();
+    void read(Run run, Groups groups, int group, Registers target, int slot) {
+      inner.read(run, groups, group, target, slot);
+    }
+
+    @Override
+    void tidy(Run run, Groups groups, int group) {
+      inner.tidy(run, groups, group);
     }
   }
 
-  /** sum() and avg(). */
-  final class Sum implements Accumulator {
+  /** An aggregate that has a {@link Ranking} in each group with any value. */
+  abstract static sealed class Sorted extends Accumulator permits Best, Collect {
+    Sorted(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+    }
 
-    private final ExactSum sum = new ExactSum();
-    private final boolean averages;
-    private final @Nullable Variants distinct;
+    abstract Ranking.Rule rule();
 
-    Sum(boolean averages, boolean distinct) {
-      this.averages = averages;
-      this.distinct = distinct ? new Variants(Variants.WORDS) : null;
+    abstract Ranking newRanking();
+
+    @Override
+    final int words() {
+      return 0;
     }
 
     @Override
-    public void add(Run run, Object value, long weight) {
-      if (distinct == null) {
-        sum.add(value, weight);
-        return;
+    final void add(Run run, Groups groups, int group, int slot, long weight) {
+      Ranking ranking = (Ranking) groups.state(group, index);
+      if (ranking == null) {
+        ranking = newRanking();
+        groups.setState(group, index, ranking);
+        run.hold(Ranking.BYTES);
       }
-      Object key = Equality.groupKey(value);
-      int group = distinct.findOrAdd(new @Nullable Object[] {key});
-      if (!distinct.isEmpty(group)) {
-        sum.add(distinct.least(group)[0], -1);
-      }
-      distinct.count(run, group, value.equals(key) ? null : new Object[] {value}, weight);
-      if (distinct.isEmpty(group)) {
-        distinct.remove(group);
-      } else {
-        sum.add(distinct.least(group)[0], 1);
-      }
-      run.holdGrowth(distinct);
+      ranking.add(run, rule(), weight);
     }
 
     @Override
-    public @Nullable Object value(Run run) {
-      return averages ? sum.average() : sum.sum();
+    final void tidy(Run run, Groups groups, int group) {
+      if (groups.state(group, index) instanceof Ranking ranking && ranking.rows() == 0) {
+        groups.setState(group, index, null);
+        run.hold(-Ranking.BYTES);
+      }
     }
   }
 
-  /** One half of a sum that is shared: the making of a part, or the adding up of parts. */
-  final class Halved implements Accumulator {
-    private final ExactSum sum = new ExactSum();
-    private final Aggregation.Kind kind;
-
-    Halved(Aggregation.Kind kind) {
-      this.kind = kind;
-    }
-
-    @Override
-    public void add(Run run, Object value, long weight) {
-      if (kind == Aggregation.Kind.PART_OF_SUM) {
-        sum.add(value, weight);
-      } else {
-        sum.addPart((List<?>) value, weight);
-      }
-    }
-
-    @Override
-    public @Nullable Object value(Run run) {
-      return switch (kind) {
-        case PART_OF_SUM -> sum.part();
-        case AVG_OF_PARTS -> sum.average();
-        default -> sum.sum();
-      };
-    }
-  }
-
-  /** min() and max(). A live view keeps every value, since the extreme one may go. */
-  final class Extreme extends SortedRows implements Accumulator {
+  /**
+   * min(), max(), or the sort keys of a group's first row as a list. Once any has run out of
+   * spares, as the oldest of a queue does, the view keeps all values. So that happens only once.
+   */
+  static final class Best extends Sorted implements Ranking.Rule {
     private static final RowOrder ASCENDING =
         new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
 
-    private final boolean greatest;
+    private final RowOrder order;
+    private final int[] slots;
+    private final boolean isRow;
 
-    /** All that a one-off read keeps. */
-    private @Nullable Object best;
-
-    Extreme(boolean greatest) {
-      this.greatest = greatest;
-    }
-
-    @Override
-    public void add(Run run, Object value, long weight) {
-      if (run.watches != null) {
-        add(run, ASCENDING, new Object[] {value}, weight);
-        keepUp(run, ASCENDING);
-      } else if (best == null || (Order.TOTAL.compare(value, best) > 0) == greatest) {
-        best = value;
+    Best(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+      Listing listing = aggregator.listing();
+      isRow = listing != null;
+      slots = listing != null ? listing.slots() : new int[] {argument};
+      if (listing != null) {
+        order = listing.order();
+      } else {
+        order = aggregator.kind() == Aggregation.Kind.MAX ? ASCENDING.reversed() : ASCENDING;
       }
     }
 
     @Override
-    public @Nullable Object value(Run run) {
-      RowTree sorted = merged(run, ASCENDING);
-      return sorted.isEmpty() ? best : (greatest ? sorted.last() : sorted.first()).values()[0];
-    }
-  }
-
-  /** The sort keys of a group's first row, as a list. A live view keeps every row's. */
-  final class First extends SortedRows implements Accumulator {
-    private final Listing listing;
-
-    /** All that a one-off read keeps. */
-    private @Nullable Row best;
-
-    First(Listing listing) {
-      this.listing = listing;
+    public RowOrder order() {
+      return order;
     }
 
     @Override
-    public void add(Run run, Object value, long weight) {
-      RowOrder order = listing.order();
-      @Nullable Object[] values = listing.capture(run);
-      for (Object key : values) {
-        run.chargeFor(key);
-      }
-      if (run.watches != null) {
-        add(run, order, values, weight);
-        keepUp(run, order);
-        return;
-      }
-      Row row = order.row(values, 1);
-      if (best == null || order.compare(row, best) < 0) {
-        run.hold(Sizes.ofRow(values) - (best == null ? 0 : Sizes.ofRow(best.values())));
-        best = row;
-      }
+    public int[] slots() {
+      return slots;
     }
 
     @Override
-    public @Nullable Object value(Run run) {
-      RowTree sorted = merged(run, listing.order());
-      Row first = sorted.isEmpty() ? best : sorted.first();
-      return first == null ? null : Arrays.asList(first.values());
+    public long end() {
+      return 1;
+    }
+
+    @Override
+    public long spares(Run run) {
+      return run.state.keepsAllValues
+          ? Ranking.NO_END
+          : run.state.setting.tuning().spareRows() + Ranking.sparesByWork(run);
+    }
+
+    @Override
+    public void runOut(Run run) {
+      run.state.keepsAllValues = true;
+    }
+
+    @Override
+    Ranking.Rule rule() {
+      return this;
+    }
+
+    @Override
+    Ranking newRanking() {
+      return new Ranking();
+    }
+
+    @Override
+    void read(Run run, Groups groups, int group, Registers target, int slot) {
+      target.setNull(slot);
+      if (groups.state(group, index) instanceof Ranking ranking) {
+        ranking.settle(run, this);
+        RowTree rows = ranking.peek();
+        if (rows.isEmpty()) {
+          return;
+        }
+        if (isRow) {
+          target.setObject(slot, Arrays.asList(rows.first().values()));
+        } else {
+          rows.first().load(0, target, slot);
+        }
+      }
     }
   }
 
   /** collect(). */
-  final class Collect extends SortedRows implements Accumulator {
-    /** A list this long is worth keeping, so that the next can be made from it. */
-    private static final int LONG_LIST = 32;
-
-    private static final int COPIES_PER_UNIT = 64;
-
+  static final class Collect extends Sorted {
     private final Listing listing;
     private final boolean distinct;
 
-    /** The last list, if it is long, and the rows that it was made of. */
-    private List<?> kept = PlainList.EMPTY;
-
-    private RowTree keptRows = RowTree.empty();
-
-    public Collect(Listing listing, boolean distinct) {
-      this.listing = listing;
-      this.distinct = distinct;
+    Collect(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+      listing = requireNonNull(aggregator.listing());
+      distinct = aggregator.distinct();
     }
 
     @Override
-    public void add(Run run, Object value, long weight) {
-      add(run, listing.order(), listing.capture(run), weight);
-      keepUp(run, listing.order());
+    Ranking.Rule rule() {
+      return listing;
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
-    public Object value(Run run) {
-      RowTree rows = merged(run, listing.order());
-      if (rows == keptRows) {
-        return kept;
-      }
-      boolean isLong = rows.size() >= LONG_LIST;
-      List<?> list = isLong && kept instanceof PlainList old ? edited(run, old, rows) : null;
-      if (list == null) {
-        run.charge(rows.entries());
-        list = Listing.of(rows, listing.position(), distinct);
-      }
-      kept = isLong ? list : PlainList.EMPTY;
-      keptRows = isLong ? rows : RowTree.empty();
-      return list;
+    Ranking newRanking() {
+      return new Collected();
     }
 
-    /** The list of these rows, by a copy of the last, or null if it has to be built whole. */
-    private @Nullable PlainList edited(Run run, PlainList old, RowTree rows) {
-      if (distinct || rows.size() > Bounds.ELEMENTS) {
-        return null;
-      }
-      run.charge(rows.size() / COPIES_PER_UNIT);
-      PlainList.Editor editor = old.new Editor((int) rows.size());
-      TreeDiff.between(
-          keptRows,
-          rows,
-          listing.order(),
-          (row, position, weight) -> {
-            if (weight < 0) {
-              editor.remove((int) position, (int) -weight);
-            } else {
-              editor.add((int) position, (int) weight, row.values()[listing.position()]);
-            }
-          });
-      PlainList list = editor.finish();
-      // No element counts against the bounds as more than twice its bytes.
-      return list != null && 2 * list.bytes() > Bounds.CHARS ? Bounds.checked(list) : list;
+    @Override
+    void read(Run run, Groups groups, int group, Registers target, int slot) {
+      target.setObject(
+          slot,
+          groups.state(group, index) instanceof Collected rows
+              ? rows.list(run, listing, distinct)
+              : List.of());
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.abreast.view.operator.reduce;
 
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
-import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import java.util.ArrayList;
@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param slots the layout of a sorted row
  * @param position where in that row the list's element is
  */
-public record Listing(List<Integer> slots, RowOrder order, int position) {
+@SuppressWarnings("ArrayRecordComponent") // Listings are never compared.
+public record Listing(int[] slots, RowOrder order, int position) implements Ranking.Rule {
   /** The elements of a tree's rows. It fails if the list is too large. */
   public static List<?> of(RowTree rows, int position, boolean distinct) {
     List<@Nullable Object> list = new ArrayList<>(rows.entries());
     Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
     rows.forEach(row -> {
-      Object value = row.values()[position];
+      Object value = row.value(position);
       if (seen == null || seen.add(Equality.groupKey(value))) {
         long room = Bounds.ELEMENTS + 1L - list.size();
         for (long n = Math.min(distinct ? 1 : row.weight(), room); n > 0; n--) {
@@ -32,13 +33,5 @@ public record Listing(List<Integer> slots, RowOrder order, int position) {
       }
     });
     return Bounds.checked(list);
-  }
-
-  @Nullable Object[] capture(Run run) {
-    @Nullable Object[] values = new Object[slots.size()];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = run.get(slots.get(i));
-    }
-    return values;
   }
 }

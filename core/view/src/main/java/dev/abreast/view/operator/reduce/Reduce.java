@@ -1,14 +1,13 @@
 package dev.abreast.view.operator.reduce;
 
-import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
+import dev.abreast.view.row.FlatTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,128 +19,178 @@ final class Reduce extends Operator {
   private final ReduceStep step;
   private final Groups groups;
 
-  /** What a group gives: a key with its results, or an error, or neither. */
-  @SuppressWarnings("ArrayRecordComponent") // Compared part by part.
-  private record Shown(
-      @Nullable Object @Nullable [] key, @Nullable Object[] results, @Nullable QueryError error) {
-    static final Shown NOTHING = new Shown(null, new Object[0], null);
-  }
-
   Reduce(ReduceStep step) {
     this.step = step;
     this.groups = new Groups(step);
   }
 
   @Override
-  public Task newTask() {
-    return new Changes();
+  public Task newTask(Run run) {
+    return new Changes(run);
   }
 
+  /**
+   * What a group <b>shows</b> is a row of a queue: its key, its results, and an error or null. Its
+   * note is 1 if it is emitted, and else 0.
+   */
   final class Changes extends Task {
-    /** The groups that changed, and what each showed before. */
+    /** The groups that changed. A new one is there as its complement. */
     private final IntArrayList changed = new IntArrayList(2);
 
-    private final List<Shown> before = new ArrayList<>(2);
+    /** What each of the others showed before. */
+    private final RowQueue before;
 
-    /** The last row's values and its group, which the next row often shares. */
-    private @Nullable Object @Nullable [] lastKey;
+    /** While rows come, the key of the last. In the flush, what a group shows now. */
+    private final RowQueue current;
 
-    private int lastGroup;
+    private final int errorAt = step.output.length;
+    private int flushed;
+
+    /** The group of the last row, which the next often shares, if that was in its key's form. */
+    private int lastGroup = FlatTable.NONE;
+
+    Changes(Run run) {
+      before = run.newQueue(errorAt + 1);
+      current = run.newQueue(errorAt + 1);
+      current.addNulls(0);
+    }
 
     @Override
     public void accept(Run run, long weight) {
       int group = count(run, weight);
-      for (int i = 0; i < step.aggregators.length; i++) {
-        int argument = step.aggregators[i].argument();
-        Object value = argument == Aggregator.EVERY_ROW ? this : run.chargeFor(run.get(argument));
-        if (value != null) {
-          groups.add(run, group, i, value, weight);
+      for (Accumulator accumulator : step.accumulators) {
+        int argument = accumulator.argument;
+        if (argument == Aggregator.EVERY_ROW || !run.isNull(argument)) {
+          accumulator.add(run, groups, group, argument, weight);
         }
       }
     }
 
     /** Counts the frame's row towards its group's existence, and returns the group. */
-    @SuppressWarnings("ReferenceEquality") // A value that is its own group key comes back as it is.
     int count(Run run, long weight) {
-      if (lastKey != null && run.holdsTheVery(step.group, lastKey)) {
-        groups.count(run, lastGroup, null, weight);
-        return lastGroup;
+      if (!hasLastKey(run)) {
+        run.chargeForSlots(step.group);
+        Registers key = Variants.keyOf(run, step.group, step.keyCount);
+        int group = open(run, key);
+        if (key != null) {
+          groups.countVariant(run, group, step.group, weight);
+          return group;
+        }
+        lastGroup = group;
+        for (int i = 0; i < step.group.length; i++) {
+          current.cells().copy(current.start(0) + i, run, step.group[i]);
+        }
       }
-      @Nullable Object[] key = run.capture(step.group);
-      boolean plain = true;
-      for (int i = 0; i < step.keyCount; i++) {
-        Object value = key[i];
-        key[i] = value instanceof Long ? value : Equality.groupKey(value);
-        plain &= key[i] == value;
-      }
-      lastKey = key;
-      lastGroup = open(run, key);
-      groups.count(run, lastGroup, plain ? null : run.capture(step.group), weight);
+      groups.count(lastGroup, weight);
       return lastGroup;
     }
 
-    private int open(Run run, @Nullable Object[] key) {
+    private boolean hasLastKey(Run run) {
+      boolean isSame = lastGroup != FlatTable.NONE;
+      for (int i = 0; isSame && i < step.group.length; i++) {
+        isSame = run.identical(step.group[i], current.cells(), current.start(0) + i);
+      }
+      return isSame;
+    }
+
+    private int open(Run run, @Nullable Registers key) {
       int size = groups.size();
-      int group = groups.findOrAdd(key);
+      int group = groups.open(run, 0, step.group, key);
       if (groups.word(group, Groups.IS_CHANGED) == 0) {
         groups.setWord(group, Groups.IS_CHANGED, 1);
-        changed.add(group);
-        before.add(groups.size() > size ? Shown.NOTHING : shown(run, group));
         unflushed = true;
-        run.holdGrowth(groups);
+        if (groups.size() > size) {
+          changed.add(~group);
+          run.holdGrowth(groups);
+        } else {
+          changed.add(group);
+          int at = before.addNulls(0);
+          before.setNote(before.size() - 1, show(run, group, before.cells(), at) ? 1 : 0);
+        }
       }
       return group;
     }
 
     @Override
     public void flush(Run run) {
-      lastKey = null;
-      for (long end = run.sliceEnd(); run.work() < end && !changed.isEmpty(); ) {
+      lastGroup = FlatTable.NONE;
+      for (long end = run.sliceEnd(); run.work() < end && flushed < changed.size(); ) {
         run.charge(1);
-        refresh(run, changed.popInt(), before.removeLast());
+        int entry = changed.getInt(flushed++);
+        refresh(run, entry < 0 ? ~entry : entry, entry < 0);
       }
-      unflushed = !changed.isEmpty();
+      run.holdGrowth(groups);
+      unflushed = flushed < changed.size();
     }
-  }
 
-  private void refresh(Run run, int group, Shown old) {
-    Shown now = shown(run, group);
-    if (!Objects.equals(now.error, old.error)) {
-      fail(run, group, now.error, 1);
-      fail(run, group, old.error, -1);
-    }
-    if (!Arrays.equals(now.key, old.key) || !Arrays.equals(now.results, old.results)) {
-      emit(run, now, 1);
-      emit(run, old, -1);
-    }
-    groups.settle(run, group);
-  }
-
-  private Shown shown(Run run, int group) {
-    @Nullable Object[] results = new Object[step.results.length];
-    QueryError error = null;
-    for (int i = 0; i < results.length; i++) {
-      try {
-        results[i] = groups.value(run, group, i);
-      } catch (QueryError failure) {
-        error = failure.atStage(step.stage).least(error);
+    private void refresh(Run run, int group, boolean isNew) {
+      boolean isEmitted = show(run, group, current.cells(), current.start(0));
+      boolean wasEmitted = !isNew && before.note(0) != 0;
+      QueryError error = errorOf(current);
+      QueryError oldError = isNew ? null : errorOf(before);
+      if (!Objects.equals(error, oldError)) {
+        fail(run, group, error, 1);
+        fail(run, group, oldError, -1);
+      }
+      if (!isEmitted || !wasEmitted || !showsTheSame()) {
+        emit(run, current, isEmitted ? 1 : 0);
+        emit(run, before, wasEmitted ? -1 : 0);
+      }
+      if (!isNew) {
+        before.removeFirst(run);
+      }
+      groups.setWord(group, Groups.IS_CHANGED, 0);
+      for (Accumulator accumulator : step.accumulators) {
+        accumulator.tidy(run, groups, group);
+      }
+      if (groups.isEmpty(group)) {
+        groups.remove(group);
       }
     }
-    return new Shown(
-        groups.isEmpty(group) || error != null ? null : groups.least(group), results, error);
+
+    /** Writes what a group shows into slots in a row, and says whether it is emitted. */
+    private boolean show(Run run, int group, Registers target, int at) {
+      QueryError error = null;
+      int slot = at + step.group.length;
+      for (Accumulator accumulator : step.accumulators) {
+        try {
+          accumulator.read(run, groups, group, target, slot++);
+        } catch (QueryError failure) {
+          error = failure.atStage(step.stage).least(error);
+        }
+      }
+      target.set(at + errorAt, error);
+      boolean isEmitted = error == null && !groups.isEmpty(group);
+      if (isEmitted) {
+        groups.loadLeast(group, step.group.length, target, at);
+      }
+      return isEmitted;
+    }
+
+    private @Nullable QueryError errorOf(RowQueue shown) {
+      return (QueryError) shown.cells().get(shown.start(0) + errorAt);
+    }
+
+    private boolean showsTheSame() {
+      boolean isSame = true;
+      for (int i = errorAt - 1; isSame && i >= 0; i--) {
+        isSame = current.cells().same(current.start(0) + i, before.cells(), before.start(0) + i);
+      }
+      return isSame;
+    }
   }
 
   private void fail(Run run, int group, @Nullable QueryError error, long weight) {
     if (error != null) {
-      run.restore(step.group, groups.key(group));
+      groups.load(group, run, step.group);
       run.fail(step.errorScope, error, weight);
     }
   }
 
-  private void emit(Run run, Shown shown, long weight) {
-    if (shown.key != null) {
-      run.restore(step.group, shown.key);
-      run.restore(step.results, shown.results);
+  /** A group whose extreme has run out of spares shows nothing true. */
+  private void emit(Run run, RowQueue shown, long weight) {
+    if (weight != 0 && !run.mustStartOver) {
+      shown.load(0, run, step.output);
       step.emit(run, weight);
     }
   }

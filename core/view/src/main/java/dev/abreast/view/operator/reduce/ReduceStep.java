@@ -23,8 +23,11 @@ public final class ReduceStep extends StatefulStep {
 
   final int stage;
   final int errorScope;
-  final Aggregator[] aggregators;
-  final int[] firstWords;
+  private final Aggregator[] aggregators;
+  final Accumulator[] accumulators;
+
+  /** How many words a group has. */
+  final int words;
 
   /** How many of {@link #group} are keys. */
   final int keyCount;
@@ -32,13 +35,22 @@ public final class ReduceStep extends StatefulStep {
   /** What tells groups apart: the keys, and then the scope and imports of a subquery. */
   int[] group;
 
-  final int[] results;
+  private final int[] results;
+
+  /** The slots of the {@link #group}, and then those of the results. */
+  int[] output = NO_SLOTS;
 
   public ReduceStep(int stage, int[] keys, List<Aggregator> aggregators, int errorScope) {
     this.stage = stage;
     this.errorScope = errorScope;
     this.aggregators = aggregators.toArray(Aggregator[]::new);
-    this.firstWords = Groups.firstWords(this.aggregators);
+    this.accumulators = new Accumulator[this.aggregators.length];
+    int word = Groups.FIRST_WORD;
+    for (int i = 0; i < accumulators.length; i++) {
+      accumulators[i] = Accumulator.of(this.aggregators[i], i, word);
+      word += accumulators[i].words();
+    }
+    this.words = word;
     this.keyCount = keys.length;
     this.group = keys;
     this.results = aggregators.stream().mapToInt(Aggregator::result).toArray();
@@ -67,6 +79,7 @@ public final class ReduceStep extends StatefulStep {
     BitSet carried = without(withScope(later, errorScope), slotSet(results));
     group =
         IntStream.concat(IntStream.of(group), without(carried, slotSet(group)).stream()).toArray();
+    output = IntStream.concat(IntStream.of(group), IntStream.of(results)).toArray();
     BitSet input = slotSet(group);
     for (Aggregator aggregator : aggregators) {
       if (aggregator.argument() != Aggregator.EVERY_ROW) {
@@ -74,7 +87,7 @@ public final class ReduceStep extends StatefulStep {
       }
       Listing listing = aggregator.listing();
       if (listing != null) {
-        listing.slots().forEach(input::set);
+        input.or(slotSet(listing.slots()));
       }
     }
     return input;

@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.operator.Waiting;
 import dev.abreast.view.operator.search.PathSearch.Found;
 import dev.abreast.view.operator.walk.Readers;
-import dev.abreast.view.row.Row;
-import dev.abreast.view.row.RowBags;
-import dev.abreast.view.row.RowTable;
+import dev.abreast.view.row.FlatBags;
+import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,7 +20,6 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +33,9 @@ final class Searches extends Operator {
   private final SearchStep step;
 
   /** Numbers the entries, by the values in {@link SearchStep#given}. */
-  private final RowTable keys = new RowTable(0);
+  private final FlatTable keys;
 
-  private final RowBags rows = new RowBags();
+  private final FlatBags rows;
   private final Int2ObjectOpenHashMap<KeptSearch> entries = new Int2ObjectOpenHashMap<>(1);
   private final Readers<KeptSearch> readers = new Readers<>();
 
@@ -47,19 +45,19 @@ final class Searches extends Operator {
   /** Whether any entry has had watches that the readers don't know of. */
   private boolean hasOwnWatches;
 
-  /** Paths that came or went, to be joined with some rows. */
+  /** Paths that came or went, to be joined with so many of the task's rows. */
   private static final class Change {
     final @Nullable Object[] key;
-    final List<Row> rows;
+    final int rows;
     final Iterator<Found> paths;
     final int sign;
 
-    /** The path that is being joined, and the rows that it has yet to be joined with. */
+    /** The path that is being joined, and how many rows it has yet to be joined with. */
     @Nullable Found path;
 
-    Iterator<Row> untold = Collections.emptyIterator();
+    int untold;
 
-    Change(@Nullable Object[] key, List<Row> rows, Collection<Found> paths, int sign) {
+    Change(@Nullable Object[] key, int rows, Collection<Found> paths, int sign) {
       this.key = key;
       this.rows = rows;
       this.paths = paths.iterator();
@@ -68,16 +66,18 @@ final class Searches extends Operator {
 
     /** Whether there is another row for {@link #path}, which it moves on if need be. */
     boolean hasNext() {
-      while (!untold.hasNext() && paths.hasNext()) {
+      while (untold == 0 && paths.hasNext()) {
         path = paths.next();
-        untold = rows.iterator();
+        untold = rows;
       }
-      return untold.hasNext();
+      return untold > 0;
     }
   }
 
   Searches(SearchStep step) {
     this.step = step;
+    this.keys = new FlatTable(step.given.length, 0);
+    this.rows = new FlatBags(step.carried.length);
   }
 
   @Override
@@ -111,8 +111,8 @@ final class Searches extends Operator {
   }
 
   @Override
-  public Task newTask() {
-    return new Work();
+  public Task newTask(Run run) {
+    return new Work(run);
   }
 
   @Override
@@ -145,8 +145,11 @@ final class Searches extends Operator {
     final Object2ObjectLinkedOpenHashMap<KeptSearch, IntList> stale =
         new Object2ObjectLinkedOpenHashMap<>(1);
 
-    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+    private final RowQueue waiting;
     private final ArrayDeque<Change> changes = new ArrayDeque<>(0);
+
+    /** The rows of each change in turn. */
+    private final RowQueue joined;
 
     /** The entries that lost their last row. One may yet get another in this advance. */
     private final IntArrayList emptied = new IntArrayList(0);
@@ -157,11 +160,16 @@ final class Searches extends Operator {
     private @Nullable KeptSearch searched;
     private @Nullable Object[] key = {};
 
+    Work(Run run) {
+      waiting = run.newQueue(step.input.length);
+      joined = run.newQueue(step.carried.length);
+    }
+
     @Override
     public void accept(Run run, long weight) {
       if (step.source.scalar().eval(run) != null
           && (step.target == null || step.target.scalar().eval(run) != null)) {
-        waiting.add(new Waiting(run, step.input, weight));
+        waiting.add(run, step.input, weight);
         busy = true;
       }
     }
@@ -181,7 +189,7 @@ final class Searches extends Operator {
         KeptSearch entry = stale.firstKey();
         refresh(run, entry, stale.removeFirst());
       } else {
-        admit(run, waiting.getFirst());
+        admit(run);
       }
       busy = !changes.isEmpty() || search != null || !stale.isEmpty() || !waiting.isEmpty();
     }
@@ -192,10 +200,10 @@ final class Searches extends Operator {
     }
 
     /** Joins a row with its entry's paths, or begins the search for them. */
-    private void admit(Run run, Waiting row) {
-      run.restore(step.input, row.values);
+    private void admit(Run run) {
+      waiting.load(0, run, step.input);
       key = run.capture(step.given);
-      int number = keys.findOrAdd(key);
+      int number = keys.findOrAdd(run, step.given);
       KeptSearch entry = entries.get(number);
       if (entry == null) {
         if (run.watches == null && searched != null) {
@@ -208,11 +216,12 @@ final class Searches extends Operator {
         search(run, entry);
         return;
       }
-      waiting.removeFirst().leave(run);
-      @Nullable Object[] rest = run.capture(step.carried);
-      changes.add(new Change(key, List.of(new Row(rest, row.weight)), entry.found, 1));
+      long weight = waiting.weight(0);
+      waiting.removeFirst(run);
+      joined.add(run, step.carried, weight);
+      changes.add(new Change(key, 1, entry.found, 1));
       if (run.watches != null) {
-        rows.add(number, rest, row.weight);
+        rows.add(number, run, step.carried, weight);
         run.holdGrowth(rows);
         if (rows.isEmpty(number)) {
           emptied.add(number);
@@ -221,8 +230,8 @@ final class Searches extends Operator {
     }
 
     private void refresh(Run run, KeptSearch entry, IntList touches) {
-      key = keys.key(entry.number);
-      run.restore(step.given, key);
+      keys.load(entry.number, run, step.given);
+      key = run.values(step.given);
       long oldBytes = entry.bytes();
       Distances.Repaired repaired = entry.repair(run, step, touches, readers);
       if (repaired == null) {
@@ -260,27 +269,33 @@ final class Searches extends Operator {
     }
 
     private void announce(KeptSearch entry, List<Found> came, List<Found> went) {
-      if (!came.isEmpty() || !went.isEmpty()) {
-        List<Row> all = rows.rows(entry.number);
-        changes.add(new Change(key, all, came, 1));
-        changes.add(new Change(key, all, went, -1));
+      announce(entry, came, 1);
+      announce(entry, went, -1);
+    }
+
+    private void announce(KeptSearch entry, List<Found> paths, int sign) {
+      if (!paths.isEmpty()) {
+        int earlier = joined.size();
+        joined.addAll(rows, entry.number);
+        changes.add(new Change(key, joined.size() - earlier, paths, sign));
       }
     }
 
     private void tell(Run run, Change change) {
       for (long end = run.sliceEnd(); run.work() < end && change.hasNext(); ) {
-        Row row = change.untold.next();
+        int row = --change.untold;
         Found path = requireNonNull(change.path);
         run.charge(1);
         run.restore(step.given, change.key);
-        run.restore(step.carried, row.values());
+        joined.load(row, run, step.carried);
         run.set(step.slots.end(), path.end());
         run.set(step.slots.path(), path.edges());
         run.set(step.slots.error(), path.error());
-        step.emit(run, change.sign * row.weight());
+        step.emit(run, change.sign * joined.weight(row));
       }
       if (!change.hasNext()) {
         changes.removeFirst();
+        joined.removeFirst(run, change.rows);
       }
     }
   }
