@@ -104,7 +104,8 @@ final class RunningRaft {
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     overrides = new JraftOverrides(self, node);
     exchange = new Exchange(parts, node, overrides, applier::applied, this::isOutdated);
-    changes = new VoterChanges(parts, node, overrides, this::handOver, this::leadingTerm);
+    changes =
+        new VoterChanges(parts, node, overrides, this::handOver, this::leadingTerm, this::voters);
     slowLink = new SlowLinkHandover(self, transport, overrides, this);
     failover = new FastFailover(self, disk, transport, this::voters, exchange::stand);
     takeover = new Takeover(node, disk, transport, exchange::stand);

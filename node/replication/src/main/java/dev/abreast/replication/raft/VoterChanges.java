@@ -42,6 +42,7 @@ final class VoterChanges {
   private final Executor workers;
   private final Supplier<CompletableFuture<Void>> handOver;
   private final LongSupplier leadingTerm;
+  private final Supplier<List<Address>> listed;
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private final AtomicInteger adding = new AtomicInteger();
   private volatile int margin;
@@ -51,7 +52,8 @@ final class VoterChanges {
       NodeImpl node,
       JraftOverrides overrides,
       Supplier<CompletableFuture<Void>> handOver,
-      LongSupplier leadingTerm) {
+      LongSupplier leadingTerm,
+      Supplier<List<Address>> listed) {
     self = parts.config().self();
     disk = parts.disk();
     checks = new ChangeChecks(parts);
@@ -61,6 +63,7 @@ final class VoterChanges {
     this.overrides = overrides;
     this.handOver = handOver;
     this.leadingTerm = leadingTerm;
+    this.listed = listed;
   }
 
   /** To be called a few times a second, by one thread. */
@@ -87,14 +90,16 @@ final class VoterChanges {
 
   /** {@code vet} throws if the newcomer can't do a voter's work. */
   CompletableFuture<Void> add(Address voter, Consumer<Capabilities> vet) {
-    return asLeader(voters -> {
-      if (voters.contains(voter)) {
-        return onceSettled(voters);
-      }
-      return checks
-          .beforeAdding(voter, voters, vet)
-          .thenComposeAsync(_ -> ifUnchanged(voters, () -> addPeer(voter)), workers);
-    });
+    return asLeader(
+            voters -> {
+              if (voters.contains(voter)) {
+                return onceSettled(voters);
+              }
+              return checks
+                  .beforeAdding(voter, voters, vet)
+                  .thenComposeAsync(_ -> ifUnchanged(voters, () -> addPeer(voter)), workers);
+            })
+        .thenCompose(_ -> onceListed(voter, true, settlingDeadline()));
   }
 
   CompletableFuture<Void> remove(Address voter) {
@@ -116,7 +121,7 @@ final class VoterChanges {
 
   /** For a change that the log has already. An earlier request may yet fail to commit it. */
   private CompletableFuture<Void> onceSettled(List<Address> voters) {
-    return onceSettled(voters, System.nanoTime() + MILLISECONDS.toNanos(SETTLING_MILLIS));
+    return onceSettled(voters, settlingDeadline());
   }
 
   private CompletableFuture<Void> onceSettled(List<Address> voters, long deadlineNanos) {
@@ -167,7 +172,20 @@ final class VoterChanges {
     }
     CompletableFuture<Status> ended = new CompletableFuture<>();
     node.removePeer(Peers.id(voter), ended::complete);
-    return ended.thenCompose(VoterChanges::outcome);
+    return ended
+        .thenCompose(VoterChanges::outcome)
+        .thenCompose(_ -> onceListed(voter, false, settlingDeadline()));
+  }
+
+  /** The list that this voter reports follows its own disk, which a commit need not wait for. */
+  private CompletableFuture<Void> onceListed(Address voter, boolean votes, long deadlineNanos) {
+    return listed.get().contains(voter) == votes || System.nanoTime() - deadlineNanos > 0
+        ? CompletableFuture.completedFuture(null)
+        : ChangeChecks.pause().thenCompose(_ -> onceListed(voter, votes, deadlineNanos));
+  }
+
+  private static long settlingDeadline() {
+    return System.nanoTime() + MILLISECONDS.toNanos(SETTLING_MILLIS);
   }
 
   private static CompletableFuture<Void> outcome(Status status) {

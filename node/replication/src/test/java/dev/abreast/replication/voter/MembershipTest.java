@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.GraphOptions;
-import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,13 +90,13 @@ class MembershipTest extends VotersTestBase {
       grow();
       retire(node);
     }
-    Node fourth = grow();
+    grow();
     Node fifth = voters.add();
     fifth.start(Stream.concat(running().stream(), Stream.of(fifth)).toList());
 
     assertThatThrownBy(voters.leader().voter.addVoter(fifth.address)::join)
         .hasMessageContaining("can't grow past 4 voters");
-    assertThat(listOnceItNames(fourth, voters.leader())).hasSize(4);
+    assertThat(voters.leader().voter.voters()).hasSize(4);
   }
 
   /** Had it missed both changes, it and two old disks would be all the voters of their time. */
@@ -151,7 +150,8 @@ class MembershipTest extends VotersTestBase {
     Node added = grow();
 
     added.awaitRevision(revision);
-    assertThat(listOnceItNames(added, added)).hasSize(count).doesNotContain(dead.address);
+    voters.await("the new voter's list", () -> added.voter.voters().contains(added.address));
+    assertThat(added.voter.voters()).hasSize(count).doesNotContain(dead.address);
   }
 
   @Test
@@ -249,15 +249,11 @@ class MembershipTest extends VotersTestBase {
     Node added = voters.add();
     added.start(Stream.concat(running().stream(), Stream.of(added)).toList());
     added.awaitWaitingFor("abreast voters add");
-    voters.leader().voter.addVoter(added.address).join();
+    Voter leader = voters.leader().voter;
+    leader.addVoter(added.address).join();
+    assertThat(leader.voters()).contains(added.address);
     added.awaitRevision(0);
     return added;
-  }
-
-  /** A voter's list follows its log only at its next tick. */
-  private List<Address> listOnceItNames(Node added, Node holder) {
-    voters.await("the new voter to be listed", () -> holder.voter.voters().contains(added.address));
-    return holder.voter.voters();
   }
 
   private void retire(Node node) throws IOException {

@@ -1,10 +1,13 @@
 package dev.abreast.replication.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
@@ -50,6 +53,19 @@ class StampRulesTest extends VotersTestBase {
       voters.await("the level to rise", () -> node.graph.level() == FeatureLevel.NEWEST);
     }
     assertThat(voters.commit(1, 1)).isEqualTo(2);
+  }
+
+  @Test
+  void aNewcomerOfAnOlderReleaseIsRefused() {
+    try (Graph graph = new Graph()) {
+      var rules = new StampRules(null, () -> graph, () -> {});
+      Address node = new Address("newcomer", 7400);
+      int newest = FeatureLevel.NEWEST.number();
+
+      rules.vet(node, new Capabilities(newest, 1 << 30, 1 << 30));
+      assertThatThrownBy(() -> rules.vet(node, new Capabilities(newest - 1, 1 << 30, 1 << 30)))
+          .hasMessageContaining("runs an older release");
+    }
   }
 
   @Test
