@@ -76,7 +76,10 @@ class GrowTest extends InShell {
   @Test
   void theOldFolderServesNothingUntilTheGrowthIsUndone() throws Exception {
     killedAfterACommit();
-    grow("new", three).result();
+    Files.createDirectory(shell.folder.resolve("old/set-aside-1"));
+    Program growth = grow("new", three);
+    growth.result();
+    assertThat(growth.err()).contains("old/set-aside-1 is not carried");
     String mark = "is from before 'abreast grow'";
     expectRefusal(shell.loneVoter("old", port), mark);
     expectRefusal(shell.abreast("recover", "--data", "old"), mark);

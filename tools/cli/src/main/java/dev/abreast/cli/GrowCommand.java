@@ -132,6 +132,12 @@ final class GrowCommand implements Callable<Integer> {
             to.clusterId(),
             revision,
             voters.stream().map(Address::toString).collect(joining(",")));
+        for (Path kept : from.kept().list()) {
+          System.err.printf(
+              "abreast: %s is not carried, and may hold commits that this voter had given up. Move it"
+                  + " elsewhere before you delete the old folder.%n",
+              kept);
+        }
       }
     }
   }
