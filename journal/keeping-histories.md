@@ -21,7 +21,7 @@ Files that the node gives up are renamed, one by one, into a draft. A mark in th
 finishes them. So a kill leaves no history in two halves.
 
 A kept folder is deleted only on proof. A replica writes a `Voucher` when the leader of several voters has confirmed its history, and that
-file travels with the history. It counts while the cluster's id and epoch stay the same. Only such a folder, or one from before a recovery,
+file travels with the history. It counts while the cluster's id and epoch stay the same. Only such a folder, a former voter's log, or one from before a recovery
 gets an epoch file, since an epoch that a node has merely heard says nothing about its files.
 
 ## Options

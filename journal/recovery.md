@@ -16,7 +16,7 @@ Nothing is ranked, so no term or epoch can outweigh a commit. `Coverage` has thr
 2. **One majority.** Two folders of one cluster with the same even epoch have confirmed one line of commits, so a checkpoint holds all that
    the other confirmed before it. Without this rule, any replica that had been down for a checkpoint would cause a refusal.
    A node stores an epoch once its digest has agreed with the leader's. A newcomer to the voters stores it sooner, so a replica's history doesn't
-   count if the folder also has a voter's files. Nor does a log that names one voter.
+   count if the folder also has a voter's files, unless a leader has vouched for it. Nor does a log that names one voter.
 3. **A disproved tail.** Within one majority, a log that lacks a confirmed commit has nothing else that committed.
 
 Otherwise it refuses, and `--choose` picks a side. That option can't pick a folder of which another has everything and more.

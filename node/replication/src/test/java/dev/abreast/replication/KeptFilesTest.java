@@ -6,9 +6,11 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
+import dev.abreast.replication.voter.Recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,7 +67,11 @@ class KeptFilesTest extends NodesTestBase {
       commit(first, 1, LARGE_BYTES);
     }
 
-    assertThat(recoveredRevision(data(address).resolve("before-replica-1"))).isEqualTo(revision);
+    Path kept = data(address).resolve("before-replica-1");
+    try (Recovery recovery = new Recovery(false, false)) {
+      assertThat(recovery.survey(List.of(kept)).histories().getFirst().epoch()).isEqualTo(2);
+    }
+    assertThat(recoveredRevision(kept)).isEqualTo(revision);
   }
 
   @Test

@@ -232,6 +232,10 @@ class CommandsTest extends InShell {
                 .result())
         .contains("data/voter-1 now starts", "at revision 1", "b.json:data/voter-2")
         .doesNotContain(before);
+    shell.start("cp", "-a", "data/voter-3", "data/voter-2/set-aside-1").result();
+    var alone = shell.abreast("recover", "--data", "data/voter-2");
+    assertThat(alone.result()).contains("Compared");
+    assertThat(alone.err()).contains("no other node's folder");
     shell.loneVoter("data/voter-1", port).awaitOutput("serves clients");
     assertThat(shell.abreast("query", url, "--timeout", 60, TRUCKS).result()).contains("saved");
   }

@@ -117,11 +117,13 @@ final class RecoverCommand implements Callable<Integer> {
             + "Start a voter on it, even if it was a replica's (for 'abreast cluster', rename it to"
             + " voter-1), and every other node on an empty folder.%n",
         home.path(), cluster.clusterId(), cluster.revision());
-    if (survey.histories().size() == 1) {
+    if (survey.histories().size() == 1 || data.size() + summaries.size() == 1) {
       warn(
-          "no other folder with commits was given, so nothing shows that this one has them all. If"
-              + " another is left, run this command again with it before you start any node.");
-    } else {
+          "no other node's folder with commits was given, so nothing shows that this one has them"
+              + " all. If another is left, run this command again with it before you start any"
+              + " node.");
+    }
+    if (survey.histories().size() > 1) {
       for (History history : survey.histories()) {
         String verdict = history.equals(choice.history()) ? "Chose " : "Compared ";
         System.out.println(verdict + Table.plain(history.toString()) + ".");

@@ -158,8 +158,9 @@ public final class KeptHistories {
         Disk.move(file, draft.resolve(root.relativize(file)));
       }
     }
-    // An epoch that the node has merely heard of would claim a history for these files.
-    if (why == KeepReason.RECOVERY || isSpare(draft)) {
+    // An epoch that the node has merely heard of would claim a history for these files. A
+    // voter's log shows by itself whether several voters wrote it.
+    if (why == KeepReason.RECOVERY || why == KeepReason.DEMOTION || isSpare(draft)) {
       data.writeEpochTo(draft);
     }
     long last =

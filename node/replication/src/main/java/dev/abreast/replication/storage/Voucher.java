@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -21,6 +22,16 @@ public final class Voucher {
 
   public static void write(DataFolder data, long epoch) throws IOException {
     Disk.replace(data.path().resolve(FILE), FORMAT.header(fields(data, epoch)));
+  }
+
+  /** Whether the folder's own history has a note that is good for its cluster and epoch. */
+  public static boolean covers(DataFolder data) {
+    return covers(data.path(), data);
+  }
+
+  /** For a folder whose history as a replica has ended. */
+  public static void delete(DataFolder data) throws IOException {
+    Files.deleteIfExists(data.path().resolve(FILE));
   }
 
   /** Whether a kept folder has a note that is good for the node's present cluster and epoch. */

@@ -8,6 +8,7 @@ import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.Voucher;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
 import java.io.IOException;
@@ -107,7 +108,8 @@ final class Salvage implements AutoCloseable {
     boolean endsAsReplica = revision > withoutBlocks || (term == 0 && !log.isFounding());
     // A lone voter's commits are no majority's, whatever it has heard. And a replica that is being
     // made a voter stores the leader's epoch before their histories have been compared.
-    boolean isUnproven = log.voters() == 1 || (endsAsReplica && log.hasVoterFiles());
+    boolean isUnproven =
+        log.voters() == 1 || (endsAsReplica && log.hasVoterFiles() && !Voucher.covers(folder));
     long epoch = isUnproven && folder.epoch() % 2 == 0 ? 0 : folder.epoch();
     History history =
         new History(

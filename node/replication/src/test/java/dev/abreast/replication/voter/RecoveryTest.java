@@ -12,6 +12,7 @@ import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.StoredGraph;
+import dev.abreast.replication.storage.Voucher;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -99,6 +100,24 @@ class RecoveryTest extends VotersTestBase {
   }
 
   @Test
+  void aRecoveredFolderIsOfItsOldClusterUntilItHasRun() throws Exception {
+    node.start();
+    voters.awaitAll(voters.commit(10, 10));
+    node.stop();
+    raiseEpoch(node.path, 1);
+    History before = survey(node.path).histories().getFirst();
+    assertThat(before.confirmed()).isEqualTo(10);
+
+    recover(node.path);
+    assertThat(survey(node.path).histories().getFirst().cluster()).isEqualTo(before.cluster());
+
+    node.start();
+    voters.commit(1, 10);
+    node.stop();
+    assertThat(survey(node.path).histories().getFirst().cluster()).isNotIn(0, before.cluster());
+  }
+
+  @Test
   void aLoneVoterIsNotTakenForOneOfSeveralByTheEpochThatItHasHeardOf() throws Exception {
     node.start();
     voters.awaitAll(voters.commit(10, 10));
@@ -117,6 +136,26 @@ class RecoveryTest extends VotersTestBase {
     Files.createDirectory(node.path.resolve("raft"));
 
     assertThat(survey(node.path).histories().getFirst().epoch()).isZero();
+  }
+
+  @Test
+  void aFormerVotersEpochCountsOnceALeaderHasVouchedForItsBlocks() throws Exception {
+    store(follow(3));
+    Files.createDirectory(node.path.resolve("raft"));
+    vouch();
+
+    assertThat(survey(node.path).histories().getFirst().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void aRecoveredReplicaHasNothingToKeepWhenItStartsAsAVoter() throws Exception {
+    store(follow(3));
+    vouch();
+    recover(node.path);
+
+    node.start().awaitRevision(3);
+
+    assertThat(node.path.resolve("before-voting-1")).doesNotExist();
   }
 
   /** A node can hear of an epoch long before it has the commits that were made in it. */
@@ -375,6 +414,14 @@ class RecoveryTest extends VotersTestBase {
   private static void raiseEpoch(Path path, long epoch) throws IOException {
     try (DataFolder folder = DataFolder.open(path)) {
       folder.raiseEpoch(epoch);
+    }
+  }
+
+  private void vouch() throws IOException {
+    try (DataFolder folder = DataFolder.open(node.path)) {
+      folder.reassign("old");
+      folder.raiseEpoch(2);
+      Voucher.write(folder, 2);
     }
   }
 
