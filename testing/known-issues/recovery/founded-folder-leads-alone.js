@@ -1,0 +1,34 @@
+// An only voter's folder is recovered, and its machine is copied before the first start, while its --voters still names only itself. The folder
+// then founds a cluster of three. Put back to that copy, and cut off, it leads alone under the same cluster id. `restore --data` leaves the same kind of folder.
+// Good: it acknowledges nothing. CONTROL=1: the copy has the list of three.
+const { run, log, E, ready, connect, fs } = require("../lib/harness");
+const { dir, node, cli } = require("../lib/operator");
+async function pay(n, id) {
+  if (!(await ready(n))) throw Error(n.tail());
+  return (await (await connect(n.port)).must([{ put: ["Payment", id] }])).revision;
+}
+run(async () => {
+  const three = [0, 1, 2];
+  const first = node(0, [0]);
+  await pay(first, "alone");
+  await first.stop();
+  const recovered = await cli("recover", "--data", first.data);
+  if (recovered.rc) throw Error(recovered.text);
+  fs.cpSync(first.data, `${dir()}/snapshot`, { recursive: true });
+  const others = [node(1, three), node(2, three)];
+  const taken = await pay(first.start(three), "three");
+  const { cluster } = await first.status();
+
+  await first.stop();
+  for (const n of others) n.p.kill("SIGSTOP");
+  first.data = `${dir()}/snapshot`;
+  if (!(await ready(first.start(E("CONTROL", 0) ? three : [0]), E("CONTROL", 0) ? 15000 : 60000)))
+    return true;
+  const figure = {
+    taken,
+    givenAgain: await pay(first, "lost"),
+    isSameCluster: (await first.status()).cluster === cluster,
+  };
+  log(figure);
+  return !figure.isSameCluster;
+});
