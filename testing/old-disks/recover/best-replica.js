@@ -1,0 +1,59 @@
+// One replica's disk takes only small writes from revision 10 on. Another saves all 310 commits, and is stopped. Release 0.7.0 then grows the
+// cluster from one voter to two, and the first replica stores the new epoch. The voters' disks are lost. Needs gcc.
+// Good: `recover` chooses the folder with all commits. With OLD_REPLICAS=1 their folders are 0.7.0's, and it refuses until it is told which.
+const {
+  run,
+  log,
+  E,
+  sleep,
+  fs,
+  dir,
+  node,
+  cli,
+  oldNode,
+  up,
+  write,
+  payments,
+  addVoter,
+  shim,
+  withEnv,
+} = require("../lib/steps");
+const TIGHT_DISK = `#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *from, size_t count, off64_t at) {
+  if (count > 4096 && !access(DIR "/tight", F_OK)) return errno = ENOSPC, -1;
+  return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, count, at);
+}`;
+run(async () => {
+  const replica = E("OLD_REPLICAS", 0) ? oldNode : node;
+  const [voter, best] = [oldNode(0, [0]), replica(4, [0])];
+  const behind = withEnv(shim(TIGHT_DISK), () => replica(3, [0]));
+  for (const n of [behind, best]) await up(n);
+  await write(voter, "Payment", 10);
+  await sleep(1500);
+  fs.writeFileSync(`${dir()}/tight`, "");
+  const c = await up(voter);
+  for (let i = 10; i < 310; i++)
+    await c.must([
+      { put: ["Payment", i] },
+      { put: ["Note", i % 10], set: { text: `${i}`.padEnd(300000, "a") } },
+    ]);
+  await payments(best);
+  await best.stop("SIGTERM");
+  const second = oldNode(1, [0, 1]);
+  await addVoter(second, voter);
+  await up(second);
+  await sleep(2000);
+  await Promise.all([voter, second, behind].map((n) => n.stop()));
+
+  const recover = ["recover", "--data", behind.data, best.data];
+  let r = await cli(...recover);
+  log(`exit ${r.rc}: ${r.text}`);
+  if (replica === oldNode) {
+    if (r.rc !== 3 || !r.text.includes("can't be compared")) return false;
+    r = await cli(...recover, "--choose", best.data);
+  }
+  return r.text.startsWith(`${best.data} now starts`) && (await payments(node(4, [4]))) === 310;
+});
