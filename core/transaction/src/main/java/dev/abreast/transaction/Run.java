@@ -171,7 +171,7 @@ final class Run {
         .forEach(inner -> output.add(row.copy(budget).set(columns, inner.get(body.columns()))));
   }
 
-  private long count(Expr.Parameter count, Row row) {
+  private long count(Expr count, Row row) {
     return (Long) requireNonNull(expressions.eval(count, row));
   }
 

@@ -3,6 +3,7 @@ package dev.abreast.view;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.plan.Sharing;
+import dev.abreast.view.rewrite.Rewritten;
 import dev.abreast.view.terms.ViewKey;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ final class PartKeys implements PartStep.Keys {
   /** No vertex has this label, and no id is null. */
   private static final String NO_LABEL = "";
 
+  private final Rewritten query;
   private final Sharing sharing;
   private final List<Integer> parameters;
   private final UnaryOperator<Shape> interner;
@@ -22,7 +24,8 @@ final class PartKeys implements PartStep.Keys {
   /** By the label of the vertex. */
   private final Map<String, Shape> shapes = new ConcurrentHashMap<>(2);
 
-  PartKeys(Sharing sharing, UnaryOperator<Shape> interner) {
+  PartKeys(Rewritten query, Sharing sharing, UnaryOperator<Shape> interner) {
+    this.query = query;
     this.sharing = sharing;
     this.parameters = sharing.partParameters();
     this.interner = interner;
@@ -40,7 +43,8 @@ final class PartKeys implements PartStep.Keys {
     Shape shape =
         shapes.computeIfAbsent(
             vertex == null ? NO_LABEL : vertex.label(),
-            label -> interner.apply(new Shape(sharing.partFrom(label), true)));
+            label ->
+                interner.apply(new Shape(query.piece(sharing.partFrom(label), parameters), true)));
     return new ShapeKey(shape, List.of(), shared);
   }
 }

@@ -2,7 +2,6 @@ package dev.abreast.view;
 
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
-import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
@@ -14,8 +13,8 @@ import dev.abreast.view.operator.Surges;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.operator.search.Censuses;
 import dev.abreast.view.plan.Samples;
-import dev.abreast.view.plan.SearchRules;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
@@ -24,17 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Makes views of queries, with one plan for each shape. Any thread may call it. */
 public final class Planner {
-  /** Past this many shapes all are forgotten. Views keep theirs, so that costs only planning. */
-  private static final int MAX_SHAPES = 1024;
-
-  /** The same past this much text, since a long query's tree and plans take megabytes. */
-  private static final int MAX_TEXT_CHARS = 1 << 20;
-
   private final ViewLimits limits;
   private final Setting setting;
   private final Interest interest;
@@ -44,32 +36,12 @@ public final class Planner {
   /** How many views run each planning. */
   private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
 
-  /** Every shape that anything still holds, so that a query in use is never planned twice. */
-  private final Interner<Shape> inUse = new Interner<>();
-
   /** Binding copies lists and maps, and no request is charged for a definition's or a token's. */
   private final Interner<Object> collections = new Interner<>();
 
   private final PlannedShapes planned;
-  private final Map<Block, Shape> shapes = new ConcurrentHashMap<>();
-
-  /** The parser gives the same tree again for a recent text, which spares hashing all of it. */
-  private final Map<Instance, Shape> shapesByInstance = new ConcurrentHashMap<>();
-
-  private final AtomicLong textChars = new AtomicLong();
-
-  private record Instance(Block tree) {
-    @Override
-    @SuppressWarnings("ReferenceEquality") // That is the point.
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Instance that && tree == that.tree;
-    }
-
-    @Override
-    public int hashCode() {
-      return System.identityHashCode(tree);
-    }
-  }
+  private final Rewriter rewriter;
+  private final Shapes shapes;
 
   /** A planner whose views nothing routes changes to. */
   public Planner(ViewLimits limits) {
@@ -77,6 +49,12 @@ public final class Planner {
   }
 
   public Planner(ViewLimits limits, Tuning tuning, Interest interest) {
+    this(limits, tuning, interest, Rewriter.ALL_RULES);
+  }
+
+  Planner(ViewLimits limits, Tuning tuning, Interest interest, Rewriter rewriter) {
+    this.rewriter = rewriter;
+    this.shapes = new Shapes(rewriter);
     this.limits = limits;
     this.interest = interest;
     setting =
@@ -104,7 +82,7 @@ public final class Planner {
       }
     }
     return new ShapeKey(
-        shapeOf(query.shape(), member.query().length()), query.columns(), arguments);
+        shapes.of(query.shape(), member.query().length(), arguments), query.columns(), arguments);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -117,35 +95,17 @@ public final class Planner {
     return new PlannedView(this, (ShapeKey) key, statistics, null);
   }
 
-  /** The plan for people to read: its steps, what each watches, and what is shared. */
+  /** The plan for people to read: the query as rewritten, its steps, and what is shared. */
   public String explain(ViewKey key, Snapshot statistics) {
     StringBuilder text = new StringBuilder();
 
-    text.append(plans(key, statistics).explain(statisticsOf(statistics)));
+    text.append(plans(key, statistics).explain(rewriter, statisticsOf(statistics)));
     @Nullable Object[] arguments = ((ShapeKey) key).arguments;
     for (int i = 0; i < arguments.length; i++) {
       Object shown = arguments[i] instanceof String string ? "\"" + string + "\"" : arguments[i];
       text.append('$').append(i).append(" = ").append(shown).append('\n');
     }
     return text.toString();
-  }
-
-  private Shape shapeOf(Block tree, int chars) {
-    Shape shape = shapesByInstance.get(new Instance(tree));
-    if (shape == null) {
-      if (textChars.addAndGet(chars) > MAX_TEXT_CHARS || shapes.size() >= MAX_SHAPES) {
-        textChars.set(chars);
-        shapes.clear();
-        shapesByInstance.clear();
-      } else if (shapesByInstance.size() >= MAX_SHAPES) {
-        shapesByInstance.clear();
-      }
-      shape =
-          shapes.computeIfAbsent(
-              tree, _ -> inUse.intern(new Shape(SearchRules.withSearches(tree), false)));
-      shapesByInstance.put(new Instance(tree), shape);
-    }
-    return shape;
   }
 
   /** The indexes that a view of this key would start from. */
@@ -204,7 +164,7 @@ public final class Planner {
             graph,
             () ->
                 current.shape.planVariant(
-                    statisticsOf(graph).with(fanOuts), limits.rows(), current.variants));
+                    rewriter, statisticsOf(graph).with(fanOuts), limits.rows(), current.variants));
     boolean isBetter =
         other != null
             && !other.alone.explanation().equals(current.alone.explanation())
@@ -231,7 +191,7 @@ public final class Planner {
         || known.isOutdated
         || !known.isRightFor(graph)
         || !known.basis.holds(graph, interest)) {
-      known = shape.plan(statisticsOf(graph), limits.rows(), inUse::intern);
+      known = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
       planned.add(known);
     }
     return known;

@@ -2,16 +2,25 @@ package dev.abreast.view;
 
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.plan.GraphEstimates;
 import dev.abreast.view.plan.LabelBasis;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
+import dev.abreast.view.plan.QueryText;
 import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.rewrite.Rewriter;
+import dev.abreast.view.rewrite.Rewritten;
+import dev.abreast.view.rewrite.Rule;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of one shape, for the graph as it was when they were made. Any thread may use it. */
 final class Planning {
   final Shape shape;
+
+  /** The query that {@link #sharing} was planned from. */
+  private final Rewritten query;
 
   /** It computes everything itself. */
   final Planned alone;
@@ -38,12 +47,14 @@ final class Planning {
 
   Planning(
       Shape shape,
+      Rewritten query,
       Planned alone,
       Planned sharing,
       @Nullable Sharing cut,
       Statistics statistics,
       PlanVariants variants) {
     this.shape = shape;
+    this.query = query;
     this.variants = variants;
     this.alone = alone;
     this.sharing = sharing;
@@ -67,17 +78,31 @@ final class Planning {
   }
 
   /** For people. A shared part has plans of its own, so it is planned here only to be shown. */
-  String explain(Statistics statistics) {
+  String explain(Rewriter rewriter, Statistics statistics) {
+    String whole = rewriting(query);
     if (cut == null) {
-      return sharing.explanation();
+      return whole + sharing.explanation();
     }
+    Rewritten part =
+        rewriter.tune(
+            query.piece(cut.partFrom(null), cut.partParameters()), new GraphEstimates(statistics));
     String heading =
         cut.vertex() == null
             ? "shared by every view that begins this way:\n"
             : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
-    return heading
-        + Plans.ofPart(cut.partFrom(null), statistics).explanation().indent(2)
+    return whole
+        + heading
+        + (rewriting(part) + Plans.ofPart(part.tree(), statistics).explanation()).indent(2)
         + sharing.explanation();
+  }
+
+  private static String rewriting(Rewritten query) {
+    return query.rules().isEmpty() ? "" : "rewritten as:\n" + QueryText.of(query.tree()).indent(2);
+  }
+
+  /** The rules that have changed the query. */
+  List<Rule> rules() {
+    return query.rules();
   }
 
   long bytes() {

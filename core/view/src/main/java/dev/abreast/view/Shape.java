@@ -2,19 +2,23 @@ package dev.abreast.view;
 
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.view.plan.Gate;
+import dev.abreast.view.plan.GraphEstimates;
 import dev.abreast.view.plan.KeyedSplit;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Split;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.rewrite.Rewriter;
+import dev.abreast.view.rewrite.Rewritten;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** A query's tree with its plans, shared by every view of it. Any thread may use it. */
+/** A normalized query with its plans, shared by every view of it. Any thread may use it. */
 final class Shape {
 
-  private final Block tree;
+  private final Rewritten query;
   private final boolean isPart;
   private final int hash;
   private final boolean readsClock;
@@ -24,8 +28,9 @@ final class Shape {
 
   private volatile @Nullable Planning planning;
 
-  Shape(Block tree, boolean isPart) {
-    this.tree = tree;
+  Shape(Rewritten query, boolean isPart) {
+    Block tree = query.tree();
+    this.query = query;
     this.isPart = isPart;
     this.hash = tree.hashCode();
     this.readsClock = Plans.readsClock(tree);
@@ -44,25 +49,46 @@ final class Shape {
   }
 
   /** Makes new plans, and keeps them. */
-  Planning plan(Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
-    Planned alone = planAlone(statistics, rowLimit);
-    Sharing cut = split != null || isPart ? split : KeyedSplit.of(tree, statistics);
+  Planning plan(
+      Rewriter rewriter, Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
+    Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
+    Planned alone = planAlone(tuned.tree(), statistics, rowLimit);
+    Sharing cut = isPart ? null : cut(tuned.tree(), statistics);
+    Rewritten shown = tuned;
+    if (cut == null && !isPart && !tuned.equals(query)) {
+      // What is shared is tuned by itself, so sharing is the greater gain.
+      cut = cut(query.tree(), statistics);
+      shown = cut == null ? tuned : query;
+    }
     Planned sharing =
         cut == null
             ? alone
-            : Plans.ofSharing(cut, new PartKeys(cut, interner), rowLimit, statistics);
-    var made = new Planning(this, alone, sharing, cut, statistics, new PlanVariants());
+            : Plans.ofSharing(cut, new PartKeys(shown, cut, interner), rowLimit, statistics);
+    var made = new Planning(this, shown, alone, sharing, cut, statistics, new PlanVariants());
     planning = made;
     return made;
   }
 
   /** Makes a plan that shares nothing, for some views alone. */
-  Planning planVariant(Statistics statistics, int rowLimit, PlanVariants family) {
-    Planned alone = planAlone(statistics, rowLimit);
-    return new Planning(this, alone, alone, null, statistics, family);
+  Planning planVariant(
+      Rewriter rewriter, Statistics statistics, int rowLimit, PlanVariants family) {
+    Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
+    Planned alone = planAlone(tuned.tree(), statistics, rowLimit);
+    return new Planning(this, tuned, alone, alone, null, statistics, family);
   }
 
-  private Planned planAlone(Statistics statistics, int rowLimit) {
+  /** The {@link #gate} holds for every plan, so a shape with one always takes the same part. */
+  private @Nullable Sharing cut(Block tree, Statistics statistics) {
+    if (split == null) {
+      return KeyedSplit.of(tree, statistics);
+    }
+    Sharing same = Split.of(tree);
+    return same != null && same.part().equals(split.part()) && Objects.equals(Gate.of(same), gate)
+        ? same
+        : null;
+  }
+
+  private Planned planAlone(Block tree, Statistics statistics, int rowLimit) {
     return isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
   }
 
@@ -79,7 +105,7 @@ final class Shape {
         || (other instanceof Shape shape
             && hash == shape.hash
             && isPart == shape.isPart
-            && tree.equals(shape.tree));
+            && query.equals(shape.query));
   }
 
   @Override

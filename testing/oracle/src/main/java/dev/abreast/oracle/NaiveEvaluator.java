@@ -204,7 +204,7 @@ public final class NaiveEvaluator {
     return found == null ? List.of() : found.stream().map(more -> row.with(columns, more)).toList();
   }
 
-  private long count(@Nullable Parameter count, long ifAbsent) {
+  private long count(@Nullable Expr count, long ifAbsent) {
     return count == null ? ifAbsent : (Long) Objects.requireNonNull(values.of(count, Row.EMPTY));
   }
 }

@@ -1,6 +1,5 @@
 package dev.abreast.cypher.ast;
 
-import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,9 +95,10 @@ public sealed interface Clause {
 
   /**
    * Sorts the rows and keeps a range of them. Rows that tie are alike in all that is read later.
-   * The arguments for {@code skip} and {@code limit} are {@code Long}s, and not negative.
+   * Both {@code skip} and {@code limit} are parameters or literals, and {@code Long}s that are not
+   * negative.
    */
-  record Slice(int stage, List<SortKey> order, @Nullable Parameter skip, @Nullable Parameter limit)
+  record Slice(int stage, List<SortKey> order, @Nullable Expr skip, @Nullable Expr limit)
       implements Clause {}
 
   /**

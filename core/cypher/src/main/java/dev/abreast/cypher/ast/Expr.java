@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,15 @@ public sealed interface Expr {
   /** An expression whose value comes from the rows of a block. */
   sealed interface Subquery extends Expr {
     Block body();
+
+    /** The same kind of expression over another block. */
+    default Subquery with(Block newBody) {
+      return switch (this) {
+        case Exists _ -> new Exists(newBody);
+        case Count _ -> new Count(newBody);
+        case Collect _ -> new Collect(newBody);
+      };
+    }
   }
 
   /** Whether the block yields a row. */
@@ -123,6 +133,39 @@ public sealed interface Expr {
 
   /** The block's one column, nulls included, in its order: also a pattern comprehension. */
   record Collect(Block body) implements Subquery {}
+
+  /** This expression with others in place of its direct operands. A subquery stays as it is. */
+  default Expr mapOperands(Function<Expr, Expr> change) {
+    return switch (this) {
+      case Literal _, Parameter _, Variable _, Timestamp _, Subquery _ -> this;
+      case Property e -> new Property(change.apply(e.subject()), e.name());
+      case HasLabel e -> new HasLabel(change.apply(e.subject()), e.label());
+      case Unary e -> new Unary(e.operator(), change.apply(e.operand()));
+      case Binary e -> new Binary(e.operator(), change.apply(e.left()), change.apply(e.right()));
+      case Call e -> new Call(e.function(), e.arguments().stream().map(change).toList());
+      case And e -> new And(e.operands().stream().map(change).toList());
+      case Or e -> new Or(e.operands().stream().map(change).toList());
+      case Tentative e -> new Tentative(change.apply(e.test()), change.apply(e.fallback()));
+      case Coalesce e -> new Coalesce(e.operands().stream().map(change).toList());
+      case ListOf e -> new ListOf(e.elements().stream().map(change).toList());
+      case MapOf e -> new MapOf(e.keys(), e.values().stream().map(change).toList());
+      case Case(var subject, var branches, var otherwise) ->
+          new Case(
+              subject == null ? null : change.apply(subject),
+              branches.stream()
+                  .map(e -> new When(change.apply(e.test()), change.apply(e.result())))
+                  .toList(),
+              change.apply(otherwise));
+      case Comprehension(var element, var list, var filter, var result) ->
+          new Comprehension(
+              element, change.apply(list), change.apply(filter), change.apply(result));
+      case Quantified e ->
+          new Quantified(
+              e.quantifier(), e.element(), change.apply(e.list()), change.apply(e.test()));
+      case Reduce(var total, var initial, var element, var list, var step) ->
+          new Reduce(total, change.apply(initial), element, change.apply(list), change.apply(step));
+    };
+  }
 
   /** The direct operands, from left to right. Those of a subquery are its imports. */
   default List<Expr> children() {

@@ -227,33 +227,10 @@ public final class Reachability {
 
   private Expr expr(Expr expr) {
     return switch (expr) {
-      case Expr.Literal _, Expr.Parameter _, Variable _, Expr.Timestamp _ -> expr;
       case Expr.Exists(Block body) -> new Expr.Exists(block(body, body.columns(), false));
       case Expr.Count(Block body) -> new Expr.Count(block(body, body.columns(), true));
       case Expr.Collect(Block body) -> new Expr.Collect(block(body, body.columns(), true));
-      case Expr.Property e -> new Expr.Property(expr(e.subject()), e.name());
-      case Expr.HasLabel e -> new Expr.HasLabel(expr(e.subject()), e.label());
-      case Expr.Unary e -> new Expr.Unary(e.operator(), expr(e.operand()));
-      case Expr.Binary e -> new Expr.Binary(e.operator(), expr(e.left()), expr(e.right()));
-      case Expr.Call e -> new Expr.Call(e.function(), all(e.arguments()));
-      case Expr.And e -> new Expr.And(all(e.operands()));
-      case Expr.Or e -> new Expr.Or(all(e.operands()));
-      case Expr.Tentative e -> new Expr.Tentative(expr(e.test()), expr(e.fallback()));
-      case Expr.Coalesce e -> new Expr.Coalesce(all(e.operands()));
-      case Expr.ListOf e -> new Expr.ListOf(all(e.elements()));
-      case Expr.MapOf e -> new Expr.MapOf(e.keys(), all(e.values()));
-      case Expr.Case(var subject, var branches, var otherwise) ->
-          new Expr.Case(
-              subject == null ? null : expr(subject),
-              branches.stream().map(e -> new Expr.When(expr(e.test()), expr(e.result()))).toList(),
-              expr(otherwise));
-      case Expr.Comprehension e ->
-          new Expr.Comprehension(e.element(), expr(e.list()), expr(e.filter()), expr(e.result()));
-      case Expr.Quantified e ->
-          new Expr.Quantified(e.quantifier(), e.element(), expr(e.list()), expr(e.test()));
-      case Expr.Reduce e ->
-          new Expr.Reduce(
-              e.accumulator(), expr(e.initial()), e.element(), expr(e.list()), expr(e.step()));
+      default -> expr.mapOperands(this::expr);
     };
   }
 }

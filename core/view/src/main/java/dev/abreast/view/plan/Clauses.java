@@ -112,9 +112,17 @@ final class Clauses {
         + (slice.limit() == null ? "" : " limit " + Text.of(slice.limit()));
   }
 
-  static ToLongFunction<Frame> argument(Expr.@Nullable Parameter parameter, long absent) {
-    return frame ->
-        parameter == null ? absent : (Long) requireNonNull(frame.arguments()[parameter.index()]);
+  static ToLongFunction<Frame> argument(@Nullable Expr count, long absent) {
+    return frame -> count(count, frame.arguments(), absent);
+  }
+
+  /** The value of a parameter or a literal that counts rows. */
+  static long count(@Nullable Expr count, @Nullable Object[] arguments, long absent) {
+    return switch (count) {
+      case Expr.Parameter(int index) -> (Long) requireNonNull(arguments[index]);
+      case Expr.Literal(Long value) -> value;
+      case null, default -> absent;
+    };
   }
 
   private void filter(Clause.Filter filter) {

@@ -111,7 +111,8 @@ public final class KeyedSplit {
 
   private @Nullable Sharing ofRanking() {
     List<Clause> shared = new ArrayList<>(cut.tail());
-    if (!(shared.removeLast() instanceof Clause.Slice ranking) || ranking.limit() == null) {
+    if (!(shared.removeLast() instanceof Clause.Slice ranking)
+        || !(ranking.limit() instanceof Expr.Parameter(int limit))) {
       return null;
     }
     var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
@@ -120,7 +121,7 @@ public final class KeyedSplit {
     if (shared.stream().anyMatch(KeyedSplit::needsAllRows)
         || readsOwn(Syntax.within(shared))
         || !Collections.disjoint(columns, own)
-        || parameters.get(ranking.limit().index())
+        || parameters.get(limit)
         || parameters.cardinality() > FEW_PARAMETERS
         || !bounded(Syntax.within(shared)).isEmpty()) {
       return null;

@@ -1,7 +1,5 @@
 package dev.abreast.view.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -48,10 +46,10 @@ public record Sharing(
 
   /** Raises the part's limit by the rows that the view's own ranking skips. */
   public void widenLimit(@Nullable Object[] arguments, @Nullable Object[] ofPart) {
-    if (ranking != null && ranking.skip() != null && ranking.limit() != null) {
-      long skip = (Long) requireNonNull(arguments[ranking.skip().index()]);
-      long limit = (Long) requireNonNull(arguments[ranking.limit().index()]);
-      ofPart[ranking.limit().index()] = skip + Math.min(limit, Long.MAX_VALUE - skip);
+    if (ranking != null && ranking.limit() instanceof Expr.Parameter(int index)) {
+      long skip = Clauses.count(ranking.skip(), arguments, 0);
+      long limit = Clauses.count(ranking.limit(), arguments, 0);
+      ofPart[index] = skip + Math.min(limit, Long.MAX_VALUE - skip);
     }
   }
 

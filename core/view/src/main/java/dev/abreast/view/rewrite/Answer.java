@@ -1,0 +1,121 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.NoGraph;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.ValueType;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a rule may learn about an expression of a query's arguments: its type, and its value if
+ * that is a boolean. There are few answers, so one text has few shapes.
+ */
+public record Answer(Types type, @Nullable Boolean truth) {
+  /** It fails, or would take long to compute, or was not asked. */
+  static final Answer UNKNOWN = new Answer(Types.ANY, null);
+
+  private static final int MOST_PARTS = 16;
+
+  /** Nothing counts the work of answering, so no more than this many elements are gone through. */
+  private static final int SHORT = 256;
+
+  private static final Set<ScalarFunction> FUNCTIONS =
+      Set.of(
+          ScalarFunction.SIZE,
+          ScalarFunction.IS_EMPTY,
+          ScalarFunction.TRIM,
+          ScalarFunction.TO_LOWER,
+          ScalarFunction.TO_UPPER);
+
+  /** The answer to a {@linkplain #isQuestion question}. */
+  public static Answer to(Expr question, @Nullable Object[] arguments) {
+    try {
+      Object value = valueOf(question, arguments);
+      return new Answer(
+          Types.of(ValueType.of(value)), value instanceof Boolean truth ? truth : null);
+    } catch (QueryError _) {
+      return UNKNOWN;
+    }
+  }
+
+  /** Whether an expression is short and cheap, and reads only arguments. */
+  static boolean isQuestion(Expr expr) {
+    return isOfArguments(expr) && Parts.of(expr).count() <= MOST_PARTS;
+  }
+
+  boolean isKnown() {
+    return !equals(UNKNOWN);
+  }
+
+  boolean isNull() {
+    return type.equals(Types.NULL);
+  }
+
+  boolean isTrue() {
+    return truth != null && truth;
+  }
+
+  /** Whether a condition with this value rejects its row. */
+  boolean rejects() {
+    return isNull() || (truth != null && !truth);
+  }
+
+  private static boolean isOfArguments(Expr expr) {
+    boolean isCheap =
+        switch (expr) {
+          case Expr.Literal _, Expr.Parameter _, Expr.Property _, Expr.Unary _ -> true;
+          case Expr.ListOf _, Expr.Coalesce _ -> true;
+          case Expr.Binary(var operator, _, _) ->
+              !operator.canFail() || operator == BinaryOperator.IN;
+          case Expr.Call call -> FUNCTIONS.contains(call.function());
+          default -> false;
+        };
+    return isCheap && expr.children().stream().allMatch(Answer::isOfArguments);
+  }
+
+  private static @Nullable Object valueOf(Expr expr, @Nullable Object[] arguments) {
+    List<@Nullable Object> operands =
+        expr.children().stream().<@Nullable Object>map(each -> valueOf(each, arguments)).toList();
+    return switch (expr) {
+      case Expr.Literal(var value) -> value;
+      case Expr.Parameter(int index) -> arguments[index];
+      case Expr.Property(_, String name) when operands.getFirst() instanceof Map<?, ?> map ->
+          map.get(name);
+      case Expr.Property _ when operands.getFirst() == null -> null;
+      case Expr.Unary(var operator, _) -> operator.apply(operands.getFirst());
+      case Expr.ListOf _ when isShort(operands) -> operands;
+      case Expr.Coalesce _ ->
+          operands.stream().filter(each -> each != null).findFirst().orElse(null);
+      case Expr.Binary(var operator, _, _) when isQuick(operator, operands) ->
+          operator.apply(operands.getFirst(), operands.getLast());
+      case Expr.Call(var function, _)
+          when operands.getFirst() instanceof List || isShort(operands.getFirst()) ->
+          function.apply(operands.toArray(), NoGraph.INSTANCE);
+      default -> throw new QueryError("only a plan computes this");
+    };
+  }
+
+  private static boolean isQuick(BinaryOperator operator, List<@Nullable Object> operands) {
+    return (operator == BinaryOperator.EQUAL || operator == BinaryOperator.NOT_EQUAL)
+        ? operands.stream().anyMatch(Answer::isShort)
+        : operands.stream().allMatch(Answer::isShort);
+  }
+
+  private static boolean isShort(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length() <= SHORT;
+      case List<?> list ->
+          list.size() <= SHORT
+              && list.stream().allMatch(each -> !(each instanceof List) && isShort(each));
+      case Map<?, ?> _ -> false;
+      case null, default -> true;
+    };
+  }
+}

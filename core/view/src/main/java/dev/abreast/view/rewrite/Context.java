@@ -1,0 +1,63 @@
+package dev.abreast.view.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.syntax.QueryLimits;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What a rule may know beyond the block that it is given. It serves one run of the rewriter. */
+final class Context {
+  private final Function<Expr, Answer> arguments;
+  private final @Nullable Estimates estimates;
+  private Facts facts;
+  private int nextSlot;
+
+  Context(Block query, Function<Expr, Answer> arguments, @Nullable Estimates estimates) {
+    this.arguments = arguments;
+    this.estimates = estimates;
+    facts = new Facts(query, this::ask);
+    // The variable of a loop may have a slot that nothing mentions.
+    nextSlot =
+        QueryLimits.VARIABLES
+            + Parts.of(query)
+                .mapToInt(part -> part instanceof Variable variable ? variable.slot() : 0)
+                .reduce(0, Math::max);
+  }
+
+  /** Notes what a rule has made of the whole query. */
+  void follow(Block query) {
+    facts = new Facts(query, this::ask);
+  }
+
+  /** They know nothing of the variables that the running rule has made. */
+  Facts facts() {
+    return facts;
+  }
+
+  /** Each question may double the shapes of a text, so ask only what decides something. */
+  Answer ask(Expr expr) {
+    return Answer.isQuestion(expr) ? arguments.apply(expr) : Answer.UNKNOWN;
+  }
+
+  boolean isTuning() {
+    return estimates != null;
+  }
+
+  Estimates estimates() {
+    return requireNonNull(estimates, "only a rule that tunes has estimates");
+  }
+
+  Variable newVariable() {
+    return Variable.unnamed(nextSlot++);
+  }
+
+  /** A new variable with another's name. */
+  Variable newLike(Variable other) {
+    return other.isUnnamed() ? newVariable() : new Variable(nextSlot++, other.name());
+  }
+}

@@ -1,0 +1,342 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.ValueType;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is certain about the values of one query, whatever the graph holds: their types, whether
+ * they can be null, and whether computing them can fail. It works each out only when asked.
+ */
+final class Facts {
+  private static final Types ID = Types.INTEGER.or(Types.STRING);
+
+  /** The functions that fail only on an argument of the wrong type. */
+  private static final Set<ScalarFunction> TOTAL =
+      EnumSet.of(
+          ScalarFunction.SIZE,
+          ScalarFunction.IS_EMPTY,
+          ScalarFunction.HEAD,
+          ScalarFunction.LAST,
+          ScalarFunction.TAIL,
+          ScalarFunction.REVERSE,
+          ScalarFunction.SLICE,
+          ScalarFunction.KEYS,
+          ScalarFunction.PROPERTIES,
+          ScalarFunction.MERGE,
+          ScalarFunction.LABELS,
+          ScalarFunction.TYPE,
+          ScalarFunction.ELEMENT_ID,
+          ScalarFunction.ID,
+          ScalarFunction.START_NODE,
+          ScalarFunction.END_NODE,
+          ScalarFunction.PATH_OF,
+          ScalarFunction.NODES,
+          ScalarFunction.RELATIONSHIPS,
+          ScalarFunction.LENGTH,
+          ScalarFunction.TRIM,
+          ScalarFunction.TO_LOWER,
+          ScalarFunction.TO_UPPER);
+
+  /**
+   * What is known of a value.
+   *
+   * @param types those that it may have, if it is not null
+   * @param elements those of its elements, if it is a list
+   */
+  private record Known(Types types, Types elements, boolean isPresent) {
+    static final Known NOTHING = new Known(Types.ANY, Types.ANY, false);
+
+    static Known orNull(Types types) {
+      return new Known(types, Types.ANY, false);
+    }
+
+    static Known present(Types types) {
+      return new Known(types, Types.ANY, true);
+    }
+
+    Known or(Known other) {
+      return new Known(
+          types.or(other.types), elements.or(other.elements), isPresent && other.isPresent);
+    }
+
+    Known orNull() {
+      return new Known(types, elements, false);
+    }
+
+    Known element() {
+      return orNull(types.isAmong(Types.LIST) ? elements : Types.ANY);
+    }
+
+    Known collected() {
+      return new Known(Types.LIST, types, true);
+    }
+  }
+
+  private final Function<Expr, Answer> arguments;
+  private final Map<Variable, Supplier<Known>> sources = new HashMap<>();
+  private final Map<Variable, Known> known = new HashMap<>();
+  private final Map<Variable, PatternVertex> nodes = new HashMap<>();
+
+  /** The columns of optional subqueries. */
+  private final Set<Variable> optional = new HashSet<>();
+
+  Facts(Block query, Function<Expr, Answer> arguments) {
+    this.arguments = arguments;
+    note(query);
+  }
+
+  /** Whether a value is null, or of one of these types. */
+  boolean is(Expr value, Types types) {
+    Types own = of(value).types;
+    return own.and(types).equals(own);
+  }
+
+  /** Whether a value is never null. */
+  boolean isPresent(Expr value) {
+    return of(value).isPresent;
+  }
+
+  /** Whether two such values that tie or fall in one group are the same, as 1 and 1.0 are not. */
+  boolean isExact(Expr value) {
+    return is(value, Types.ENTITY.or(ID).or(Types.BOOLEAN));
+  }
+
+  /** The vertex of the pattern that binds a variable, if one does. */
+  @Nullable PatternVertex nodeOf(Variable variable) {
+    return nodes.get(variable);
+  }
+
+  boolean canFail(Expr expr) {
+    return failsByItself(expr) || expr.children().stream().anyMatch(this::canFail);
+  }
+
+  /** The same for a condition, which must also be a boolean. */
+  boolean canFailAsTest(Expr test) {
+    return canFail(test) || !is(test, Types.BOOLEAN);
+  }
+
+  boolean canFail(List<Clause> clauses) {
+    return clauses.stream().anyMatch(this::canFail);
+  }
+
+  boolean canFail(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match ->
+          match.conditions().stream().anyMatch(this::canFailAsTest)
+              || match.hops().stream().anyMatch(this::canFail);
+      case Clause.Filter filter -> filter.conditions().stream().anyMatch(this::canFailAsTest);
+      case Clause.Let _, Clause.Unwind _ ->
+          Trees.expressions(clause).stream().anyMatch(this::canFail);
+      case Clause.Aggregate total -> total.aggregations().stream().anyMatch(Facts::canFail);
+      case Clause.Slice _ -> false;
+      case Clause.Apply _, Clause.Union _ ->
+          Trees.blocks(clause).stream().anyMatch(body -> canFail(body.clauses()));
+    };
+  }
+
+  static boolean canFail(Aggregation aggregation) {
+    return switch (aggregation.kind()) {
+      case COUNT, MIN, MAX, COLLECT, FIRST, PART_OF_SUM -> false;
+      case SUM, AVG, SUM_OF_PARTS, AVG_OF_PARTS -> true;
+    };
+  }
+
+  private boolean canFail(Hop hop) {
+    return hop.search() != null
+        && (hop.search().cost() != null
+            || hop.search().tests().stream().anyMatch(this::canFailAsTest));
+  }
+
+  /** Whether an expression can fail where none of its operands does. */
+  boolean failsByItself(Expr expr) {
+    return switch (expr) {
+      case Expr.Literal _, Expr.Parameter _, Variable _, Expr.Timestamp _ -> false;
+      case Expr.Coalesce _, Expr.ListOf _, Expr.MapOf _ -> false;
+      case Expr.Property(var subject, _) -> !is(subject, Types.KEYED);
+      case Expr.HasLabel(var subject, _) -> !is(subject, Types.ENTITY);
+      case Expr.Unary(var operator, var operand) ->
+          switch (operator) {
+            case IS_NULL, IS_NOT_NULL -> false;
+            case NOT -> !is(operand, Types.BOOLEAN);
+            case NEGATE, PLUS -> true;
+          };
+      case Expr.Binary(var operator, _, var right) when operator == BinaryOperator.IN ->
+          !is(right, Types.LIST);
+      case Expr.Binary binary -> binary.operator().canFail() && !joinsLists(binary);
+      case Expr.Call(var function, var given) when function == ScalarFunction.INDEX ->
+          !is(given.getFirst(), Types.LIST) || !is(given.getLast(), Types.INTEGER);
+      case Expr.Call(var function, var given) ->
+          !TOTAL.contains(function)
+              || !IntStream.range(0, given.size())
+                  .allMatch(i -> is(given.get(i), function.parameters().get(i)));
+      case Expr.And _, Expr.Or _ ->
+          !expr.children().stream().allMatch(operand -> is(operand, Types.BOOLEAN));
+      case Expr.Case(var subject, var branches, _) ->
+          subject == null && !branches.stream().allMatch(each -> is(each.test(), Types.BOOLEAN));
+      case Expr.Comprehension(_, var list, var filter, _) ->
+          !is(list, Types.LIST) || !is(filter, Types.BOOLEAN);
+      case Expr.Quantified(_, _, var list, var test) ->
+          !is(list, Types.LIST) || !is(test, Types.BOOLEAN);
+      case Expr.Subquery subquery -> canFail(subquery.body().clauses());
+      default -> true;
+    };
+  }
+
+  /** It looks at no argument's type, which would give plain sums a shape for each. */
+  private boolean joinsLists(Expr.Binary binary) {
+    return binary.operator() == BinaryOperator.ADD
+        && binary.children().stream()
+            .anyMatch(side -> !Answer.isQuestion(side) && of(side).types.isAmong(Types.LIST));
+  }
+
+  private Known of(Expr expr) {
+    return switch (expr) {
+      case Expr.Literal(var value) ->
+          new Known(Types.of(ValueType.of(value)), Types.ANY, value != null);
+      case Variable variable -> ofVariable(variable);
+      case Expr.Timestamp _, Expr.Count _ -> Known.present(Types.INTEGER);
+      case Expr.Exists _ -> Known.present(Types.BOOLEAN);
+      case Expr.Collect(Block body) -> of(body.columns().getFirst()).collected();
+      case Expr.HasLabel(var subject, _) -> new Known(Types.BOOLEAN, Types.ANY, isPresent(subject));
+      case Expr.And _, Expr.Or _, Expr.Quantified _ -> Known.orNull(Types.BOOLEAN);
+      case Expr.Unary(var operator, _) ->
+          switch (operator) {
+            case IS_NULL, IS_NOT_NULL -> Known.present(Types.BOOLEAN);
+            case NOT -> Known.orNull(Types.BOOLEAN);
+            case NEGATE, PLUS -> Known.NOTHING;
+          };
+      case Expr.Binary binary when binary.operator().compareTo(BinaryOperator.XOR) <= 0 ->
+          Known.orNull(Types.BOOLEAN);
+      case Expr.Binary binary when joinsLists(binary) -> Known.orNull(Types.LIST);
+      case Expr.Property(var subject, String name)
+          when name.equals(Entities.ID) && of(subject).types.isAmong(Types.VERTEX) ->
+          new Known(ID, Types.ANY, isPresent(subject));
+      case Expr.Parameter _, Expr.Property _ -> ofAnswer(arguments.apply(expr));
+      case Expr.Call call -> ofCall(call);
+      case Expr.Coalesce(var operands) -> ofAny(operands);
+      case Expr.Case(_, var branches, var otherwise) ->
+          ofAny(branches.stream().map(Expr.When::result).toList()).or(of(otherwise));
+      case Expr.ListOf _ -> Known.present(Types.LIST);
+      case Expr.MapOf _ -> Known.present(Types.MAP);
+      case Expr.Comprehension loop -> of(loop.result()).collected().orNull();
+      default -> Known.NOTHING;
+    };
+  }
+
+  private static Known ofAnswer(Answer answer) {
+    return new Known(answer.type(), Types.ANY, answer.isKnown() && !answer.isNull());
+  }
+
+  private Known ofAny(List<? extends Expr> values) {
+    return values.stream().map(this::of).reduce(Known::or).orElse(Known.NOTHING);
+  }
+
+  private Known ofCall(Expr.Call call) {
+    return switch (call.function()) {
+      case HEAD, LAST, INDEX -> of(call.arguments().getFirst()).element();
+      case TAIL, SLICE -> of(call.arguments().getFirst()).element().collected().orNull();
+      case NODES -> new Known(Types.LIST, Types.VERTEX, false);
+      case RELATIONSHIPS -> new Known(Types.LIST, Types.EDGE, false);
+      default -> Known.orNull(call.function().result());
+    };
+  }
+
+  private Known ofVariable(Variable variable) {
+    Known found = known.putIfAbsent(variable, Known.NOTHING);
+    if (found == null) {
+      found = sources.getOrDefault(variable, () -> Known.NOTHING).get();
+      found = optional.contains(variable) ? found.orNull() : found;
+      known.put(variable, found);
+    }
+    return found;
+  }
+
+  private void note(Block block) {
+    for (Clause clause : block.clauses()) {
+      note(clause);
+      Trees.expressions(clause).forEach(this::noteLoops);
+      Trees.blocks(clause).forEach(this::note);
+    }
+  }
+
+  private void note(Clause clause) {
+    switch (clause) {
+      case Clause.Match match -> {
+        match.nodes().stream().filter(node -> !node.bound()).forEach(this::note);
+        match.hops().forEach(this::note);
+      }
+      case Clause.Let let ->
+          let.bindings().forEach(each -> note(each.variable(), () -> of(each.value())));
+      case Clause.Unwind unwind -> note(unwind.element(), () -> of(unwind.list()).element());
+      case Clause.Aggregate total ->
+          total.aggregations().forEach(each -> note(each.result(), () -> ofAggregation(each)));
+      case Clause.Apply apply -> optional.addAll(apply.optional() ? Trees.binds(apply) : List.of());
+      case Clause.Union(_, var branches, var columns) ->
+          IntStream.range(0, columns.size())
+              .forEach(i ->
+                  branches.forEach(each -> note(columns.get(i), () -> of(each.columns().get(i)))));
+      case Clause.Filter _, Clause.Slice _ -> {}
+    }
+  }
+
+  private void note(PatternVertex node) {
+    nodes.put(node.variable(), node);
+    note(node.variable(), () -> Known.present(Types.VERTEX));
+  }
+
+  private void note(Hop hop) {
+    Known edge = Known.present(Types.EDGE);
+    if (!hop.bound()) {
+      note(hop.edge(), () -> hop.length() == null ? edge : edge.collected());
+    }
+    if (hop.search() != null) {
+      hop.search().roles().keySet().forEach(role -> note(role, () -> Known.orNull(Types.ENTITY)));
+    }
+  }
+
+  private void noteLoops(Expr expr) {
+    if (expr instanceof Expr.Comprehension loop) {
+      note(loop.element(), () -> of(loop.list()).element());
+    } else if (expr instanceof Expr.Quantified loop) {
+      note(loop.element(), () -> of(loop.list()).element());
+    }
+    expr.children().forEach(this::noteLoops);
+  }
+
+  /** The checker repeats some expressions, so a variable may be bound more than once. */
+  private void note(Variable variable, Supplier<Known> source) {
+    sources.merge(variable, source, (one, other) -> () -> one.get().or(other.get()));
+  }
+
+  private Known ofAggregation(Aggregation aggregation) {
+    Variable argument = aggregation.argument();
+    if (argument == null || aggregation.kind() == Aggregation.Kind.COUNT) {
+      return Known.present(Types.INTEGER);
+    }
+    return switch (aggregation.kind()) {
+      case MIN, MAX, FIRST -> of(argument).orNull();
+      case COLLECT -> of(argument).collected();
+      default -> Known.NOTHING;
+    };
+  }
+}

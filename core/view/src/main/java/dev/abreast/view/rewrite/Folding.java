@@ -1,0 +1,181 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Takes out the choices that the arguments have made already.
+ *
+ * <pre>{@code
+ * $x IS NULL OR f.x = $x                        true, or f.x = $x
+ * f.x = coalesce($x, f.x)                       f.x = f.x, or f.x = $x
+ * ORDER BY CASE $by WHEN 'age' THEN f.age END   ORDER BY f.age, or no key
+ * }</pre>
+ */
+final class Folding {
+  private static final Expr TRUE = new Expr.Literal(true);
+
+  private final Context context;
+  private final Facts facts;
+
+  private Folding(Context context) {
+    this.context = context;
+    this.facts = context.facts();
+  }
+
+  static Block apply(Block block, Context context) {
+    var folding = new Folding(context);
+    Map<Expr, Expr> constants = new HashMap<>();
+    List<Clause> clauses = new ArrayList<>();
+    for (Clause written : block.clauses()) {
+      Clause clause =
+          folding.clause(
+              constants.isEmpty()
+                  ? written
+                  : Trees.mapAllParts(
+                      written,
+                      part ->
+                          part instanceof Variable ? constants.getOrDefault(part, part) : part));
+      if (clause instanceof Clause.Let let) {
+        let.bindings().stream()
+            .filter(each -> isConstant(each.value()))
+            .forEach(each -> constants.put(each.variable(), each.value()));
+      }
+      if (clause instanceof Clause.Slice(int stage, var order, var skip, var limit)) {
+        clauses.add(new Clause.Slice(stage, folding.order(order, constants.keySet()), skip, limit));
+      } else if (!(clause instanceof Clause.Filter filter && filter.conditions().isEmpty())) {
+        clauses.add(clause);
+      }
+    }
+    List<SortKey> order = folding.order(block.order(), constants.keySet());
+    return order.equals(block.order())
+        ? Trees.with(block, clauses)
+        : Trees.block(clauses, block.columns(), order);
+  }
+
+  private static boolean isConstant(Expr value) {
+    return value instanceof Expr.Literal || value instanceof Expr.Parameter;
+  }
+
+  /** A ranking is taken from an index only by its first key, so that must be one which varies. */
+  private List<SortKey> order(List<SortKey> order, Set<Expr> constants) {
+    List<SortKey> rest =
+        order.stream().dropWhile(key -> constants.contains(key.variable())).toList();
+    return rest.isEmpty() || context.isTuning() ? order : rest;
+  }
+
+  private Clause clause(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match ->
+          Trees.withConditions(
+              match, conditions(match.conditions(), match.trusted(), match.permissions()));
+      case Clause.Filter(int stage, var conditions, var trusted, var permissions) ->
+          new Clause.Filter(
+              stage, conditions(conditions, trusted, permissions), trusted, permissions);
+      default -> Trees.mapExpressions(clause, expr -> fold(expr, false));
+    };
+  }
+
+  /**
+   * Beside a permission, a plain filter may only go away. In a simpler form it might be looked up
+   * in an index, whose work would show how many hidden rows pass it.
+   */
+  private List<Expr> conditions(List<Expr> conditions, List<Expr> trusted, List<Expr> permissions) {
+    if (trusted.isEmpty()) {
+      return conditions.stream()
+          .map(each -> test(each, true))
+          .filter(c -> !c.equals(TRUE))
+          .toList();
+    }
+    return conditions.stream()
+        .filter(each ->
+            permissions.contains(each)
+                || Parts.freeVariables(each).size() > 1
+                || Parts.of(each).anyMatch(trusted::contains)
+                || !test(each, true).equals(TRUE))
+        .toList();
+  }
+
+  /** The same as {@link #fold}, for an expression that has to be a boolean or null. */
+  private Expr test(Expr test, boolean onlyTrueCounts) {
+    Expr folded = fold(test, onlyTrueCounts);
+    Answer answer = folded instanceof Expr.Literal ? Answer.UNKNOWN : context.ask(folded);
+    return answer.truth() != null || answer.isNull() ? new Expr.Literal(answer.truth()) : folded;
+  }
+
+  /** Where {@code onlyTrueCounts}, the value is taken as a condition, and false is as null. */
+  private Expr fold(Expr expr, boolean onlyTrueCounts) {
+    return switch (expr) {
+      case Expr.Tentative _ -> expr;
+      case Expr.Or(var operands) -> junction(operands, true, onlyTrueCounts);
+      // An AND with a null operand fails where another one does, and with a false one it doesn't.
+      case Expr.And(var operands) ->
+          junction(operands, false, onlyTrueCounts && !facts.canFail(expr));
+      case Expr.Coalesce(var operands) -> coalesce(Trees.map(operands, each -> fold(each, false)));
+      case Expr.Case choice -> choice(choice, onlyTrueCounts);
+      default -> expr.mapOperands(operand -> fold(operand, false));
+    };
+  }
+
+  private Expr junction(List<Expr> operands, boolean decisive, boolean onlyTrueCounts) {
+    List<Expr> kept = new ArrayList<>();
+    for (Expr operand : operands) {
+      Expr folded = test(operand, onlyTrueCounts);
+      Object value = folded instanceof Expr.Literal literal ? literal.value() : folded;
+      if ((value == null && onlyTrueCounts ? (Object) false : value) instanceof Boolean truth) {
+        if (truth == decisive) {
+          return new Expr.Literal(decisive);
+        }
+      } else {
+        kept.add(folded);
+      }
+    }
+    if (kept.isEmpty()) {
+      return new Expr.Literal(!decisive);
+    }
+    if (kept.size() == 1 && (onlyTrueCounts || facts.is(kept.getFirst(), Types.BOOLEAN))) {
+      return kept.getFirst();
+    }
+    return decisive ? new Expr.Or(List.copyOf(kept)) : new Expr.And(List.copyOf(kept));
+  }
+
+  private Expr coalesce(List<Expr> operands) {
+    Expr first = operands.getFirst();
+    Answer isNull = operands.size() == 1 ? Answer.UNKNOWN : context.ask(Trees.isNull(first));
+    if (operands.size() == 1 || isNull.rejects()) {
+      return first;
+    }
+    return isNull.isTrue()
+        ? coalesce(operands.subList(1, operands.size()))
+        : new Expr.Coalesce(List.copyOf(operands));
+  }
+
+  private Expr choice(Expr.Case choice, boolean onlyTrueCounts) {
+    Expr subject = choice.subject() == null ? null : fold(choice.subject(), false);
+    List<Expr.When> kept = new ArrayList<>();
+    Expr otherwise = choice.otherwise();
+    for (Expr.When branch : choice.branches()) {
+      Expr test = subject == null ? test(branch.test(), true) : fold(branch.test(), false);
+      Answer isTaken = context.ask(subject == null ? test : Trees.equal(subject, test));
+      if (isTaken.isTrue()) {
+        otherwise = branch.result();
+        break;
+      }
+      if (!isTaken.rejects()) {
+        kept.add(new Expr.When(test, fold(branch.result(), onlyTrueCounts)));
+      }
+    }
+    otherwise = fold(otherwise, onlyTrueCounts);
+    return kept.isEmpty() ? otherwise : new Expr.Case(subject, List.copyOf(kept), otherwise);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A query's tree after rewriting.
+ *
+ * @param answers what the arguments must be like for it to be right, in the order of asking
+ * @param rules those that have changed it
+ */
+public record Rewritten(Block tree, Map<Expr, Answer> answers, List<Rule> rules) {
+  public Rewritten with(Block newTree) {
+    return new Rewritten(newTree, answers, rules);
+  }
+
+  /** A piece of this query as one of its own, which shares the arguments at these indexes. */
+  public Rewritten piece(Block piece, List<Integer> parameters) {
+    Set<Expr> shared = parameters.stream().map(Expr.Parameter::new).collect(Collectors.toSet());
+    Map<Expr, Answer> kept = new LinkedHashMap<>(answers);
+    kept.keySet().removeIf(question -> !shared.containsAll(Parts.inputs(question)));
+    return new Rewritten(piece, kept, List.of());
+  }
+}

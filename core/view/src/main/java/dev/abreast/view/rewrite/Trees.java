@@ -1,0 +1,367 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.UnaryOperator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Takes a query's tree apart, and puts it together again. */
+final class Trees {
+  private Trees() {}
+
+  /** A block that imports what it reads and does not bind. */
+  static Block block(List<Clause> clauses, Collection<Variable> columns, List<SortKey> order) {
+    Set<Variable> free = reads(clauses);
+    free.addAll(columns);
+    free.addAll(variablesOf(order));
+    free.removeAll(binds(clauses));
+    return new Block(sorted(free), List.copyOf(clauses), List.copyOf(columns), List.copyOf(order));
+  }
+
+  static Block block(List<Clause> clauses, Collection<Variable> columns) {
+    return block(clauses, columns, List.of());
+  }
+
+  /** A block with other clauses. */
+  static Block with(Block block, List<Clause> clauses) {
+    return clauses.equals(block.clauses()) ? block : block(clauses, block.columns(), block.order());
+  }
+
+  /** A block with other clauses in place of those from one index up to another. */
+  static Block replace(Block block, int from, int to, List<? extends Clause> replacement) {
+    List<Clause> clauses = new ArrayList<>(block.clauses().subList(0, from));
+    clauses.addAll(replacement);
+    clauses.addAll(after(block, to - 1));
+    return with(block, clauses);
+  }
+
+  /** The clauses after the one at an index. */
+  static List<Clause> after(Block block, int index) {
+    return block.clauses().subList(index + 1, block.clauses().size());
+  }
+
+  /** The variables that the clauses after an index read, and those that the block yields. */
+  static Set<Variable> readAfter(Block block, int index) {
+    Set<Variable> read = reads(after(block, index));
+    read.addAll(block.columns());
+    read.addAll(variablesOf(block.order()));
+    return read;
+  }
+
+  /** The variables that a clause adds to its rows. */
+  static List<Variable> binds(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match ->
+          Stream.concat(
+                  match.nodes().stream().filter(node -> !node.bound()).map(PatternVertex::variable),
+                  match.hops().stream().filter(hop -> !hop.bound()).map(Hop::edge))
+              .toList();
+      case Clause.Filter _, Clause.Slice _ -> List.of();
+      case Clause.Let let -> let.bindings().stream().map(Clause.Binding::variable).toList();
+      case Clause.Unwind(_, _, var element, var position) ->
+          position == null ? List.of(element) : List.of(element, position);
+      case Clause.Aggregate total ->
+          total.aggregations().stream().map(Aggregation::result).toList();
+      case Clause.Apply apply -> apply.body().columns();
+      case Clause.Union union -> union.columns();
+    };
+  }
+
+  static Set<Variable> binds(List<Clause> clauses) {
+    Set<Variable> all = new LinkedHashSet<>();
+    clauses.forEach(clause -> all.addAll(binds(clause)));
+    return all;
+  }
+
+  /** The variables of its incoming rows that a clause reads. */
+  static Set<Variable> reads(Clause clause) {
+    Set<Variable> read = new HashSet<>();
+    expressions(clause).forEach(expr -> read.addAll(Parts.freeVariables(expr)));
+    switch (clause) {
+      case Clause.Match match -> {
+        match.nodes().forEach(node -> read.add(node.variable()));
+        for (Hop hop : match.hops()) {
+          read.add(hop.edge());
+          read.removeAll(hop.search() == null ? Set.of() : hop.search().roles().keySet());
+        }
+        binds(match).forEach(read::remove);
+      }
+      case Clause.Aggregate total -> {
+        read.addAll(total.keys());
+        read.addAll(aggregated(total));
+      }
+      case Clause.Slice slice -> read.addAll(variablesOf(slice.order()));
+      case Clause.Apply apply -> read.addAll(apply.body().imports());
+      case Clause.Union union -> union.branches().forEach(each -> read.addAll(each.imports()));
+      case Clause.Filter _, Clause.Let _, Clause.Unwind _ -> {}
+    }
+    return read;
+  }
+
+  static Set<Variable> reads(List<Clause> clauses) {
+    Set<Variable> all = new HashSet<>();
+    clauses.forEach(clause -> all.addAll(reads(clause)));
+    return all;
+  }
+
+  /** What an aggregation reads besides its keys. */
+  static Set<Variable> aggregated(Clause.Aggregate total) {
+    Set<Variable> read = new LinkedHashSet<>();
+    total.aggregations().stream()
+        .flatMap(each -> Stream.ofNullable(each.argument()))
+        .forEach(read::add);
+    read.addAll(variablesOf(total.collectOrder()));
+    read.addAll(variablesOf(total.firstOrder()));
+    return read;
+  }
+
+  static boolean readsAny(Expr expr, Collection<Variable> variables) {
+    return !Collections.disjoint(Parts.freeVariables(expr), variables);
+  }
+
+  static List<Variable> variablesOf(List<SortKey> order) {
+    return order.stream().map(SortKey::variable).toList();
+  }
+
+  static List<Variable> sorted(Collection<Variable> variables) {
+    return variables.stream().sorted(Comparator.comparingInt(Variable::slot)).toList();
+  }
+
+  /** The outermost expressions of a clause. */
+  static List<Expr> expressions(Clause clause) {
+    List<Expr> all = new ArrayList<>();
+    var _ =
+        mapExpressions(
+            clause,
+            expr -> {
+              all.add(expr);
+              return expr;
+            });
+    return all;
+  }
+
+  /** A clause with others in place of those. A permission stays one. */
+  static Clause mapExpressions(Clause clause, Function<Expr, Expr> change) {
+    return switch (clause) {
+      case Clause.Match match -> {
+        List<Expr> conditions = map(match.conditions(), change);
+        yield match
+            .withPermissions(counterparts(match.permissions(), match.conditions(), conditions))
+            .with(
+                match.nodes(),
+                map(match.hops(), hop -> mapSearch(hop, change)),
+                conditions,
+                match.trusted());
+      }
+      case Clause.Filter(int stage, var old, var trusted, var permissions) -> {
+        List<Expr> conditions = map(old, change);
+        yield new Clause.Filter(
+            stage, conditions, trusted, counterparts(permissions, old, conditions));
+      }
+      case Clause.Let(int stage, var bindings) ->
+          new Clause.Let(
+              stage,
+              map(bindings, old -> new Clause.Binding(old.variable(), change.apply(old.value()))));
+      case Clause.Unwind(int stage, var list, var element, var position) ->
+          new Clause.Unwind(stage, change.apply(list), element, position);
+      case Clause.Aggregate _, Clause.Slice _, Clause.Apply _, Clause.Union _ -> clause;
+    };
+  }
+
+  /** A clause with others in place of its outermost blocks. */
+  static Clause mapBlocks(Clause clause, Function<Block, Block> change) {
+    return switch (clause) {
+      case Clause.Apply(int stage, var body, boolean optional) ->
+          new Clause.Apply(stage, change.apply(body), optional);
+      case Clause.Union(int stage, var branches, var columns) ->
+          new Clause.Union(stage, map(branches, change), columns);
+      default -> mapExpressions(clause, expr -> mapBlocks(expr, change));
+    };
+  }
+
+  static Expr mapBlocks(Expr expr, Function<Block, Block> change) {
+    return expr instanceof Expr.Subquery subquery
+        ? subquery.with(change.apply(subquery.body()))
+        : expr.mapOperands(operand -> mapBlocks(operand, change));
+  }
+
+  static List<Block> blocks(Clause clause) {
+    List<Block> all = new ArrayList<>();
+    var _ =
+        mapBlocks(
+            clause,
+            block -> {
+              all.add(block);
+              return block;
+            });
+    return all;
+  }
+
+  /** Changes each part of an expression, operands first, but none within a subquery. */
+  static Expr mapParts(Expr expr, Function<Expr, Expr> change) {
+    return change.apply(expr.mapOperands(operand -> mapParts(operand, change)));
+  }
+
+  /** The same for a clause, and within its subqueries too, except where claims are trusted. */
+  static Clause mapAllParts(Clause clause, Function<Expr, Expr> change) {
+    if (trustsClaims(clause)) {
+      return clause;
+    }
+    Clause within =
+        mapBlocks(clause, body -> with(body, map(body.clauses(), c -> mapAllParts(c, change))));
+    return mapExpressions(within, expr -> mapParts(expr, change));
+  }
+
+  /** Whether the planner infers a permission from the conditions of this very clause. */
+  static boolean trustsClaims(Clause clause) {
+    return (clause instanceof Clause.Match match && !match.trusted().isEmpty())
+        || (clause instanceof Clause.Filter filter && !filter.trusted().isEmpty());
+  }
+
+  /** Whether it does so here, or in a subquery. */
+  static boolean isGuarded(Clause clause) {
+    return trustsClaims(clause)
+        || blocks(clause).stream().anyMatch(body -> isGuarded(body.clauses()));
+  }
+
+  static boolean isGuarded(List<Clause> clauses) {
+    return clauses.stream().anyMatch(Trees::isGuarded);
+  }
+
+  /** Whether a clause does more than take each row by itself. */
+  static boolean isBarrier(Clause clause) {
+    return clause instanceof Clause.Aggregate
+        || clause instanceof Clause.Slice
+        || clause instanceof Clause.Union;
+  }
+
+  /** The index after the last barrier before this one, or 0. */
+  static int startOfRun(List<Clause> clauses, int index) {
+    int start = index;
+    while (start > 0 && !isBarrier(clauses.get(start - 1))) {
+      start--;
+    }
+    return start;
+  }
+
+  /** The index of the first barrier after this one, or that after the last clause. */
+  static int endOfRun(List<Clause> clauses, int index) {
+    int end = index + 1;
+    while (end < clauses.size() && !isBarrier(clauses.get(end))) {
+      end++;
+    }
+    return end;
+  }
+
+  /** Whether an aggregate is the same however often a row comes. */
+  static boolean ignoresCopies(Aggregation aggregation) {
+    return switch (aggregation.kind()) {
+      case MIN, MAX, FIRST -> true;
+      default -> aggregation.distinct();
+    };
+  }
+
+  /** An aggregation with other keys and aggregates, and the orders that those still need. */
+  static Clause.Aggregate regroup(
+      Clause.Aggregate total, Collection<Variable> keys, List<Aggregation> aggregations) {
+    return new Clause.Aggregate(
+        total.stage(),
+        keys.stream().distinct().toList(),
+        List.copyOf(aggregations),
+        has(aggregations, Aggregation.Kind.COLLECT) ? total.collectOrder() : List.of(),
+        has(aggregations, Aggregation.Kind.FIRST) ? total.firstOrder() : List.of());
+  }
+
+  static boolean has(List<Aggregation> aggregations, Aggregation.Kind kind) {
+    return aggregations.stream().anyMatch(each -> each.kind() == kind);
+  }
+
+  /** Whether two hops could take the same edge. */
+  static boolean mayShareEdge(List<Hop> some, List<Hop> others) {
+    return some.stream()
+        .anyMatch(one ->
+            others.stream()
+                .anyMatch(other ->
+                    one.types().isEmpty()
+                        || other.types().isEmpty()
+                        || !Collections.disjoint(one.types(), other.types())));
+  }
+
+  static boolean searches(Clause.Match match) {
+    return match.hops().stream().anyMatch(hop -> hop.search() != null);
+  }
+
+  static boolean hasSubquery(Expr expr) {
+    return Parts.of(expr).anyMatch(Expr.Subquery.class::isInstance);
+  }
+
+  static Clause.Match withConditions(Clause.Match match, List<Expr> conditions) {
+    return match.with(match.nodes(), match.hops(), List.copyOf(conditions), match.trusted());
+  }
+
+  static Clause.Filter filter(int stage, List<Expr> conditions) {
+    return new Clause.Filter(stage, List.copyOf(conditions), List.of(), List.of());
+  }
+
+  static Clause.Let let(int stage, Variable variable, Expr value) {
+    return new Clause.Let(stage, List.of(new Clause.Binding(variable, value)));
+  }
+
+  static Expr not(Expr test) {
+    return new Expr.Unary(UnaryOperator.NOT, test);
+  }
+
+  static Expr isNull(Expr value) {
+    return new Expr.Unary(UnaryOperator.IS_NULL, value);
+  }
+
+  static Expr isNotNull(Expr value) {
+    return new Expr.Unary(UnaryOperator.IS_NOT_NULL, value);
+  }
+
+  static Expr equal(Expr left, Expr right) {
+    return new Expr.Binary(BinaryOperator.EQUAL, left, right);
+  }
+
+  static <T> List<T> map(List<T> all, Function<T, T> change) {
+    return all.stream().map(change).toList();
+  }
+
+  static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+
+  static <T> List<T> without(Collection<T> all, Collection<? extends T> some) {
+    return all.stream().filter(each -> !some.contains(each)).toList();
+  }
+
+  private static Hop mapSearch(Hop hop, Function<Expr, Expr> change) {
+    return hop.search() instanceof Search(var goal, var count, var roles, var tests, var cost)
+        ? hop.with(
+            new Search(
+                goal, count, roles, map(tests, change), cost == null ? null : change.apply(cost)))
+        : hop;
+  }
+
+  private static List<Expr> counterparts(List<Expr> some, List<Expr> before, List<Expr> after) {
+    return map(some, each -> after.get(before.indexOf(each)));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.abreast.view;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Draws texts from a file of sections. Each line under {@code [name]} is one form of that name. In
+ * a form, {@code @name(x)} stands for any form of a section with x in place of each {@code #}, and
+ * <code>{{a;b}}</code> for a or b. An indented line goes on with the one before it.
+ */
+final class Grammar {
+  private static final Pattern CHOICE = Pattern.compile("\\{\\{((?:(?!\\{\\{).)*?)}}");
+  private static final Pattern REFERENCE = Pattern.compile("@(\\w+)\\(([\\w.]*)\\)");
+
+  final Map<String, List<String>> sections = new LinkedHashMap<>();
+
+  Grammar(String resource) {
+    List<String> forms = new ArrayList<>();
+    for (String line : read(resource).replaceAll("\n +", " ").lines().toList()) {
+      if (line.matches("\\[\\w+]")) {
+        forms = new ArrayList<>();
+        sections.put(line.substring(1, line.length() - 1), forms);
+      } else if (!line.isBlank() && !line.startsWith("//")) {
+        forms.add(line);
+      }
+    }
+  }
+
+  String draw(String section, Random random) {
+    return expand(pick(requireNonNull(sections.get(section), section), random), random);
+  }
+
+  String expand(String form, Random random) {
+    String text = form;
+    for (Matcher found = CHOICE.matcher(text); found.find(); found = CHOICE.matcher(text)) {
+      String choice = pick(List.of(found.group(1).split(";", -1)), random);
+      text = text.substring(0, found.start()) + choice + text.substring(found.end());
+    }
+    return REFERENCE
+        .matcher(text)
+        .replaceAll(found -> {
+          String inner = pick(requireNonNull(sections.get(found.group(1)), found.group()), random);
+          return Matcher.quoteReplacement(expand(inner.replace("#", found.group(2)), random));
+        });
+  }
+
+  static <T> T pick(List<T> options, Random random) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  private static String read(String resource) {
+    try (var in = requireNonNull(Grammar.class.getResourceAsStream(resource), resource)) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
