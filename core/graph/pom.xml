@@ -46,6 +46,7 @@
               <includes>
                 <include>ModelTest</include>
                 <include>QueriesTest</include>
+                <include>RacingLeadersTest</include>
                 <include>IncrementTest</include>
                 <include>RaceTest</include>
                 <include>RefusalTraceTest</include>

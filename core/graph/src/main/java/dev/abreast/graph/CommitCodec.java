@@ -185,6 +185,35 @@ public final class CommitCodec {
     request = sent;
   }
 
+  /** Lists a name that the commit doesn't have yet, before any change is added. */
+  public void listName(String name) {
+    addName(name, name.getBytes(UTF_8));
+    // It may stand for a label, and then no later change may use it as a property.
+    level = FeatureLevel.TWO;
+  }
+
+  /** The same for a vertex, whose id is given as it is encoded. */
+  public void listVertex(int labelPlace, byte[] id, int from, int to) {
+    vertices.bytes.writeVarint(labelPlace).write(id, from, to);
+    vertices.place();
+  }
+
+  /** About how many bytes the body takes so far. */
+  public int bodyBytes() {
+    return names.length + vertices.bytes.length + steps.length;
+  }
+
+  /** Writes the size and the body of the plain changes that were added, in place of finishing. */
+  public void writeBody(Bytes out) {
+    out.writeVarint(startContent().length + (long) steps.length).write(content).write(steps);
+  }
+
+  /** Writes all of the body but the changes themselves. */
+  private Bytes startContent() {
+    content.clear().writeVarint(namePlaces.size()).write(names);
+    return content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
+  }
+
   /** Encodes a commit, whose changes follow those that were added. */
   public byte[] finish(Commit commit) {
     commit.changes().forEach(this::add);
@@ -198,9 +227,7 @@ public final class CommitCodec {
       writeStage(commit.stage());
     }
 
-    content.clear().writeVarint(namePlaces.size()).write(names);
-    content.writeVarint(vertices.count()).write(vertices.bytes).writeVarint(changes);
-    int bodyLength = content.length + changesLength;
+    int bodyLength = startContent().length + changesLength;
     content.write(steps);
     steps.release();
 

@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.graph.apply.Decision;
 import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.RetryKey;
@@ -24,13 +25,20 @@ import org.jspecify.annotations.Nullable;
  * <p>Names and vertices are listed once, and referred to by their place, so the writer can look up
  * a batch's vertices ahead of time. A {@link Block} holds the bodies as they are.
  *
- * <p>The first {@link FeatureLevel} never reads the trailer.
+ * <p>The first {@link FeatureLevel} never reads the trailer. From level 7, the log holds no query.
+ * A decided commit has its {@link Decision} before {@code size}, the plain changes that it came to
+ * in its body, a lone flag for each guard by query, and no statements or verdicts.
  */
 public final class CommitFormat {
   public static final int VERSION = 1;
 
   /** The version of a commit that has a stage. */
   public static final int STAGED_VERSION = 2;
+
+  /** The versions of those two with a {@link Decision}, from feature level 7. */
+  public static final int DECIDED_VERSION = 3;
+
+  public static final int DECIDED_STAGED_VERSION = 4;
 
   public static final int HAS_DEADLINE = 1;
   public static final int HAS_RETRY_KEY = 2;
@@ -79,9 +87,14 @@ public final class CommitFormat {
     return (commit[Envelope.commitStart(commit) + 1] & HAS_QUERIES) != 0;
   }
 
+  /** Whether it still holds those queries. */
+  public static boolean isUndecided(byte[] commit) {
+    return hasQueries(commit) && commit[Envelope.commitStart(commit)] < DECIDED_VERSION;
+  }
+
   /** Whether an encoded commit has a guard that only a build from before release 0.3.0 can read. */
   public static boolean isUnreleased(byte[] commit) {
-    return hasQueries(commit) && QueryGuards.hasShortDigest(commit);
+    return isUndecided(commit) && QueryGuards.hasShortDigest(commit);
   }
 
   /** Whether an encoded commit has a writer and a seq, and so is safe to send again. */

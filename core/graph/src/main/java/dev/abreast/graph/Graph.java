@@ -1,8 +1,11 @@
 package dev.abreast.graph;
 
+import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.CheckpointLoader;
+import dev.abreast.graph.decide.Decider;
+import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.graph.index.IndexKeyLayout;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.memory.CacheWarmer;
@@ -97,11 +100,31 @@ public final class Graph implements AutoCloseable {
   /**
    * Applies one log entry, on a voter. The result depends only on the entries so far.
    *
-   * @param commits each from {@link CommitCodec#encode}
+   * @param commits as a {@link Sequencer} gives them
    * @param beforePublishing runs once the outcomes are settled, and before anyone can see one
    */
+  public Applied apply(Stamp stamp, Turn turn, List<byte[]> commits, Runnable beforePublishing) {
+    return lock.get(() -> openWriter().apply(stamp, turn, commits, beforePublishing));
+  }
+
+  /**
+   * The same for a graph that follows no leader. It decides the commits itself, one at a time.
+   *
+   * @param commits each from {@link CommitCodec#encode}
+   */
   public Applied apply(Stamp stamp, List<byte[]> commits, Runnable beforePublishing) {
-    return lock.get(() -> openWriter().apply(stamp, commits, beforePublishing));
+    return lock.get(
+        () -> openWriter().apply(stamp, Decider.inPlace(store, writer), commits, beforePublishing));
+  }
+
+  /** Where the log has led, for its leader. It never waits. */
+  public Standing standing() {
+    return writer.standing();
+  }
+
+  /** The indexes that every voter keeps for the queries of commits. */
+  public QueryIndexes queryIndexes() {
+    return writer.indexes;
   }
 
   /** Applies a log entry that leaves the level and the limit as they are. */

@@ -2,8 +2,10 @@ package dev.abreast.graph;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.model.Limits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Name {
   /** Names made lately, so that thousands of plans read one object. A race costs only a copy. */
   private static final @Nullable Name[] RECENT = new Name[1 << 12];
+
+  private static final String NO_NAME = "?".repeat(Limits.NAME_BYTES + 1);
 
   private final String text;
   private final long hash;
@@ -34,6 +38,11 @@ public final class Name {
       RECENT[slot] = name;
     }
     return name;
+  }
+
+  /** For text from a query. If no stored name can have it, it gets one that none has. */
+  public static Name ofAny(String text) {
+    return of(text.length() > Limits.NAME_BYTES || !Values.isWellFormed(text) ? NO_NAME : text);
   }
 
   public String text() {

@@ -40,7 +40,8 @@ public final class OtherLabels {
 
   /** The first labels of the vertices that may have this one too, sorted. */
   public List<String> carriersOf(String label) {
-    return carriers.getOrDefault(label, Set.of()).stream().sorted().toList();
+    Set<String> firsts = carriers.get(label);
+    return firsts == null ? List.of() : firsts.stream().sorted().toList();
   }
 
   /** The labels that have carriers. */

@@ -41,7 +41,7 @@ record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String resul
             graph.head().digest(),
             graph.stats().sizeBytes(),
             field(graph, "writer.queries.budget", Budget.class).spent(),
-            field(graph, "writer.queries.share.debt", Long.class),
+            field(graph, "writer.queryDebt.debt", Long.class),
             field(graph, "writer.refusedWork.share.debt", Long.class),
             searchDebt == 0 ? "" : " " + searchDebt);
   }

@@ -5,7 +5,7 @@ package dev.abreast.model;
  *
  * @param id a {@code Long} or a {@code String}; 17 and "17" differ
  */
-public record VertexId(String label, Object id) implements Target {
+public record VertexId(String label, Object id) implements Target, Comparable<VertexId> {
   public VertexId {
     if (id instanceof Integer number) {
       id = number.longValue();
@@ -19,5 +19,18 @@ public record VertexId(String label, Object id) implements Target {
   @Override
   public String toString() {
     return "[\"" + label + "\"," + (id instanceof String ? "\"" + id + "\"" : id) + "]";
+  }
+
+  /** An order that means nothing. With it, ids that share a hash make a tree in a map. */
+  @Override
+  public int compareTo(VertexId other) {
+    int order = label.compareTo(other.label);
+    if (order != 0) {
+      return order;
+    }
+    if (id instanceof Long number) {
+      return other.id instanceof Long second ? number.compareTo(second) : -1;
+    }
+    return other.id instanceof String second ? ((String) id).compareTo(second) : 1;
   }
 }

@@ -22,6 +22,7 @@ public final class Budget {
   private long limitTicks;
   private long ticks;
   private long bytesLeft;
+  private boolean lacksMemory;
 
   /** The budget has run out. This is routine, so it carries no stack trace. */
   public static final class Exhausted extends RuntimeException {
@@ -59,6 +60,15 @@ public final class Budget {
     return limitTicks - ticks;
   }
 
+  public boolean isExhausted() {
+    return ticks > limitTicks;
+  }
+
+  /** Whether it is exhausted for want of memory. */
+  public boolean lacksMemory() {
+    return lacksMemory;
+  }
+
   public long bytesLeft() {
     return bytesLeft;
   }
@@ -73,8 +83,9 @@ public final class Budget {
    * Running out of memory uses up the steps too. So it makes no difference which a voter meets
    * first, as it goes through a listing in its own order.
    */
-  void requireRoom(long bytes) {
+  public void requireRoom(long bytes) {
     if (bytes > bytesLeft) {
+      lacksMemory = true;
       tick(ticksLeft() + 1);
     }
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of one run, and charges for each. */
@@ -33,13 +34,13 @@ final class Expressions {
   private final Run run;
   private final Budget budget;
   private final List<@Nullable Object> arguments;
-  private final long clockMillis;
+  private final LongSupplier clockMillis;
   private final Set<String> regexesPaidFor = new HashSet<>();
 
   /** From the second edition. The node's own cache may drop one that has been paid for. */
   private final Map<String, Regex> regexes = new HashMap<>();
 
-  Expressions(Run run, List<@Nullable Object> arguments, long clockMillis) {
+  Expressions(Run run, List<@Nullable Object> arguments, LongSupplier clockMillis) {
     this.run = run;
     this.budget = run.budget;
     this.arguments = arguments;
@@ -56,7 +57,7 @@ final class Expressions {
       case Expr.Binary(var operator, var left, var right) ->
           apply(operator, weighed(left, row), eval(right, row));
       case Expr.Literal literal -> literal.value();
-      case Expr.Timestamp _ -> clockMillis;
+      case Expr.Timestamp _ -> clockMillis.getAsLong();
       case Expr.HasLabel(var subject, var label) ->
           Entities.hasLabel(eval(subject, row), label, run.reader);
       case Expr.Unary(var operator, var operand) -> operator.apply(eval(operand, row));

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ final class Run {
       Map<String, @Nullable Object> parameters,
       Reader reader,
       Budget budget,
-      long clockMillis) {
+      LongSupplier clockMillis) {
     this.program = program;
     this.reader = reader;
     this.budget = budget;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +43,22 @@ public final class Transaction {
   private final Edition edition;
   private final Budget budget;
   private final Reader reader;
-  private final long revision;
-  private final long clockMillis;
+  private final LongSupplier newStem;
+  private final LongSupplier clockMillis;
+  private long stem;
   private long namesMade;
 
-  /** {@code revision} is the one that the commit would make. */
-  public Transaction(Data data, Budget budget, long revision, long clockMillis, Edition edition) {
+  /**
+   * @param newStem gives a number that no other commit has, for the ids that this one makes up
+   * @param clockMillis gives the commit's time, and is asked only if a query reads it
+   */
+  public Transaction(
+      Data data, Budget budget, LongSupplier newStem, LongSupplier clockMillis, Edition edition) {
     this.data = data;
     this.edition = edition;
     this.budget = budget;
     this.reader = new Reader(data, budget, edition);
-    this.revision = revision;
+    this.newStem = newStem;
     this.clockMillis = clockMillis;
   }
 
@@ -140,7 +146,8 @@ public final class Transaction {
 
   /** For a vertex that is given no id, or an edge that needs a key. */
   String newName() {
-    return "#" + revision + "." + namesMade++;
+    stem = namesMade == 0 ? newStem.getAsLong() : stem;
+    return "#" + stem + "." + namesMade++;
   }
 
   private int applyAndMeasure(Change change) {

@@ -59,7 +59,7 @@ final class Applier implements SimRaft.Machine, ReplicaStore {
 
   private void applyEntry(SimRaft.Entry entry) {
     entries++;
-    Applied applied = graph.apply(entry.timeMillis(), entry.commits());
+    Applied applied = entry.applyTo(graph);
     cluster.verdict.check(
         Promise.COMMITS_KEPT_ONCE,
         applied.outcomes().equals(entry.applied().outcomes()),

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Turn;
 import dev.abreast.kit.check.Checker;
 import dev.abreast.kit.check.NaiveModel;
 import dev.abreast.kit.check.Replay;
@@ -14,12 +15,14 @@ import dev.abreast.kit.history.Recorder;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.feed.SimRaft;
 import dev.abreast.replication.peer.Address;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -89,15 +92,19 @@ final class Cluster implements Recorder, AutoCloseable {
 
   /** A node is about to send these bytes to the log, for a client's commit. */
   void onProposed(byte[] bytes, Commit commit) {
-    proposed.put(ByteBuffer.wrap(bytes), commit);
+    proposed.put(ByteBuffer.wrap(bytes), Statements.inPlainChanges(commit));
   }
 
   private void onEntry(SimRaft.Entry entry) {
-    for (int i = 0; i < entry.commits().size(); i++) {
-      Commit commit = proposed.get(ByteBuffer.wrap(entry.commits().get(i)));
-      checker.commits.onLogged(commit, entry.timeMillis(), entry.applied().outcomes().get(i));
+    Iterator<Outcome> outcomes = entry.applied().outcomes().iterator();
+    for (byte[] sent : entry.planned().sent()) {
+      Outcome outcome = outcomes.next();
+      if (!Turn.VOID.equals(outcome)) {
+        Commit commit = proposed.get(ByteBuffer.wrap(sent));
+        checker.commits.onLogged(commit, entry.planned().timeMillis(), outcome);
+      }
     }
-    revisionByMillis.put(entry.timeMillis(), revision());
+    revisionByMillis.put(nowMillis(), revision());
     trace("log reaches " + revision());
   }
 

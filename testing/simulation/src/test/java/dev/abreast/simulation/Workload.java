@@ -121,7 +121,7 @@ final class Workload {
 
   private void write(User user) {
     for (int i = random.nextInt(10) == 0 ? 6 : 1; writing && i > 0; i--) {
-      Commit body = nextBody();
+      Commit body = random.nextInt(3) == 0 ? Statements.addTo(nextBody(), random) : nextBody();
       long deadline =
           random.nextInt(20) == 0 ? cluster.nowMillis() + random.nextInt(500) : Commit.NO_DEADLINE;
       Commit commit = user.keyed(new Commit(body.guards(), body.changes(), null, deadline));

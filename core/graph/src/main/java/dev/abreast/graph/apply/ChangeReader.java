@@ -8,12 +8,14 @@ import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Target;
 import dev.abreast.model.Update;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the plain changes of an {@link EncodedCommit} back. */
+/** Reads the plain changes and guards of an {@link EncodedCommit} back. */
 final class ChangeReader {
   private ChangeReader() {}
 
@@ -36,6 +38,18 @@ final class ChangeReader {
       }
       default -> new Change.Unlink(edges(commit));
     };
+  }
+
+  /** The guard whose flags the commit has just read. */
+  static Guard plainGuard(int flags, EncodedCommit commit) {
+    Target target =
+        (flags & CommitFormat.OF_EDGES) != 0
+            ? edges(commit)
+            : commit.vertexId(commit.in.readVarint());
+    Map<String, @Nullable Object> with = update(commit, 0).set();
+    return (flags & CommitFormat.MUST_EXIST) != 0
+        ? new Guard.Exists(target, with)
+        : new Guard.Absent(target);
   }
 
   private static EdgePattern edges(EncodedCommit commit) {

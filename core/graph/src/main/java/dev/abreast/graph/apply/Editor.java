@@ -21,7 +21,6 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.TreeEditor;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import org.jspecify.annotations.Nullable;
@@ -233,7 +232,7 @@ final class Editor {
     }
     if (from == NONE || to == NONE) {
       int missing = from == NONE ? pattern.from : pattern.to;
-      throw new Refusal(ErrorCode.MISSING_VERTEX, commit.vertexId(missing) + " does not exist");
+      throw Refusal.ofMissing(commit.vertexId(missing));
     }
     if (type == null) {
       type = store.types.add(commit.name(pattern.type));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * A reusable reader of what {@link CommitCodec} wrote. Opening it reads the header and the lists of
  * names and vertices, and leaves {@link #in} at the changes.
  */
-final class EncodedCommit {
+public final class EncodedCommit {
   static final long USES_NO_NAME = 0;
 
   /** For a vertex that has not been looked up. */
@@ -42,8 +42,11 @@ final class EncodedCommit {
   boolean hasRetryKey;
   @Nullable Stage stage;
 
-  /** Whether it has a guard by query or a Cypher change. */
+  /** Whether it was sent with a guard by query or a Cypher change. */
   boolean hasQueries;
+
+  /** What the leader has put in their place, or null. */
+  @Nullable Decision decision;
 
   /** False for a body in a block, whose guards have been left out. */
   boolean hasGuards;
@@ -95,6 +98,8 @@ final class EncodedCommit {
 
   int[] hashes = new int[0];
 
+  private int vertexCount;
+  private int nameCount;
   private int[] labels = new int[0];
   private int[] idFrom = new int[0];
   private int[] idTo = new int[0];
@@ -102,6 +107,7 @@ final class EncodedCommit {
   private int[] nameFrom = new int[0];
   private int[] nameTo = new int[0];
   private long[] nameHashes = new long[0];
+  private @Nullable String[] nameTexts = new String[0];
 
   /** For each name: the number that it had in the dictionary where it was last found. */
   private int[] nameNumbers = new int[0];
@@ -118,7 +124,7 @@ final class EncodedCommit {
     in.wrap(commit).seek(awaitsLevel ? 0 : Envelope.commitStart(commit));
     int version = in.readByte();
     BrokenInvariant.check(
-        version == CommitFormat.VERSION || version == CommitFormat.STAGED_VERSION,
+        version >= CommitFormat.VERSION && version <= CommitFormat.DECIDED_STAGED_VERSION,
         "the log holds a commit of another version");
     int flags = in.readByte();
     deadlineMillis = (flags & CommitFormat.HAS_DEADLINE) != 0 ? in.readLong() : Commit.NO_DEADLINE;
@@ -137,15 +143,27 @@ final class EncodedCommit {
             && Envelope.levelNeeded(commit) >= FeatureLevel.THREE.number();
     request = hasRequest ? NamedRequest.read(in) : null;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
-    stage = version == CommitFormat.STAGED_VERSION ? readStage() : null;
+    boolean isStaged =
+        version == CommitFormat.STAGED_VERSION || version == CommitFormat.DECIDED_STAGED_VERSION;
+    stage = isStaged ? readStage() : null;
+    decision = version >= CommitFormat.DECIDED_VERSION ? Decision.read(in) : null;
     readBody();
     hasGuards = in.data[guardsAt] != 0;
   }
 
   private Stage readStage() {
-    int lengthAt = contentEnd - Integer.BYTES;
-    Bytes fields = new Bytes(0).wrap(in.data).seek(lengthAt - in.intAt(lengthAt));
+    Bytes fields = new Bytes(0).wrap(in.data).seek(startOfStage());
     return new Stage(fields.readString(), fields.readInt(), fields.readByte() != 0);
+  }
+
+  private int startOfStage() {
+    int lengthAt = contentEnd - Integer.BYTES;
+    return lengthAt - in.intAt(lengthAt);
+  }
+
+  /** Where the stage starts, or else the trailer. */
+  int stageAt() {
+    return stage == null ? contentEnd : startOfStage();
   }
 
   private void readTrailer(int flags) {
@@ -200,7 +218,9 @@ final class EncodedCommit {
 
   private void readNames() {
     int count = in.readVarint();
+    nameCount = count;
     if (count > nameFrom.length) {
+      nameTexts = new String[count * 2];
       nameFrom = new int[count * 2];
       nameTo = new int[count * 2];
       nameHashes = new long[count * 2];
@@ -212,12 +232,13 @@ final class EncodedCommit {
       nameFrom[i] = in.skipSized();
       nameTo[i] = in.at;
       nameKinds[i] = 0;
+      nameTexts[i] = null;
       nameHashes[i] = Hashes.of(in.data, nameFrom[i], nameTo[i]);
     }
   }
 
   private void readVertices() {
-    int vertexCount = in.readVarint();
+    vertexCount = in.readVarint();
     if (vertexCount > handles.length) {
       handles = new int[vertexCount * 2];
       guesses = new int[vertexCount * 2];
@@ -237,7 +258,22 @@ final class EncodedCommit {
   }
 
   String name(int place) {
-    return new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
+    String text = nameTexts[place];
+    if (text == null) {
+      text = new String(in.data, nameFrom[place], nameTo[place] - nameFrom[place], UTF_8);
+      nameTexts[place] = text;
+    }
+    return text;
+  }
+
+  /** Gives an empty codec the same names and vertices, at the same places. */
+  void listInto(CommitCodec codec) {
+    for (int i = 0; i < nameCount; i++) {
+      codec.listName(name(i));
+    }
+    for (int i = 0; i < vertexCount; i++) {
+      codec.listVertex(labels[i], in.data, idFrom[i], idTo[i]);
+    }
   }
 
   Names.@Nullable Entry find(int place, Names names) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Guards {
   private final Store store;
   private final Finder finder;
-  private final Queries queries;
+
   private final RefusedWork work;
   private final StoreSnapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
@@ -34,17 +34,21 @@ final class Guards {
   /** How many more edges the commit's guards may compare with values. */
   private long comparisonsLeft;
 
-  Guards(Store store, Finder finder, Queries queries, RefusedWork work) {
+  Guards(Store store, Finder finder, RefusedWork work) {
     this.work = work;
-    this.queries = queries;
+
     this.store = store;
     this.finder = finder;
     this.data = finder.snapshot;
     list = new EdgeListEditor(store);
   }
 
-  /** The failure of the first guard that doesn't hold at {@code revision}, the newest, or null. */
-  @Nullable Failure check(EncodedCommit commit, long revision) {
+  /**
+   * The failure of the first guard that doesn't hold at {@code revision}, the newest, or null.
+   *
+   * @param queries null if the leader has found that the guards by query hold
+   */
+  @Nullable Failure check(EncodedCommit commit, long revision, @Nullable QueryRun queries) {
     Bytes in = commit.in.seek(commit.guardsAt);
     comparisonsLeft = Limits.EDGES_COMPARED_IN_COMMIT;
     finder.meter.reset();
@@ -55,7 +59,7 @@ final class Guards {
       String problem;
       try {
         if (isByQuery) {
-          problem = queries.check(flags, in);
+          problem = queries == null ? null : queries.check(flags, in);
         } else {
           problem =
               (flags & CommitFormat.OF_EDGES) != 0

@@ -22,9 +22,13 @@ final class Origins {
     }
   }
 
+  boolean isOvertaken(long origin, long number) {
+    return number <= highest.get(origin);
+  }
+
   /** Notes a commit, and returns whether it is its origin's newest so far. */
   boolean admit(long origin, long number) {
-    if (number <= highest.get(origin)) {
+    if (isOvertaken(origin, number)) {
       return false;
     }
     highest.putAndMoveToLast(origin, number);

@@ -8,7 +8,6 @@ import static dev.abreast.graph.layout.Values.TAG_MASK;
 
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Keys;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.Values;
@@ -329,24 +328,18 @@ final class PropertyEditor {
   private void add(int number, int from, int addendTag) {
     boolean isAbsent = from == result.length;
     int tag = isAbsent ? INTEGER : result.seek(from).readVarint() & TAG_MASK;
+    String name = store.propertyNames.get(number).name.text();
     if (tag != INTEGER && tag != DOUBLE) {
-      throw badValue(number, "is not a number, so nothing can be added to it");
+      throw Sums.notANumber(name);
     }
     if (tag == INTEGER && addendTag == INTEGER) {
       long value = isAbsent ? 0 : Values.readInteger(result);
-      long addend = Values.readInteger(source);
-      long sum = value + addend;
-      if (((value ^ sum) & (addend ^ sum)) < 0) {
-        throw badValue(number, "would overflow: " + value + " + " + addend);
-      }
+      long sum = Sums.ofIntegers(value, Values.readInteger(source), name);
       Values.writeInteger(sum, restart(number, from, INTEGER));
     } else {
       double value = isAbsent ? 0 : readNumber(tag, result);
-      double addend = readNumber(addendTag, source);
-      if (Double.isInfinite(value + addend) && Double.isFinite(value) && Double.isFinite(addend)) {
-        throw badValue(number, "would overflow: " + value + " + " + addend);
-      }
-      Values.writeDouble(value + addend, restart(number, from, DOUBLE));
+      double sum = Sums.ofDoubles(value, readNumber(addendTag, source), name);
+      Values.writeDouble(sum, restart(number, from, DOUBLE));
     }
   }
 
@@ -357,10 +350,5 @@ final class PropertyEditor {
   private Bytes restart(int number, int from, int tag) {
     result.length = from;
     return result.writeVarint((long) number << TAG_BITS | tag);
-  }
-
-  private Refusal badValue(int number, String problem) {
-    Name name = store.propertyNames.get(number).name;
-    return new Refusal(ErrorCode.BAD_VALUE, "the property \"" + name + "\" " + problem);
   }
 }

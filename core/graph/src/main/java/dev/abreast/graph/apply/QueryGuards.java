@@ -54,7 +54,7 @@ public final class QueryGuards {
     return false;
   }
 
-  private static void skipPlainGuard(int flags, Bytes in) {
+  static void skipPlainGuard(int flags, Bytes in) {
     if ((flags & CommitFormat.OF_EDGES) != 0) {
       new EncodedEdges().read(in);
     } else {

@@ -18,11 +18,11 @@ import java.util.Map;
 
 /**
  * The property indexes that the queries of commits may use. An index belongs to one node, but this
- * list is replicated, and it alone decides what a query costs. Each entry is paid for in slices,
- * from the {@link LogShare}, while every voter builds as much. A voter that has restarted since
- * builds them again as it loads its checkpoint.
+ * list is replicated, so a new leader has them, and it alone decides what a logged query costs.
+ * Each entry is paid for in slices, from the {@link LogShare}, while every voter builds as much. A
+ * voter that has restarted since builds them again as it loads its checkpoint.
  */
-final class QueryIndexes {
+public final class QueryIndexes {
   /** A label with no more vertices than this is scanned. */
   private static final int FEW_VERTICES = Scale.of(64, 2);
 
@@ -39,8 +39,11 @@ final class QueryIndexes {
   private final LogShare share;
   private final GraphLimit limit;
 
-  /** For each index: how many vertices have been paid for, or {@link #READY}. */
-  private final Map<Index, Long> paid = new LinkedHashMap<>();
+  /**
+   * For each index: how many vertices have been paid for, or {@link #READY}. It is copied to be
+   * changed.
+   */
+  private volatile Map<Index, Long> paid = new LinkedHashMap<>();
 
   QueryIndexes(Store store, LogShare share, GraphLimit limit) {
     this.limit = limit;
@@ -52,8 +55,18 @@ final class QueryIndexes {
     }
   }
 
-  boolean isReady(Index index) {
+  /** Any thread may ask. */
+  public boolean isReady(Index index) {
     return paid.getOrDefault(index, 0L) == READY;
+  }
+
+  /** Whether {@link #prepare} would work on it. Other threads than the writer get a guess. */
+  public boolean isWorthHaving(Index index) {
+    long vertices = verticesOf(Name.ofAny(index.label()));
+    return isReady(index)
+        || (vertices > FEW_VERTICES
+            && index.property().length() <= Limits.NAME_BYTES
+            && (paid.containsKey(index) || hasRoom(vertices)));
   }
 
   /**
@@ -61,17 +74,15 @@ final class QueryIndexes {
    *
    * @throws Refusal {@code overloaded} if that takes more than one commit's time
    */
-  void prepare(Index index, Name label, Name property, long revision) {
+  void prepare(Index index, long revision) {
+    if (!isWorthHaving(index)) {
+      return;
+    }
+    Name label = Name.ofAny(index.label());
+    Name property = Name.ofAny(index.property());
     if (!isReady(index)) {
-      long vertices = verticesOf(label);
-
-      if (vertices <= FEW_VERTICES
-          || index.property().length() > Limits.NAME_BYTES
-          || (!paid.containsKey(index) && !hasRoom(vertices))) {
-        return;
-      }
       if (!share.isUsedUp()) {
-        pay(index, vertices, store.indexes.keep(label, property), revision);
+        pay(index, verticesOf(label), store.indexes.keep(label, property), revision);
       }
       if (!isReady(index)) {
         throw new Refusal(
@@ -113,7 +124,9 @@ final class QueryIndexes {
 
   private void pay(Index index, long vertices, PropertyIndex own, long revision) {
     long total = paid.getOrDefault(index, 0L) + VERTICES_AT_ONCE;
-    paid.put(index, total >= vertices ? READY : total);
+    Map<Index, Long> more = new LinkedHashMap<>(paid);
+    more.put(index, total >= vertices ? READY : total);
+    paid = more;
     share.spend(Math.min(vertices, VERTICES_AT_ONCE) * STEPS_PER_VERTEX);
     for (int built = 0; built < VERTICES_AT_ONCE && !own.buildSlice(revision); ) {
       built += PropertyIndex.VERTICES_IN_SLICE;

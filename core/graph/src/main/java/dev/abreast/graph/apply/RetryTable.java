@@ -265,8 +265,9 @@ public final class RetryTable {
         outcomes.append(done.timeMillis());
       }
       case Committed(long revision, long timeMillis, List<Rows> results) -> {
-        // Every release stores the JSON of the decoded rows, whose length counts towards the caps.
-        byte[] json = OutcomeCodec.encodeResults(List.copyOf(results));
+        // Before level 7 it is the JSON of the decoded rows, whose length counts towards the caps.
+        byte[] json =
+            OutcomeCodec.encodeResults(commit.decision != null ? results : List.copyOf(results));
         Bytes returned = new Bytes().writeLong(timeMillis).writeSized(json);
         outcomes.append((revision << LENGTH_BITS) | returned.length);
         outcomes.append(RETURNED_ROWS);

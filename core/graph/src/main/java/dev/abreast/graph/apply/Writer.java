@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
@@ -7,6 +9,8 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Standing;
+import dev.abreast.graph.Turn;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.store.Registers.Register;
@@ -23,6 +27,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,10 @@ public final class Writer {
   public final RetryTable retries;
   public final GraphLimit limit;
   public final DefinitionHistory definitions;
+  public final QueryIndexes indexes;
+
+  /** For the queries that run inside the log. */
+  public final QueryShare queryShare;
 
   private final Store store;
   private final Origins origins;
@@ -45,7 +54,9 @@ public final class Writer {
   private final RefusedWork refusedWork;
   private final Guards guards;
   private final Editor editor;
-  private final Queries queries;
+  private final LogShare queryDebt;
+  private final LoggedQueries queries;
+  private final Turns turns;
   private final Prefetcher prefetcher;
   private final EncodedCommit[] window = new EncodedCommit[WINDOW];
   private final EncodedCommit emptyCommit = new EncodedCommit();
@@ -60,6 +71,7 @@ public final class Writer {
   private long revision;
   private boolean isInBlock;
   private long digest;
+  private volatile @Nullable Standing standing;
 
   /** How many revisions the cluster made of its own accord. Any thread may read it. */
   public final AtomicLong ownEmptyCommits = new AtomicLong();
@@ -78,11 +90,32 @@ public final class Writer {
     prefetcher = new Prefetcher(store);
     refusedWork = new RefusedWork(store, retries.subjects);
     editor = new Editor(store, finder, prefetcher, refusedWork);
-    queries = new Queries(store, finder, editor, limit, retries.subjects.queryDebts);
-    guards = new Guards(store, finder, queries, refusedWork);
+    queryDebt = new LogShare(store.registers.get(Register.QUERY_DEBT), QueryShare.MOST_DEBT);
+    queryShare = new QueryShare(queryDebt, retries.subjects.queryDebts);
+    indexes = new QueryIndexes(store, queryDebt, limit);
+    queries = new LoggedQueries(store, finder, editor, limit, queryShare, indexes);
+    guards = new Guards(store, finder, refusedWork);
+    turns = new Turns(store.registers);
     stages = new Stages(store.registers, limit);
     emptyCommit.open(CommitCodec.encode(Commit.of()), store.level);
     Arrays.setAll(window, _ -> new EncodedCommit());
+    noteStanding();
+  }
+
+  /** Any thread may ask. */
+  public Standing standing() {
+    return requireNonNull(standing);
+  }
+
+  private void noteStanding() {
+    standing =
+        new Standing(
+            store.history.pinNewest(),
+            store.level,
+            turns.position(),
+            turns.trail(),
+            clockMillis,
+            limit.heapBytes());
   }
 
   public long clockMillis() {
@@ -96,28 +129,57 @@ public final class Writer {
         // Refused commits of earlier levels may have left these wrong.
         store.otherLabels.noteOnly(store.propertyNames.hidden());
       }
+      noteStanding();
     }
   }
 
   /** Builds the indexes that the log's queries count on. */
   public void buildQueryIndexes() {
-    queries.buildIndexes(revision);
+    indexes.buildAll(revision);
   }
 
   /** Brings the registers up to date, for a checkpoint. */
   public void saveRegisters(boolean isForVoter) {
     if (store.level.atLeast(FeatureLevel.TWO)) {
       store.registers.set(Register.ORIGINS, origins.encode());
-      queries.saveRegisters();
+      store.registers.set(Register.QUERY_DEBT, queryDebt.encode());
       refusedWork.saveRegister();
       stages.save(isForVoter);
     }
     if (store.level.atLeast(FeatureLevel.FOUR)) {
       retries.subjects.save(isForVoter, store.level);
     }
+    if (store.level.atLeast(FeatureLevel.SEVEN)) {
+      turns.saveRegister();
+    }
   }
 
-  public Applied apply(Stamp stamp, List<byte[]> commits, Runnable beforePublishing) {
+  /** Applies an entry of a voter's log. */
+  public Applied apply(Stamp stamp, Turn turn, List<byte[]> commits, Runnable beforePublishing) {
+    raiseLevel(stamp.level());
+    if (!store.level.atLeast(FeatureLevel.SEVEN)) {
+      return applyEntry(stamp, commits, this::answer, beforePublishing);
+    }
+    turns.beginEntry(turn);
+    return applyEntry(stamp, commits, this::answerInTurn, beforePublishing);
+  }
+
+  /** Gives a commit its {@link Decision}, on the writer's newest data. */
+  public interface InPlace {
+    byte[] decide(byte[] commit, long revision, long clockMillis);
+  }
+
+  /** Applies commits that no log holds, and so has each decided when its turn comes. */
+  public Applied apply(
+      Stamp stamp, InPlace decider, List<byte[]> commits, Runnable beforePublishing) {
+    return applyEntry(stamp, commits, commit -> answerInPlace(commit, decider), beforePublishing);
+  }
+
+  private Applied applyEntry(
+      Stamp stamp,
+      List<byte[]> commits,
+      Function<EncodedCommit, Outcome> answer,
+      Runnable beforePublishing) {
     raiseLevel(stamp.level());
     limit.set(stamp.limitBytes());
     limit.setHeap(stamp.heapBytes());
@@ -128,13 +190,13 @@ public final class Writer {
       store.nameRoom.setHeap(stamp.heapBytes());
       stages.notePause(pauseMillis);
       refusedWork.notePause(pauseMillis);
-      queries.notePause(pauseMillis);
+      queryDebt.notePause(pauseMillis);
     }
     editor.rewrites.beginEntry();
     stages.age(retries.ageMillis());
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
-    answerAll(commits, outcomes);
+    answerAll(commits, answer, outcomes);
     releaseBuffers();
     beforePublishing.run();
     if (revision == before.revision()) {
@@ -149,7 +211,8 @@ public final class Writer {
     return new Applied(outcomes, Block.seal(bytes, store.level, before, after));
   }
 
-  private void answerAll(List<byte[]> commits, List<Outcome> outcomes) {
+  private void answerAll(
+      List<byte[]> commits, Function<EncodedCommit, Outcome> answer, List<Outcome> outcomes) {
     prefetcher.fetch(commits);
     for (Iterator<byte[]> rest = commits.iterator(); rest.hasNext(); ) {
       int count = 0;
@@ -159,7 +222,7 @@ public final class Writer {
       }
       prefetcher.run();
       for (int i = 0; i < count; i++) {
-        outcomes.add(answer(window[i]));
+        outcomes.add(answer.apply(window[i]));
       }
     }
   }
@@ -251,9 +314,72 @@ public final class Writer {
     }
   }
 
+  private Outcome answerInTurn(EncodedCommit commit) {
+    long before = revision;
+    Outcome outcome = turns.isInForce() ? answer(commit) : answerOutOfTurn(commit);
+    turns.pass(outcome, revision != before);
+    return outcome;
+  }
+
+  /**
+   * Nothing is applied or remembered. But a commit that would never have applied is told so, and
+   * can't upset its leader's next plan as well.
+   */
+  private Outcome answerOutOfTurn(EncodedCommit commit) {
+    if (commit.numberAtOrigin != 0 && origins.isOvertaken(commit.origin, commit.numberAtOrigin)) {
+      return OVERTAKEN;
+    }
+    Outcome known = commit.hasRetryKey ? retries.lookUp(commit, limit) : null;
+    return known != null ? known : Turn.VOID;
+  }
+
+  private Outcome answerInPlace(EncodedCommit commit, InPlace decider) {
+    if (!commit.hasQueries || !store.level.atLeast(FeatureLevel.SEVEN)) {
+      return answer(commit);
+    }
+    byte[] sent = commit.in.data;
+    Outcome outcome;
+    do {
+      queryDebt.age(retries.ageMillis());
+      commit.open(decider.decide(sent, revision, clockMillis), store.level);
+      outcome = answer(commit);
+    } while (Turn.VOID.equals(outcome));
+    return outcome;
+  }
+
+  /** Whether a commit with queries has no decision that holds here. */
+  private boolean lacksDecision(EncodedCommit commit) {
+    Decision decision = commit.decision;
+    return decision == null
+        ? commit.hasQueries && store.level.atLeast(FeatureLevel.SEVEN)
+        : !decision.holds(turns.trail(), clockMillis) || prepareIndexes(commit, decision);
+  }
+
+  /**
+   * Works on the indexes that a commit waits for, and returns whether it can now be decided again.
+   * If not, it gets the refusal that its decision has.
+   */
+  private boolean prepareIndexes(EncodedCommit commit, Decision decision) {
+    if (decision.indexes().isEmpty()) {
+      return false;
+    }
+    queryDebt.age(retries.ageMillis());
+    try {
+      decision.indexes().forEach(index -> indexes.prepare(index, revision));
+      return true;
+    } catch (Refusal unfinished) {
+      commit.decision =
+          decision.refusing(queryShare.waiting(unfinished.at(0, revision), commit.subject));
+      return false;
+    }
+  }
+
   private Outcome answer(EncodedCommit commit) {
     if (commit.awaitsLevel) {
       return OutcomeCodec.LEVEL_TOO_LOW;
+    }
+    if (lacksDecision(commit)) {
+      return answerOutOfTurn(commit);
     }
     if (editor.rewrites.isEntryFull() && !commit.isClustersOwn()) {
       return RewriteMeter.ENTRY_IS_FULL;
@@ -298,13 +424,17 @@ public final class Writer {
     if (outdated != null) {
       return outdated;
     }
-    if (!commit.hasQueries) {
-      Failure failure = guards.check(commit, revision);
+    Decision decision = commit.decision;
+    if (commit.hasQueries && decision == null) {
+      queryDebt.age(retries.ageMillis());
+      return queries.decide(commit, revision, clockMillis, guards, this::record);
+    }
+    Failure failure = guards.check(commit, revision, null);
+    if (decision == null) {
       return failure != null ? failure : record(commit);
     }
-    queries.begin(commit, revision, clockMillis, retries.ageMillis());
-    Failure failure = guards.check(commit, revision);
-    return queries.end(failure != null ? failure : queries.resolve(commit, this::record));
+    failure = failure != null ? failure : decision.refusalAt(revision);
+    return failure != null ? failure : decision.outcomeAfter(record(commit));
   }
 
   /** Applies plain changes, and adds them to the block. */
@@ -365,5 +495,6 @@ public final class Writer {
   private void publish(Head head) {
     store.history.publish(head);
     store.releaseDeleted();
+    noteStanding();
   }
 }

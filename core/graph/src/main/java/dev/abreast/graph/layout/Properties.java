@@ -220,9 +220,8 @@ public final class Properties {
   }
 
   /**
-   * For the writer: how many elements the lists numbered from {@code first} to {@code last} have
-   * together, and one for each {@code textBytes} of a text. It decodes none, and stops once it is
-   * past {@code most}.
+   * How many elements the lists numbered from {@code first} to {@code last} have together, and one
+   * for each {@code textBytes} of a text. It decodes none, and stops once it is past {@code most}.
    */
   public long countElements(int first, int last, long most, int textBytes) {
     long count = 0;

@@ -49,7 +49,9 @@ public final class Registers {
     SUBJECTS,
 
     /** What those subjects owe for refused work, from feature level 5. It is as SUBJECTS. */
-    SUBJECT_REFUSALS
+    SUBJECT_REFUSALS,
+    /** The position and the trail, from feature level 7. It is current only in a checkpoint. */
+    TURNS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -274,6 +274,36 @@ public final class StoreSnapshot implements Snapshot {
     return seekEdge(edge, Scratch.ofThread());
   }
 
+  /** The edge with these ends, this type and this key, or -1. Its parallel edges cost nothing. */
+  public long findEdge(int from, Name type, int to, String key) {
+    Names.Entry known = find(store.types, type);
+    if (known == null || !Values.isWellFormed(key)) {
+      return -1;
+    }
+    long edge;
+    if (key.isEmpty() && Edges.canPack(from, known.number, to)) {
+      edge = Edges.pack(from, known.number, to);
+    } else {
+      Scratch scratch = Scratch.ofThread();
+      Bytes identity = Edges.startIdentity(from, known.number, to, scratch.identity);
+      scratch.cell = NONE;
+      int cell =
+          store.entities.find(identity.writeSized(key.getBytes(UTF_8)), position, scratch.vertex);
+      store.horizon.checkPosition(position);
+      store.horizon.checkRevision(revision);
+      if (cell == 0 || !scratch.vertex.isAlive()) {
+        return -1;
+      }
+      edge = Edges.ofCell(cell);
+    }
+    return hasEdge(edge) ? edge : -1;
+  }
+
+  /** How many bytes are copied to read a vertex. It has a few for each type of its edges. */
+  public int recordBytes(int vertex) {
+    return load(vertex, Scratch.ofThread()).bytes.length;
+  }
+
   @Override
   public int from(long edge) {
     return Edges.cell(edge) == 0 ? Edges.packedFrom(edge) : ends(edge).from;
@@ -484,6 +514,20 @@ public final class StoreSnapshot implements Snapshot {
       scratch.position = position;
       scratch.cell = vertex;
     }
+  }
+
+  /** Whether one of these properties, or all if the name is null, have more than {@code most}. */
+  public boolean hasMoreElements(
+      Properties stored, @Nullable String name, long most, int textBytes) {
+    if (stored.length() <= most) {
+      return false;
+    }
+    if (name == null) {
+      return stored.countElements(0, Integer.MAX_VALUE, most, textBytes) > most;
+    }
+    Names.Entry known = find(store.propertyNames, Name.ofAny(name));
+    return known != null
+        && stored.countElements(known.number, known.number, most, textBytes) > most;
   }
 
   /** They are valid until this thread next reads any graph. */

@@ -2,41 +2,57 @@ package dev.abreast.replication.voter;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * Runs the log's queries on a stack that the deepest legal one can't fill. How much a query needs
- * depends on what the JVM has compiled so far, so an overflow could not be made an outcome.
+ * Runs queries on stacks that the deepest legal one can't fill. How much a query needs depends on
+ * what the JVM has compiled so far, so inside the log an overflow could not be made an outcome.
  */
-final class DeepStack {
+final class DeepStack implements Executor {
   /** The limits on a query's text keep it to a few MiB. Only what is touched takes memory. */
   private static final long STACK_BYTES = 64 << 20;
 
-  private final ThreadPoolExecutor thread =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("log-queries-", 0).stackSize(STACK_BYTES).factory());
+  private final ThreadPoolExecutor threads;
 
-  /** Starts the thread now, since the system may allow none when a committed entry needs it. */
+  DeepStack(String name, int count) {
+    threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(name + "-", 0).stackSize(STACK_BYTES).factory());
+  }
+
+  /** Starts the threads now, since the system may allow none when a commit needs one. */
   void start() {
-    thread.prestartCoreThread();
+    threads.prestartAllCoreThreads();
   }
 
   void close() {
-    thread.shutdown();
+    threads.shutdown();
+  }
+
+  /** Once it is closed, the task is dropped. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      threads.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The voter has stopped.
+    }
   }
 
   /** Returns or throws once the work has, even if this thread is interrupted. */
   <T> T get(Supplier<T> work) {
     try {
-      return CompletableFuture.supplyAsync(work, thread).join();
+      return CompletableFuture.supplyAsync(work, threads).join();
     } catch (CompletionException wrapped) {
       if (wrapped.getCause() instanceof Error error) {
         throw error;

@@ -3,20 +3,24 @@ package dev.abreast.replication.voter;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Turn;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What one log entry holds: the leader's stamp, and encoded commits. The first byte is the feature
- * level, which is also the version of the format. The stamp's heap comes last, if it is known.
+ * What one log entry holds: the leader's stamp, from feature level 7 its turn, and encoded commits.
+ * The first byte is the feature level, which is also the version of the format. The stamp's heap
+ * comes last, if it is known.
  */
-record Entry(Stamp stamp, List<byte[]> commits) {
+record Entry(Stamp stamp, Turn turn, List<byte[]> commits) {
   static Entry decode(ByteBuffer bytes) {
     FeatureLevel level = FeatureLevel.of(bytes.get());
     long timeMillis = bytes.getLong();
     long steadyMillis = level == FeatureLevel.ONE ? timeMillis : bytes.getLong();
     long limitBytes = level == FeatureLevel.ONE ? Stamp.NO_LIMIT : bytes.getLong();
+    Turn turn =
+        level.atLeast(FeatureLevel.SEVEN) ? new Turn(bytes.getLong(), bytes.getLong()) : Turn.NONE;
     int count = bytes.getInt();
     List<byte[]> commits = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
@@ -25,7 +29,8 @@ record Entry(Stamp stamp, List<byte[]> commits) {
       commits.add(commit);
     }
     long heapBytes = bytes.hasRemaining() ? bytes.getLong() : Stamp.NO_LIMIT;
-    return new Entry(new Stamp(level, timeMillis, steadyMillis, limitBytes, heapBytes), commits);
+    return new Entry(
+        new Stamp(level, timeMillis, steadyMillis, limitBytes, heapBytes), turn, commits);
   }
 
   /**
@@ -50,10 +55,13 @@ record Entry(Stamp stamp, List<byte[]> commits) {
   }
 
   ByteBuffer encode() {
-    ByteBuffer bytes = ByteBuffer.allocate(1 + 4 * Long.BYTES + Integer.BYTES + bytesOf(commits));
+    ByteBuffer bytes = ByteBuffer.allocate(1 + 6 * Long.BYTES + Integer.BYTES + bytesOf(commits));
     bytes.put((byte) stamp.level().number()).putLong(stamp.timeMillis());
     if (stamp.level() != FeatureLevel.ONE) {
       bytes.putLong(stamp.steadyMillis()).putLong(stamp.limitBytes());
+    }
+    if (stamp.level().atLeast(FeatureLevel.SEVEN)) {
+      bytes.putLong(turn.after()).putLong(turn.first());
     }
     bytes.putInt(commits.size());
     for (byte[] commit : commits) {

@@ -32,7 +32,7 @@ final class GraphMachine implements StateMachine {
   private final GraphOptions options;
   private final Voter.Listener listener;
   private final Runnable onChange;
-  private final DeepStack deepStack = new DeepStack();
+  private final DeepStack deepStack = new DeepStack("log-queries", 1);
   private volatile StoredGraph stored;
   private @Nullable Graph published;
   private volatile long revision;
@@ -136,8 +136,9 @@ final class GraphMachine implements StateMachine {
 
   private Applied apply(Entry entry, Runnable beforeShowing, Runnable beforeAnswering) {
     FeatureLevel level = graph().level();
-    Supplier<Applied> work = () -> graph().apply(entry.stamp(), entry.commits(), beforeShowing);
-    boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::hasQueries);
+    Supplier<Applied> work =
+        () -> graph().apply(entry.stamp(), entry.turn(), entry.commits(), beforeShowing);
+    boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::isUndecided);
     Applied applied = hasQueries ? deepStack.get(work) : work.get();
     beforeAnswering.run();
     if (graph().level() != level) {

@@ -77,29 +77,14 @@ final class StampRules {
     return raft.clusterTimeMillis(graph.get().head().timeMillis());
   }
 
-  Stamp stamp() {
+  Stamp stamp(long timeMillis) {
     Graph now = graph.get();
     Decision decided = decision;
     long steadyMillis = steadyStart + NANOSECONDS.toMillis(System.nanoTime());
     return decided == null || !decided.level().atLeast(now.level())
-        ? new Stamp(now.level(), clockMillis(), steadyMillis, now.limitBytes(), now.heapBytes())
+        ? new Stamp(now.level(), timeMillis, steadyMillis, now.limitBytes(), now.heapBytes())
         : new Stamp(
-            decided.level(),
-            clockMillis(),
-            steadyMillis,
-            decided.limitBytes(),
-            decided.heapBytes());
-  }
-
-  /** For a commit whose guards were judged at the newest revision's time, a moment ago. */
-  Stamp stampAtNewestRevision() {
-    Stamp now = stamp();
-    return new Stamp(
-        now.level(),
-        graph.get().head().timeMillis(),
-        now.steadyMillis(),
-        now.limitBytes(),
-        now.heapBytes());
+            decided.level(), timeMillis, steadyMillis, decided.limitBytes(), decided.heapBytes());
   }
 
   /** Throws if a node could not do a voter's work here. */
@@ -147,7 +132,7 @@ final class StampRules {
   }
 
   private void decide(List<Optional<Capabilities>> answers) {
-    Stamp logged = stamp();
+    Stamp logged = stamp(clockMillis());
     int level = FeatureLevel.NEWEST.number();
     long limitBytes = Stamp.NO_LIMIT;
     long heapBytes = Stamp.NO_LIMIT;

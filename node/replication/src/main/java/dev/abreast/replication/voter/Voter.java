@@ -1,8 +1,12 @@
 package dev.abreast.replication.voter;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.decide.Counts;
+import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
@@ -10,6 +14,7 @@ import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.raft.RaftStats;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,10 +27,15 @@ import org.jspecify.annotations.Nullable;
  * that doesn't lead.
  */
 public final class Voter implements AutoCloseable {
+  /** One thread settles what they all decide, and could keep no more of them busy. */
+  private static final int MOST_DECIDERS = 8;
+
   private final Address self;
   private final GraphMachine machine;
   private final RaftNode raft;
   private final StampRules rules;
+  private final DeepStack deciders;
+  private final Sequencer sequencer;
   private final Batcher batcher;
   private final LongGuards longGuards;
 
@@ -61,9 +71,13 @@ public final class Voter implements AutoCloseable {
    * Figures for status and metrics.
    *
    * @param queuedCommits commits that wait for a place in the log
-   * @param overloadedCommits commits refused so far because that queue was full
    */
-  public record Stats(RaftStats raft, int queuedCommits, long overloadedCommits) {}
+  public record Stats(RaftStats raft, int queuedCommits, Counts counts) {
+    /** Commits refused so far because that queue was full. */
+    public long overloadedCommits() {
+      return counts.overloaded.sum();
+    }
+  }
 
   private Voter(RaftConfig config, GraphOptions options, Listener listener) throws IOException {
     self = config.self();
@@ -71,8 +85,11 @@ public final class Voter implements AutoCloseable {
     raft = new RaftNode(config, machine);
     rules = new StampRules(raft, machine::graph, () -> submit(List.of(), _ -> {}));
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
-    int entriesInFlight = Runtime.getRuntime().availableProcessors() > 1 ? 2 : 1;
-    batcher = new Batcher(raft, rules, entriesInFlight, config.room());
+    int cores = Runtime.getRuntime().availableProcessors();
+    int entriesInFlight = cores > 1 ? 2 : 1;
+    deciders = new DeepStack("decider", Math.clamp(cores - 1, 1, MOST_DECIDERS));
+    sequencer = new Sequencer(new OwnHost(), config.room().backlogBytes());
+    batcher = new Batcher(raft, rules, sequencer, entriesInFlight, config.room());
     longGuards = new LongGuards(new OwnLog(listener));
   }
 
@@ -85,6 +102,7 @@ public final class Voter implements AutoCloseable {
       throws IOException {
     Voter voter = new Voter(config, options, listener);
     voter.raft.start();
+    voter.deciders.start();
     voter.rules.start();
     return voter;
   }
@@ -177,7 +195,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public Stats stats() {
-    return new Stats(raft.stats(), batcher.queuedCommits(), batcher.overloadedCommits());
+    return new Stats(raft.stats(), sequencer.unloggedCommits(), sequencer.counts);
   }
 
   private void onChange() {
@@ -188,7 +206,43 @@ public final class Voter implements AutoCloseable {
   @Override
   public void close() {
     raft.close();
+    deciders.close();
+    sequencer.refuseUnlogged(RaftNode.NOT_LEADER);
     machine.close();
+  }
+
+  private final class OwnHost implements Sequencer.Host {
+    private final SecureRandom random = new SecureRandom();
+
+    @Override
+    public Graph graph() {
+      return machine.graph();
+    }
+
+    @Override
+    public long clockMillis() {
+      return rules.clockMillis();
+    }
+
+    @Override
+    public long steadyMillis() {
+      return NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public long draw() {
+      return random.nextLong();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      deciders.execute(task);
+    }
+
+    @Override
+    public void onSettled() {
+      batcher.flush();
+    }
   }
 
   private final class OwnLog implements LongGuards.Log {
@@ -200,7 +254,7 @@ public final class Voter implements AutoCloseable {
 
     @Override
     public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
-      batcher.submit(commits, done);
+      sequencer.submit(commits, done);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static dev.abreast.replication.feed.Timing.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Turn;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -72,8 +73,11 @@ final class SimClients {
   }
 
   void onApplied(SimRaft.Entry entry) {
-    for (int i = 0; i < entry.commits().size(); i++) {
-      onApplied(entry.commits().get(i), entry.applied().outcomes().get(i));
+    List<byte[]> commits = entry.planned().sent();
+    for (int i = 0; i < commits.size(); i++) {
+      if (!Turn.VOID.equals(entry.applied().outcomes().get(i))) {
+        onApplied(commits.get(i), entry.applied().outcomes().get(i));
+      }
     }
   }
 

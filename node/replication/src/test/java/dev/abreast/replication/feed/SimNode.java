@@ -9,6 +9,7 @@ import dev.abreast.replication.peer.Address;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** One run of a node: the real feed, over a graph that is no more than the head of its history. */
@@ -48,7 +49,13 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
     if (options.voters().contains(options.self())) {
       int held = Math.max(0, raft.log().size() - network.random.nextInt(200));
       feed = new VoterFeed(process, this, options, raft.new Member(process, this, held));
-      head = held == 0 ? Head.EMPTY : raft.log().get(held - 1).applied().block().head();
+      head =
+          raft.log().subList(0, held).reversed().stream()
+              .map(entry -> entry.applied().block())
+              .filter(Objects::nonNull)
+              .map(Block::head)
+              .findFirst()
+              .orElse(Head.EMPTY);
     } else {
       feed = new ReplicaFeed(process, this, options, this);
       head = disk;
@@ -70,6 +77,9 @@ final class SimNode implements FeedHost, ReplicaStore, SimRaft.Machine {
   public void applyEntries(List<SimRaft.Entry> entries) {
     for (SimRaft.Entry entry : entries) {
       Block block = entry.applied().block();
+      if (block == null) {
+        continue;
+      }
       if (refuses) {
         refusedRevisions = block.lastRevision() - head.revision();
         continue;

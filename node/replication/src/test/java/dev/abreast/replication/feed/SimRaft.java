@@ -5,30 +5,43 @@ import static dev.abreast.replication.feed.Timing.MILLISECOND;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.Stamp;
+import dev.abreast.graph.decide.PlannedEntry;
+import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Stands in for Raft: one true history, made by a real graph, and a leader that is replaced half a
  * second after it loses its majority. A deposed leader goes on believing in itself for a while.
+ * Each voter has the real {@link Sequencer}, which decides on the true graph.
  */
 public final class SimRaft implements AutoCloseable {
   private static final long STEP = 25 * MILLISECOND;
   private static final long ELECTION = 500 * MILLISECOND;
 
   /** One entry of the log, and what the true graph made of it. */
-  public record Entry(long timeMillis, List<byte[]> commits, Applied applied) {}
+  public record Entry(PlannedEntry planned, Applied applied) {
+    public Applied applyTo(Graph graph) {
+      return apply(planned, graph);
+    }
+  }
+
+  private static Applied apply(PlannedEntry entry, Graph graph) {
+    var stamp = new Stamp(graph.level(), entry.timeMillis(), entry.timeMillis(), Stamp.NO_LIMIT);
+    return graph.apply(stamp, entry.turn(), entry.commits(), () -> {});
+  }
 
   /** What a voter runs on top of its log. */
   public interface Machine {
@@ -46,6 +59,7 @@ public final class SimRaft implements AutoCloseable {
   private final SimNetwork network;
   private final List<Address> addresses;
   private final Graph graph = new Graph();
+  private final SplittableRandom draws = new SplittableRandom(0);
   private final List<Entry> log = new ArrayList<>();
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final Consumer<Entry> committed;
@@ -143,6 +157,7 @@ public final class SimRaft implements AutoCloseable {
     private final SimNetwork.Program process;
     private final Machine machine;
     private final List<Runnable> entries = new ArrayList<>();
+    private final Sequencer sequencer;
     private List<Address> believedVoters = addresses;
     private Address believedLeader;
     private long heardNanos;
@@ -154,6 +169,7 @@ public final class SimRaft implements AutoCloseable {
       this.machine = machine;
       members.put(process.address, this);
       nextEntry = entriesHeld;
+      sequencer = new Sequencer(new Host(), Long.MAX_VALUE);
     }
 
     @Override
@@ -214,8 +230,12 @@ public final class SimRaft implements AutoCloseable {
 
     @Override
     public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
+      sequencer.submit(commits, answer);
+    }
+
+    private void propose(PlannedEntry entry) {
       Address mine = believedLeader;
-      entries.add(() -> answer.accept(commit(commits, process.address.equals(mine))));
+      entries.add(() -> commit(entry, process.address.equals(mine)));
       if (entries.size() == 1) {
         process.schedule(
             Math.max(MILLISECOND, busyUntilNanos - network.now()),
@@ -239,20 +259,55 @@ public final class SimRaft implements AutoCloseable {
           });
     }
 
-    private List<Outcome> commit(List<byte[]> commits, boolean proposed) {
+    private void commit(PlannedEntry entry, boolean proposed) {
       if (!proposed) {
-        return Forwarder.unavailable(commits.size());
+        Failure refusal = (Failure) Forwarder.unavailable(1).getFirst();
+        sequencer.refuseUnlogged(refusal);
+        sequencer.onFailed(entry, refusal);
+      } else if (!leads()) {
+        sequencer.onFailed(entry, new Failure(ErrorCode.UNKNOWN_OUTCOME, "lost"));
+      } else {
+        Applied applied = apply(entry, graph);
+        log.add(new Entry(entry, applied));
+        revisions.add(graph.revision());
+        committed.accept(log.getLast());
+        members.values().forEach(Member::follow);
+        sequencer.onApplied(entry, applied.outcomes());
       }
-      if (!leads()) {
-        return Collections.nCopies(commits.size(), new Failure(ErrorCode.UNKNOWN_OUTCOME, "lost"));
+    }
+
+    private final class Host implements Sequencer.Host {
+      @Override
+      public Graph graph() {
+        return graph;
       }
-      long timeMillis = network.now() / MILLISECOND;
-      Applied applied = graph.apply(timeMillis, commits);
-      log.add(new Entry(timeMillis, List.copyOf(commits), applied));
-      revisions.add(graph.revision());
-      committed.accept(log.getLast());
-      members.values().forEach(Member::follow);
-      return applied.outcomes();
+
+      @Override
+      public long clockMillis() {
+        return network.now() / MILLISECOND;
+      }
+
+      @Override
+      public long steadyMillis() {
+        return clockMillis();
+      }
+
+      @Override
+      public long draw() {
+        return draws.nextLong();
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        process.schedule(network.random.nextLong(MILLISECOND), task);
+      }
+
+      @Override
+      public void onSettled() {
+        for (PlannedEntry entry; (entry = sequencer.take(Long.MAX_VALUE)) != null; ) {
+          propose(entry);
+        }
+      }
     }
 
     private boolean leads() {

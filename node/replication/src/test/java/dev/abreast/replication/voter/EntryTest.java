@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Turn;
 import dev.abreast.model.Commit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,8 @@ class EntryTest {
 
   private static boolean isUnreleased(FeatureLevel level, long limitBytes, long heapBytes) {
     byte[] commit = CommitCodec.encode(new Commit(List.of(), List.of()));
-    var entry = new Entry(new Stamp(level, 1, 1, limitBytes, heapBytes), List.of(commit));
+    Turn turn = level.atLeast(FeatureLevel.SEVEN) ? new Turn(5, 9) : Turn.NONE;
+    var entry = new Entry(new Stamp(level, 1, 1, limitBytes, heapBytes), turn, List.of(commit));
     return Entry.decode(entry.encode()).isUnreleased();
   }
 }

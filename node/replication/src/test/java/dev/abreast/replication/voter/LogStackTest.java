@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Turn;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
@@ -19,7 +20,7 @@ final class LogStackTest {
   void aStatementNeedsNoNewThread() {
     byte[] commit =
         CommitCodec.encode(Commit.of(new Change.Cypher(new Member("CREATE (:A {id: 1})"))));
-    var stamp = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
+    var stamp = new Stamp(FeatureLevel.SIX, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
     InheritableThreadLocal<Boolean> atTheLimit =
         new InheritableThreadLocal<>() {
           @Override
@@ -31,7 +32,8 @@ final class LogStackTest {
     machine.publish();
     atTheLimit.set(true);
     try {
-      machine.apply(new Entry(stamp, List.of(commit)).encode(), null, () -> {}, () -> {});
+      machine.apply(
+          new Entry(stamp, Turn.NONE, List.of(commit)).encode(), null, () -> {}, () -> {});
       assertThat(machine.head().revision()).isEqualTo(1);
     } finally {
       atTheLimit.remove();
@@ -47,8 +49,8 @@ final class LogStackTest {
         Stream.of("CREATE (:A {id: 1, note: 'fine'})", deep)
             .map(text -> CommitCodec.encode(Commit.of(new Change.Cypher(new Member(text)))))
             .toList();
-    var stamp = new Stamp(FeatureLevel.NEWEST, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
-    ByteBuffer entry = new Entry(stamp, commits).encode();
+    var stamp = new Stamp(FeatureLevel.SIX, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);
+    ByteBuffer entry = new Entry(stamp, Turn.NONE, commits).encode();
     GraphMachine machine = GraphMachine.offline();
     try {
       CompletableFuture.runAsync(

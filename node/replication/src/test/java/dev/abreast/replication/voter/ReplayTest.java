@@ -3,16 +3,26 @@ package dev.abreast.replication.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Stamp;
+import dev.abreast.graph.Turn;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import dev.abreast.replication.raft.Proposal;
+import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.raft.ReplayDiffersException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /** A log that leads elsewhere when it is applied again, as it would under other rules. */
@@ -101,7 +111,26 @@ class ReplayTest extends VotersTestBase {
             new Guard.Absent(new VertexId("Truck", "none")),
             new Guard.Some(query),
             new Guard.Unchanged("m", query, digest));
-    Voters.submit(only.voter, new Commit(guards, voters.nextCommit(10).changes())).join();
+    // Only an entry of an earlier level holds a guard's query.
+    byte[] commit = CommitCodec.encode(new Commit(guards, voters.nextCommit(10).changes()));
+    var entry =
+        new Entry(new Stamp(FeatureLevel.SIX, 0, 0, Stamp.NO_LIMIT), Turn.NONE, List.of(commit));
+    RaftNode raft = FieldSupport.extraction().fieldValue("raft", RaftNode.class, only.voter);
+    var logged = new CompletableFuture<Void>();
+    raft.propose(
+        entry.encode(),
+        new Proposal() {
+          @Override
+          public void onCommitted() {
+            logged.complete(null);
+          }
+
+          @Override
+          public void onFailed(Failure failure) {
+            logged.completeExceptionally(new AbreastException(failure));
+          }
+        });
+    logged.join();
     only.stop();
     Files.delete(Voters.files(only.path, "witness").getFirst());
     return only;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -95,8 +96,7 @@ class VoterTest extends VotersTestBase {
       leader.submit(
           batch,
           all -> (all.getFirst() instanceof Committed ? accepted : refused).addAndGet(all.size()));
-      assertThat(leader.stats().queuedCommits())
-          .isLessThan(Batcher.MAX_QUEUED_COMMITS + batch.size());
+      assertThat(leader.stats().queuedCommits()).isLessThan(Sequencer.MOST_WAITING + batch.size());
     }
 
     long total = sent;

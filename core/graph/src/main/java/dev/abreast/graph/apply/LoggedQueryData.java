@@ -8,13 +8,11 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
-import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
-import dev.abreast.model.Limits;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data;
@@ -24,7 +22,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -32,11 +29,8 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The writer's newest data, as the queries of a commit read and change them. */
-final class QueryData implements Data {
-  private static final int MAX_NAMES = 4096;
-
-  private static final Name NO_NAME = Name.of("?".repeat(Limits.NAME_BYTES + 1));
+/** The writer's newest data, as {@link LoggedQueries} read and change them. */
+final class LoggedQueryData implements Data {
 
   private final Store store;
   private final Finder finder;
@@ -45,9 +39,8 @@ final class QueryData implements Data {
   private final ToIntFunction<Change> changes;
   private final LongSupplier bytesLeft;
   private final Cursor cursor = new Cursor();
-  private final Map<String, Name> names = new HashMap<>();
 
-  QueryData(
+  LoggedQueryData(
       Store store,
       Finder finder,
       QueryIndexes indexes,
@@ -61,19 +54,9 @@ final class QueryData implements Data {
     this.changes = changes;
   }
 
-  /** Text that no stored name can have gets one that none has. */
-  Name name(String text) {
-    if (names.size() == MAX_NAMES) {
-      names.clear();
-    }
-    return text.length() > Limits.NAME_BYTES || !Values.isWellFormed(text)
-        ? NO_NAME
-        : names.computeIfAbsent(text, Name::of);
-  }
-
   @Override
   public @Nullable Vertex find(VertexId id) {
-    int vertex = data.findVertex(name(id.label()), id.id());
+    int vertex = data.findVertex(Name.ofAny(id.label()), id.id());
     return vertex == Snapshot.NONE ? null : new Vertex(vertex, id);
   }
 
@@ -97,7 +80,7 @@ final class QueryData implements Data {
   }
 
   private List<Names.Entry> ifInUse(String label) {
-    Names.Entry known = store.labels.find(name(label));
+    Names.Entry known = store.labels.find(Name.ofAny(label));
     return known != null && known.countWithStep() > 0 ? List.of(known) : List.of();
   }
 
@@ -124,7 +107,8 @@ final class QueryData implements Data {
   @Override
   public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
     IntList handles = new IntArrayList();
-    var definition = IndexDefinition.ofValues(name(index.label()), name(index.property()));
+    var definition =
+        IndexDefinition.ofValues(Name.ofAny(index.label()), Name.ofAny(index.property()));
     for (data.indexes().verticesWith(definition, value, cursor); cursor.next(); ) {
       if (handles.size() == most) {
         return null;
@@ -172,13 +156,13 @@ final class QueryData implements Data {
 
   private void openEdges(Vertex vertex, @Nullable String type, boolean outgoing) {
     Direction direction = outgoing ? Direction.OUT : Direction.IN;
-    data.edges(visit(vertex), type == null ? null : name(type), direction, cursor);
+    data.edges(visit(vertex), type == null ? null : Name.ofAny(type), direction, cursor);
   }
 
   @Override
   public @Nullable List<Edge> edgesBetween(
       Vertex from, @Nullable String type, Vertex to, long most) {
-    data.edgesBetween(visit(from), type == null ? null : name(type), to.handle(), cursor);
+    data.edgesBetween(visit(from), type == null ? null : Name.ofAny(type), to.handle(), cursor);
     return listEdges(from, type, true, most);
   }
 
@@ -206,7 +190,7 @@ final class QueryData implements Data {
 
   @Override
   public @Nullable Edge find(Vertex from, String type, Vertex to, String key) {
-    Names.Entry known = store.types.find(name(type));
+    Names.Entry known = store.types.find(Name.ofAny(type));
     long edge =
         known == null ? Finder.NO_EDGE : finder.handle(visit(from), known.number, to.handle(), key);
     return edge == Finder.NO_EDGE || !data.hasEdge(edge)
@@ -217,15 +201,15 @@ final class QueryData implements Data {
   @Override
   public @Nullable Object property(Entity entity, String name) {
     return entity instanceof Vertex vertex
-        ? data.vertexProperty(visit(vertex), name(name))
-        : data.edgeProperty(visit((Edge) entity), name(name));
+        ? data.vertexProperty(visit(vertex), Name.ofAny(name))
+        : data.edgeProperty(visit((Edge) entity), Name.ofAny(name));
   }
 
   @Override
   public @Nullable Object outline(Entity entity, String name) {
     return entity instanceof Vertex vertex
-        ? data.vertexOutline(visit(vertex), name(name))
-        : data.edgeOutline(visit((Edge) entity), name(name));
+        ? data.vertexOutline(visit(vertex), Name.ofAny(name))
+        : data.edgeOutline(visit((Edge) entity), Name.ofAny(name));
   }
 
   @Override
@@ -241,15 +225,7 @@ final class QueryData implements Data {
         entity instanceof Vertex vertex
             ? data.propertiesOfVertex(vertex.handle())
             : data.propertiesOfEdge(((Edge) entity).handle());
-    if (stored.length() <= most) {
-      return false;
-    }
-    if (name == null) {
-      return stored.countElements(0, Integer.MAX_VALUE, most, textBytes) > most;
-    }
-    Names.Entry known = store.propertyNames.find(name(name));
-    return known != null
-        && stored.countElements(known.number, known.number, most, textBytes) > most;
+    return data.hasMoreElements(stored, name, most, textBytes);
   }
 
   @Override

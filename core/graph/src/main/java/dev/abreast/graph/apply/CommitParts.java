@@ -1,0 +1,105 @@
+package dev.abreast.graph.apply;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.Envelope;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.Change;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An encoded commit as a leader sees it: what it says, and how it is logged once it is decided. */
+public final class CommitParts {
+  public final EncodedCommit commit = new EncodedCommit();
+
+  /** Opens a commit, decided or not. What was said of the one before no longer holds. */
+  public CommitParts open(byte[] bytes) {
+    commit.open(bytes, FeatureLevel.NEWEST);
+    return this;
+  }
+
+  /** Whether it needs a later release, so that nothing else is known of it. */
+  public boolean awaitsLevel() {
+    return commit.awaitsLevel;
+  }
+
+  public long subject() {
+    return commit.subject;
+  }
+
+  public long deadlineMillis() {
+    return commit.deadlineMillis;
+  }
+
+  public @Nullable Stage stage() {
+    return commit.stage;
+  }
+
+  /** Whether it has no plain change. */
+  public boolean hasNoChanges() {
+    return commit.changeCount == 0;
+  }
+
+  public int guardCount() {
+    return commit.in.seek(commit.guardsAt).readVarint();
+  }
+
+  public List<Change> changes() {
+    List<Change> changes = new ArrayList<>(commit.changeCount);
+    commit.in.seek(commit.changesAt);
+    while (changes.size() < commit.changeCount) {
+      changes.add(ChangeReader.next(commit));
+    }
+    return changes;
+  }
+
+  /** The guards that the log itself checks. The commit must be plain, or decided. */
+  public List<Guard> plainGuards() {
+    List<Guard> guards = new ArrayList<>();
+    for (int count = guardCount(); count > 0; count--) {
+      int flags = commit.in.readByte();
+      if ((flags & CommitFormat.BY_QUERY) == 0) {
+        guards.add(ChangeReader.plainGuard(flags, commit));
+      }
+    }
+    return guards;
+  }
+
+  /** Starts a body that has this one's names and vertices, so that its guards still fit. */
+  public void startBody(CommitCodec codec) {
+    codec.reset();
+    commit.listInto(codec);
+  }
+
+  /**
+   * The commit as the log holds it once it is decided. All that says whose it is stays as it was.
+   *
+   * @param body what its changes came to, or null if they are as it has them
+   * @param guards from {@link QueryRun#checkGuards}
+   */
+  public byte[] decided(Decision decision, @Nullable CommitCodec body, int count, Bytes guards) {
+    byte[] bytes = commit.in.data;
+    int size = body == null ? commit.guardsAt - commit.sizeAt : body.bodyBytes();
+    int end = commit.verdictsAt == 0 ? bytes.length : commit.verdictsAt;
+    Bytes out = new Bytes(commit.sizeAt + size + guards.length + 96);
+    out.write(bytes, 0, commit.sizeAt);
+    int versionAt = Envelope.commitStart(bytes);
+    out.data[versionAt] =
+        (byte)
+            (commit.stage == null
+                ? CommitFormat.DECIDED_VERSION
+                : CommitFormat.DECIDED_STAGED_VERSION);
+    out.data[versionAt + 1] &= (byte) ~CommitFormat.HAS_VERDICTS;
+    decision.write(out);
+    if (body == null) {
+      out.write(bytes, commit.sizeAt, commit.guardsAt);
+    } else {
+      body.writeBody(out);
+    }
+    return out.writeVarint(count).write(guards).write(bytes, commit.stageAt(), end).toArray();
+  }
+}

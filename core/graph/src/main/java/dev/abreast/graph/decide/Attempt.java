@@ -1,0 +1,44 @@
+package dev.abreast.graph.decide;
+
+import org.jspecify.annotations.Nullable;
+
+/** One try at giving a commit its place in the log. If that is void, the commit gets another. */
+final class Attempt {
+  final Submission submission;
+  final int index;
+  final byte[] sent;
+
+  /** How many attempts came to nothing before this one. */
+  final int voids;
+
+  /** Whether it waits for a worker, or is with one. The sequencer's lock guards it. */
+  boolean isRunning;
+
+  /** Whether its queries are the leader's to run. */
+  boolean isDecidedHere;
+
+  long timeMillis;
+
+  /** What a worker made of it, and the number of the first commit that its snapshot lacked. */
+  @Nullable Ruling ruling;
+
+  long snapshotEnd;
+
+  /** These are final once it has been settled. */
+  byte[] logged;
+
+  boolean needsItsTime;
+
+  Attempt(Submission submission, int index, byte[] sent, int voids) {
+    this.submission = submission;
+    this.index = index;
+    this.sent = sent;
+    this.voids = voids;
+    logged = sent;
+  }
+
+  /** A fresh attempt at the same commit. */
+  Attempt again(boolean wasVoid) {
+    return new Attempt(submission, index, sent, wasVoid ? voids + 1 : voids);
+  }
+}

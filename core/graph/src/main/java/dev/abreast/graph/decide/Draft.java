@@ -1,0 +1,259 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.apply.Refusal;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Update;
+import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data;
+import dev.abreast.transaction.HeapBytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The data of one commit that is being decided: a source, and the commit's changes so far. It
+ * encodes those changes for the log, and notes what the commit reads and writes.
+ */
+final class Draft implements Data {
+  /** What the layer keeps of a plain change, and of each of its properties besides the value. */
+  private static final int PUT_BYTES = 112;
+
+  private static final int LINK_BYTES = 640;
+  private static final int PROPERTY_BYTES = 32;
+
+  /** About what a change takes in the log, besides its values and names. */
+  private static final int LOGGED_BYTES = 16;
+
+  /** Changes are kept as objects only while they are this few. */
+  private static final int MOST_KEPT = 256;
+
+  final Footprint reads = new Footprint();
+  final Footprint writes = new Footprint();
+
+  private final Layer layer;
+  private final CommitCodec body;
+  private final Budget budget;
+
+  /** Pays for the commit's own plain changes, which take no steps of its queries. */
+  private final Budget plainBudget;
+
+  private final List<Change> changes = new ArrayList<>();
+  private int changeCount;
+  private boolean isInStatement;
+
+  Draft(Source base, CommitCodec body, Budget budget, Budget plainBudget) {
+    this.body = body;
+    this.budget = budget;
+    this.plainBudget = plainBudget;
+    layer = new Layer(base);
+    layer.chargeTo(budget);
+  }
+
+  /** Runs a statement, and returns how many changes it made. */
+  int runStatement(Runnable statement) {
+    int before = changeCount;
+    isInStatement = true;
+    statement.run();
+    isInStatement = false;
+    return changeCount - before;
+  }
+
+  int changeCount() {
+    return changeCount;
+  }
+
+  /** The changes that were applied, or null if they are too many to keep. */
+  @Nullable List<Change> changes() {
+    return changeCount > MOST_KEPT ? null : changes;
+  }
+
+  /** Encodes a change that no query will see. */
+  void append(Change change) {
+    try {
+      body.add(change);
+    } catch (AbreastException refused) {
+      throw Refusal.ofEncoding(refused);
+    }
+  }
+
+  @Override
+  public int apply(Change change) {
+    int before = body.bodyBytes();
+    append(change);
+    boolean mayCreate = readTarget(change);
+    if (isInStatement) {
+      layer.applyUnchecked(change);
+    } else {
+      applyPlain(change);
+    }
+    if (++changeCount <= MOST_KEPT) {
+      changes.add(change);
+      writes.write(change, mayCreate);
+    }
+    int bytes = LOGGED_BYTES + body.bodyBytes() - before;
+    // The body lists a name only once, but each change has to say it.
+    for (String name : updateOf(change).set().keySet()) {
+      bytes += name.length();
+    }
+    return bytes;
+  }
+
+  private void applyPlain(Change change) {
+    Update update = updateOf(change);
+    long bytes = change instanceof Change.Put ? PUT_BYTES : LINK_BYTES;
+    bytes += (long) PROPERTY_BYTES * (update.add().size() + 2L * update.labels().size());
+    for (Object value : update.set().values()) {
+      bytes += PROPERTY_BYTES + HeapBytes.deep(value);
+    }
+    plainBudget.take(bytes);
+    layer.chargeTo(plainBudget);
+    layer.apply(change);
+    layer.chargeTo(budget);
+  }
+
+  private static Update updateOf(Change change) {
+    return switch (change) {
+      case Change.Put put -> put.update();
+      case Change.Link link -> link.update();
+      default -> Update.NONE;
+    };
+  }
+
+  /** Reads what a change's effect depends on, and returns whether it may make something new. */
+  private boolean readTarget(Change change) {
+    Entity target = null;
+    if (change instanceof Change.Put put) {
+      target = find(put.vertex());
+    } else if (change instanceof Change.Link(EdgeId id, _)) {
+      Vertex from = find(id.from());
+      Vertex to = find(id.to());
+      target = from == null || to == null ? null : find(from, id.type(), to, id.key());
+    }
+    if (target != null) {
+      for (String name : updateOf(change).add().keySet()) {
+        reads.readProperty(target, name);
+      }
+    }
+    return target == null;
+  }
+
+  @Override
+  public @Nullable Vertex find(VertexId id) {
+    Vertex vertex = layer.find(id);
+    reads.readVertex(id, vertex != null);
+    return vertex;
+  }
+
+  @Override
+  public @Nullable Edge find(Vertex from, String type, Vertex to, String key) {
+    reads.readBetween(from.id(), to.id());
+    return layer.find(from, type, to, key);
+  }
+
+  @Override
+  public List<String> carriersOf(String label) {
+    reads.readCarriers(label);
+    return layer.carriersOf(label);
+  }
+
+  @Override
+  public List<String> otherLabels(Vertex vertex) {
+    reads.readLabels(vertex.id());
+    return layer.otherLabels(vertex);
+  }
+
+  @Override
+  public int stepsForOtherLabels(Vertex vertex) {
+    return layer.stepsForOtherLabels(vertex);
+  }
+
+  @Override
+  public @Nullable List<Vertex> vertices(@Nullable String label, long most) {
+    reads.readMembers(label);
+    List<Vertex> found = new ArrayList<>();
+    return layer.vertices(label, into(found, most, vertex -> vertex)) ? found : null;
+  }
+
+  @Override
+  public boolean has(Index index) {
+    return layer.has(index);
+  }
+
+  @Override
+  public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
+    reads.readIndex(index, value);
+    List<Vertex> found = new ArrayList<>();
+    boolean isWhole = layer.verticesWith(index, value, into(found, most, vertex -> vertex));
+    found.forEach(vertex -> reads.readProperty(vertex, index.property()));
+    return isWhole ? found : null;
+  }
+
+  @Override
+  public @Nullable List<Edge> edges(
+      Vertex vertex, @Nullable String type, boolean outgoing, long most) {
+    reads.readEdges(vertex.id(), type, outgoing);
+    List<Edge> found = new ArrayList<>();
+    Predicate<Edge> visitor = into(found, most, outgoing ? Edge::to : Edge::from);
+    return layer.edges(vertex, type, outgoing, null, visitor) ? found : null;
+  }
+
+  /** It only picks between two ways to the same rows, so it counts as no read. */
+  @Override
+  public boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most) {
+    int[] count = {0};
+    return !layer.edges(vertex, type, outgoing, null, _ -> ++count[0] <= most);
+  }
+
+  @Override
+  public @Nullable List<Edge> edgesBetween(
+      Vertex from, @Nullable String type, Vertex to, long most) {
+    reads.readBetween(from.id(), to.id());
+    List<Edge> found = new ArrayList<>();
+    return layer.edges(from, type, true, to, into(found, most, Edge::to)) ? found : null;
+  }
+
+  /** Fills a list, and reads that the vertex of each element is there, even of one too many. */
+  private <T> Predicate<T> into(List<T> list, long most, Function<T, Vertex> vertexOf) {
+    long[] bytes = {0};
+    return element -> {
+      reads.readVertex(vertexOf.apply(element).id(), true);
+      bytes[0] += HeapBytes.deep(element);
+      budget.requireRoom(bytes[0]);
+      return list.size() < most && list.add(element);
+    };
+  }
+
+  @Override
+  public @Nullable Object property(Entity entity, String name) {
+    reads.readProperty(entity, name);
+    return layer.property(entity, name, false);
+  }
+
+  @Override
+  public @Nullable Object outline(Entity entity, String name) {
+    reads.readProperty(entity, name);
+    return layer.property(entity, name, true);
+  }
+
+  @Override
+  public Map<String, Object> properties(Entity entity) {
+    reads.readProperty(entity, null);
+    return layer.properties(entity);
+  }
+
+  /** If it has, the budget runs out. What a worker decides then never stands. */
+  @Override
+  public boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes) {
+    return layer.hasMoreElements(entity, name, most, textBytes);
+  }
+}

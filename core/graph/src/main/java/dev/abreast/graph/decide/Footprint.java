@@ -1,0 +1,165 @@
+package dev.abreast.graph.decide;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.graph.Keys;
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of what a commit reads, or of what it may write. If one commit changes what another's
+ * queries saw, they share a key. Keys are hashes of ids, so two may collide, and that only costs a
+ * second run.
+ *
+ * <p>A change can't tell what else it removes, since it may not have met the data yet. So whoever
+ * is handed a vertex, be it at the far end of an edge, reads that it is not {@link Kind#GONE}.
+ */
+final class Footprint {
+  private enum Kind {
+    /** A vertex may have come into being. */
+    CAME,
+    /** A vertex has lost more than its change names: itself, all properties, or some edges. */
+    GONE,
+    PROPERTY,
+    ANY_PROPERTY,
+    LABELS,
+    /** A vertex with this first label may have come into being. */
+    MEMBERS,
+    /** A vertex has been given this label besides its first. */
+    CARRIERS,
+    /** A vertex of a label has been given a value, or with none an unknown one. */
+    VALUE,
+    OUT_EDGES,
+    IN_EDGES,
+    /** An edge from one vertex to another has come or gone. */
+    BETWEEN,
+    EDGE_PROPERTIES
+  }
+
+  private static final long ANY = 0x5BD1E9955BD1E995L;
+
+  final LongArrayList keys = new LongArrayList(32);
+
+  void readVertex(VertexId id, boolean exists) {
+    add(exists ? Kind.GONE : Kind.CAME, hash(id), 0);
+  }
+
+  /** One property, or all if that is null. */
+  void readProperty(Entity entity, @Nullable String name) {
+    if (entity instanceof Edge edge) {
+      add(Kind.EDGE_PROPERTIES, hash(edge.id().from()), hash(edge.id().to()));
+    } else {
+      add(name == null ? Kind.ANY_PROPERTY : Kind.PROPERTY, hash(((Vertex) entity).id()), of(name));
+    }
+  }
+
+  void readLabels(VertexId id) {
+    add(Kind.LABELS, hash(id), 0);
+  }
+
+  void readMembers(@Nullable String label) {
+    add(Kind.MEMBERS, of(label), 0);
+  }
+
+  void readCarriers(String label) {
+    add(Kind.CARRIERS, of(label), 0);
+  }
+
+  void readIndex(Index index, Object value) {
+    addValue(index.label(), index.property(), value);
+    addValue(index.label(), index.property(), null);
+  }
+
+  void readEdges(VertexId near, @Nullable String type, boolean outgoing) {
+    add(outgoing ? Kind.OUT_EDGES : Kind.IN_EDGES, hash(near), of(type));
+  }
+
+  void readBetween(VertexId from, VertexId to) {
+    add(Kind.BETWEEN, hash(from), hash(to));
+  }
+
+  /** {@code mayCreate} unless the vertex of a put, or the edge of a link, is known to exist. */
+  void write(Change change, boolean mayCreate) {
+    switch (change) {
+      case Change.Put(VertexId id, Update update) -> put(id, update, mayCreate);
+      case Change.Delete(VertexId id) -> add(Kind.GONE, hash(id), 0);
+      case Change.Link(EdgeId id, Update update) -> {
+        add(Kind.EDGE_PROPERTIES, hash(id.from()), hash(id.to()));
+        if (mayCreate && !update.ifExists()) {
+          linkOrUnlink(id.from(), id.type(), id.to());
+        }
+      }
+      case Change.Unlink(EdgePattern(var from, var type, var to, _)) -> {
+        if (from != null && to != null) {
+          linkOrUnlink(from, type, to);
+        } else {
+          add(Kind.GONE, hash(from != null ? from : requireNonNull(to)), 0);
+        }
+      }
+      case Change.Cypher _ -> throw new IllegalArgumentException("a statement is not plain");
+    }
+  }
+
+  private void put(VertexId id, Update update, boolean mayCreate) {
+    long vertex = hash(id);
+    if (mayCreate && !update.ifExists()) {
+      add(Kind.CAME, vertex, 0);
+      add(Kind.MEMBERS, of(id.label()), 0);
+      add(Kind.MEMBERS, ANY, 0);
+    }
+    add(update.replace() ? Kind.GONE : Kind.ANY_PROPERTY, vertex, update.replace() ? 0 : ANY);
+    update.set().forEach((name, value) -> set(id, vertex, name, value));
+    update.add().forEach((name, _) -> set(id, vertex, name, null));
+    for (String label : update.labels().keySet()) {
+      add(Kind.LABELS, vertex, 0);
+      add(Kind.CARRIERS, of(label), 0);
+    }
+  }
+
+  private void set(VertexId id, long vertex, String name, @Nullable Object value) {
+    add(Kind.PROPERTY, vertex, of(name));
+    addValue(id.label(), name, value);
+  }
+
+  private void linkOrUnlink(VertexId fromId, String type, VertexId toId) {
+    long from = hash(fromId);
+    long to = hash(toId);
+    add(Kind.BETWEEN, from, to);
+    add(Kind.OUT_EDGES, from, of(type));
+    add(Kind.OUT_EDGES, from, ANY);
+    add(Kind.IN_EDGES, to, of(type));
+    add(Kind.IN_EDGES, to, ANY);
+  }
+
+  private void addValue(String label, String property, @Nullable Object value) {
+    add(Kind.VALUE, Hashes.combine(of(label), of(property)), of(value));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
+  private void add(Kind kind, long first, long second) {
+    keys.add(Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second));
+  }
+
+  private static long hash(VertexId id) {
+    return ((long) id.label().hashCode() << Integer.SIZE) + of(id.id());
+  }
+
+  /** Values that are equal in Cypher have the same hash. */
+  private static long of(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.hashCode();
+    }
+    return value == null ? ANY : Keys.hashOfValue(value);
+  }
+}

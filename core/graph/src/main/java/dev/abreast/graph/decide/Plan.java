@@ -1,0 +1,154 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.Envelope;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Standing;
+import dev.abreast.graph.Turn;
+import dev.abreast.graph.Verdicts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sequence of commits that a leader means to log, from a position that its graph has had. It
+ * ends when the log doesn't follow it. The {@link Sequencer}'s lock guards it.
+ */
+final class Plan {
+  /** A commit may be given the time of the one before it, if that is no older than this. */
+  private static final long SHARED_TIME_MILLIS = 20;
+
+  /** Null below feature level 7, where the log runs queries itself. */
+  final @Nullable Settler settler;
+
+  /** Those that have yet to be settled, in order. */
+  final ArrayDeque<Attempt> line = new ArrayDeque<>();
+
+  /** Those that wait for an entry. */
+  final ArrayDeque<Attempt> settled = new ArrayDeque<>();
+
+  /** Those that the log found void, and their writers. */
+  final List<Attempt> voided = new ArrayList<>();
+
+  final Set<String> voidedWriters = new HashSet<>();
+
+  long settledBytes;
+
+  /** How many in the line the leader decides. */
+  int undecided;
+
+  /** How many commits it has that lack an outcome. */
+  int open;
+
+  int entriesInLog;
+  boolean isSettling;
+  boolean awaitsQuiet;
+  boolean isOver;
+
+  /** Those that are in no entry yet, and may need their time. */
+  private final ArrayDeque<Attempt> timed = new ArrayDeque<>();
+
+  private Turn next;
+  private long timeMillis;
+  private boolean mayMoveTime = true;
+
+  Plan(Turn opening, @Nullable Settler settler, long clockMillis) {
+    this.settler = settler;
+
+    next = opening;
+    timeMillis = clockMillis;
+  }
+
+  /** Whether it has nothing under way, and the graph is not where it left it. */
+  boolean isOutdated(Standing standing) {
+    if (open > 0 || entriesInLog > 0 || isSettling) {
+      return false;
+    }
+    return standing.level().atLeast(FeatureLevel.SEVEN)
+        && (settler == null || standing.position() != next.after());
+  }
+
+  /**
+   * Puts a commit in line, and gives it a time before it runs. An entry has one time, so the time
+   * moves about once for each entry: otherwise commits that read the clock could need more entries
+   * than the log can take.
+   */
+  void add(Attempt attempt, long nowMillis) {
+    open++;
+    line.add(attempt);
+    attempt.timeMillis = timeMillis;
+    if (!CommitFormat.hasQueries(attempt.sent)) {
+      return;
+    }
+    // Verdicts that read the clock were given at the last entry's time.
+    attempt.needsItsTime = Verdicts.readClockIn(attempt.sent);
+    attempt.isDecidedHere =
+        settler != null && Envelope.levelNeeded(attempt.sent) <= FeatureLevel.NEWEST.number();
+    if (!attempt.needsItsTime && !attempt.isDecidedHere) {
+      return;
+    }
+    if (!attempt.needsItsTime
+        && nowMillis > timeMillis
+        && (mayMoveTime || timed.isEmpty() || nowMillis - timeMillis > SHARED_TIME_MILLIS)) {
+      timeMillis = nowMillis;
+      mayMoveTime = false;
+    }
+    attempt.timeMillis = timeMillis;
+    attempt.isRunning = attempt.isDecidedHere;
+    undecided += attempt.isDecidedHere ? 1 : 0;
+    timed.add(attempt);
+  }
+
+  /** Notes that the first in line has been settled. */
+  void advance() {
+    Attempt attempt = line.remove();
+    undecided -= attempt.isDecidedHere ? 1 : 0;
+    settled.add(attempt);
+    settledBytes += attempt.logged.length;
+  }
+
+  /** Takes the settled commits that fit one entry, which is at least one if there is any. */
+  PlannedEntry cut(long mostBytes, long nowMillis) {
+    List<Attempt> attempts = new ArrayList<>();
+    long bytes = 0;
+    long neededMillis = Long.MIN_VALUE;
+    for (Attempt first; (first = settled.peek()) != null; ) {
+      boolean hasOtherTime =
+          first.needsItsTime && neededMillis != Long.MIN_VALUE && neededMillis != first.timeMillis;
+      if (!attempts.isEmpty() && (hasOtherTime || bytes + first.logged.length > mostBytes)) {
+        break;
+      }
+      attempts.add(settled.remove());
+      bytes += first.logged.length;
+      neededMillis = first.needsItsTime ? first.timeMillis : neededMillis;
+      if (first.equals(timed.peek())) {
+        timed.remove();
+      }
+    }
+    settledBytes -= bytes;
+    if (neededMillis == Long.MIN_VALUE) {
+      neededMillis = timed.isEmpty() ? Math.max(timeMillis, nowMillis) : timed.peek().timeMillis;
+      timeMillis = Math.max(timeMillis, neededMillis);
+    }
+    mayMoveTime = true;
+    entriesInLog++;
+    Turn turn = next;
+    next = new Turn(turn.first() + attempts.size(), turn.first() + attempts.size());
+    return new PlannedEntry(this, turn, neededMillis, attempts);
+  }
+
+  /** Ends the plan, and returns the commits that are in no entry. */
+  List<Attempt> end() {
+    isOver = true;
+    List<Attempt> unlogged = new ArrayList<>(settled);
+    unlogged.addAll(line);
+    settled.clear();
+    line.clear();
+    timed.clear();
+    settledBytes = 0;
+    return unlogged;
+  }
+}

@@ -1,0 +1,409 @@
+package dev.abreast.graph.decide;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Standing;
+import dev.abreast.graph.Turn;
+import dev.abreast.graph.apply.QueryShare;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a leader's commits, has their queries run, and hands them out as log entries, all in their
+ * order of arrival. It answers a commit only with what the log has made of it, and sends a void one
+ * round again. Any thread may call it, and it answers without its lock.
+ */
+public final class Sequencer {
+  /** Past this many waiting commits, more are refused as {@code overloaded}. */
+  public static final int MOST_WAITING = 100_000;
+
+  /**
+   * No query starts while this many commits lack an outcome. The further workers run ahead of the
+   * log, the more of their work conflicts, and is done again by one thread.
+   */
+  private static final int MOST_LEAD = Scale.of(2048, 24);
+
+  /** Nothing more is settled while this much waits for an entry. */
+  private static final int MOST_SETTLED_BYTES = 8 << 20;
+
+  private static final int COMMITS_FOR_A_WORKER = Scale.of(16, 2);
+
+  /** A commit that has been void so often is given back to its client. */
+  private static final int MOST_VOIDS = 16;
+
+  private static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "commits arrive faster than the leader can log them")
+          .retryAfter(100);
+
+  /** What it needs of its voter. No call may block. */
+  public interface Host {
+    Graph graph();
+
+    /** The time that the leader would give a commit now. */
+    long clockMillis();
+
+    /** A clock that never jumps. */
+    long steadyMillis();
+
+    /** A number that no other leader is likely ever to draw. */
+    long draw();
+
+    /** Runs a task soon, and never inside the call, on a stack that any query fits. */
+    void execute(Runnable task);
+
+    /** There may be a new entry to {@linkplain #take take}. */
+    void onSettled();
+  }
+
+  /**
+   * What waits for an entry.
+   *
+   * @param isLone whether no other commits are under way than those of one submission
+   */
+  public record Backlog(long bytes, boolean isLone) {}
+
+  public final Counts counts = new Counts();
+
+  private final Host host;
+  private final long mostBytes;
+  private final QueryShare share = new QueryShare();
+  private final AtomicLong stems;
+
+  /** Those that are in no plan yet. */
+  private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
+
+  private @Nullable Plan plan;
+  private boolean wantsEntry;
+  private int submissions;
+
+  /** Of the commits that are in no entry yet. */
+  private int unloggedCommits;
+
+  private long unloggedBytes;
+  private long sharedUpToMillis;
+
+  /** Commits are refused while {@code mostBytes} of them wait. */
+  public Sequencer(Host host, long mostBytes) {
+    this.host = host;
+    this.mostBytes = mostBytes;
+    stems = new AtomicLong(host.draw() >>> 2);
+    sharedUpToMillis = host.steadyMillis();
+  }
+
+  /**
+   * Commits these in order, after those of earlier calls. {@code done} gets an outcome for each,
+   * perhaps before this returns.
+   */
+  public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    if (!enqueue(commits, done)) {
+      counts.overloaded.add(commits.size());
+      done.accept(Collections.nCopies(commits.size(), OVERLOADED));
+    } else if (commits.isEmpty()) {
+      done.accept(List.of());
+    }
+    proceed(false);
+  }
+
+  private synchronized boolean enqueue(List<byte[]> commits, Consumer<List<Outcome>> done) {
+    if (commits.isEmpty()) {
+      wantsEntry = true;
+      return true;
+    }
+    if (unloggedCommits >= MOST_WAITING || unloggedBytes >= mostBytes) {
+      return false;
+    }
+    Submission submission = new Submission(commits.size(), done);
+    submissions++;
+    int index = 0;
+    for (byte[] commit : commits) {
+      Attempt attempt = new Attempt(submission, index++, commit, 0);
+      waiting.add(attempt);
+      countUnlogged(attempt, 1);
+    }
+    return true;
+  }
+
+  private void countUnlogged(Attempt attempt, int sign) {
+    unloggedCommits += sign;
+    unloggedBytes += (long) sign * attempt.sent.length;
+  }
+
+  /** How many commits wait for a place in the log. */
+  public synchronized int unloggedCommits() {
+    return unloggedCommits;
+  }
+
+  /** Null if there is no entry to take. A submission of no commits asks for an empty one. */
+  public synchronized @Nullable Backlog backlog() {
+    return plan == null || plan.isOver || (plan.settled.isEmpty() && !wantsEntry)
+        ? null
+        : new Backlog(plan.settledBytes, submissions <= 1);
+  }
+
+  /** The next entry, or null. Entries must be proposed in the order in which they were taken. */
+  public @Nullable PlannedEntry take(long mostEntryBytes) {
+    long nowMillis = host.clockMillis();
+    synchronized (this) {
+      if (plan == null || backlog() == null) {
+        return null;
+      }
+      wantsEntry = false;
+      PlannedEntry entry = plan.cut(mostEntryBytes, nowMillis);
+      entry.attempts.forEach(attempt -> countUnlogged(attempt, -1));
+      return entry;
+    }
+  }
+
+  /** The graph has applied an entry. Entries must be reported in order. */
+  public void onApplied(PlannedEntry entry, List<Outcome> outcomes) {
+    List<Submission> answered = new ArrayList<>();
+    synchronized (this) {
+      Iterator<Outcome> rest = outcomes.iterator();
+      for (Attempt attempt : entry.attempts) {
+        Outcome outcome = rest.next();
+        if (isVoid(entry.plan, attempt, outcome)) {
+          keepVoided(entry.plan, attempt);
+        } else {
+          answer(attempt, outcome, answered);
+        }
+      }
+      leaveLog(entry);
+    }
+    answered.forEach(Submission::finish);
+    proceed(false);
+  }
+
+  /** A commit that is out of order only because the one before it was void is void as well. */
+  private boolean isVoid(Plan of, Attempt attempt, Outcome outcome) {
+    if (!(outcome instanceof Failure failure)) {
+      return false;
+    }
+    if (failure.equals(Turn.VOID)) {
+      end(of);
+      return attempt.voids < MOST_VOIDS;
+    }
+    return failure.code() == ErrorCode.OUT_OF_ORDER
+        && of.voidedWriters.contains(CommitFormat.writerOf(attempt.sent));
+  }
+
+  private void keepVoided(Plan of, Attempt attempt) {
+    counts.voids.increment();
+    of.voided.add(attempt.again(true));
+    countUnlogged(attempt, 1);
+    String writer = CommitFormat.writerOf(attempt.sent);
+    if (writer != null) {
+      of.voidedWriters.add(writer);
+    }
+  }
+
+  /** An entry will not be applied here, and its commits get this failure. */
+  public void onFailed(PlannedEntry entry, Failure failure) {
+    List<Submission> answered = new ArrayList<>();
+    synchronized (this) {
+      entry.attempts.forEach(attempt -> answer(attempt, failure, answered));
+      end(entry.plan);
+      leaveLog(entry);
+    }
+    answered.forEach(Submission::finish);
+    proceed(false);
+  }
+
+  /** Gives this failure to every commit that is in no entry, as when the voter doesn't lead. */
+  public void refuseUnlogged(Failure failure) {
+    List<Submission> answered = new ArrayList<>();
+    synchronized (this) {
+      if (plan != null) {
+        end(plan);
+        putBack(plan.voided);
+      }
+      for (Attempt attempt; (attempt = waiting.poll()) != null; ) {
+        countUnlogged(attempt, -1);
+        answer(attempt, failure, answered);
+      }
+      wantsEntry = false;
+    }
+    answered.forEach(Submission::finish);
+  }
+
+  private void answer(Attempt attempt, Outcome outcome, List<Submission> answered) {
+    if (attempt.submission.answer(attempt.index, outcome)) {
+      submissions--;
+      answered.add(attempt.submission);
+    }
+  }
+
+  private static void leaveLog(PlannedEntry entry) {
+    entry.plan.entriesInLog--;
+    entry.plan.open -= entry.attempts.size();
+  }
+
+  private void end(Plan ended) {
+    if (!ended.isOver) {
+      List<Attempt> unlogged = ended.end();
+      unlogged.replaceAll(attempt -> attempt.again(false));
+      putBack(unlogged);
+    }
+  }
+
+  /** Moves these to the front of those that wait. */
+  private void putBack(List<Attempt> attempts) {
+    attempts.reversed().forEach(waiting::addFirst);
+    attempts.clear();
+  }
+
+  /** Does what can be done now. Only a worker settles commits whose queries may have to run. */
+  private void proceed(boolean isWorker) {
+    Plan current;
+    List<Attempt> started = new ArrayList<>();
+    List<Attempt> finished;
+    synchronized (this) {
+      current = currentPlan();
+      if (current == null) {
+        return;
+      }
+      admit(current, started);
+      finished = claim(current);
+    }
+    for (int from = 0; from < started.size(); from += COMMITS_FOR_A_WORKER) {
+      List<Attempt> some =
+          started.subList(from, Math.min(started.size(), from + COMMITS_FOR_A_WORKER));
+      host.execute(() -> work(current, some));
+    }
+    if (finished.isEmpty()) {
+      host.onSettled();
+    } else if (isWorker || finished.stream().noneMatch(attempt -> attempt.isDecidedHere)) {
+      settle(current, finished, isWorker);
+    } else {
+      host.execute(() -> settle(current, finished, true));
+    }
+  }
+
+  /** The plan that takes commits. A new one starts once the log has answered all of the last. */
+  private @Nullable Plan currentPlan() {
+    if (plan != null && plan.isOver) {
+      if (plan.entriesInLog > 0) {
+        return null;
+      }
+      putBack(plan.voided);
+      plan = null;
+    }
+    if (waiting.isEmpty() && !wantsEntry) {
+      return plan;
+    }
+    Graph graph = host.graph();
+    Standing standing = graph.standing();
+    if (plan == null || plan.isOutdated(standing)) {
+      Turn opening = new Turn(standing.position(), host.draw() >>> 2);
+      var shared = new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet);
+      boolean decides = standing.level().atLeast(FeatureLevel.SEVEN);
+      Settler settler = decides ? new Settler(graph, opening, shared, counts) : null;
+      plan = new Plan(opening, settler, standing.clockMillis());
+    }
+    return plan;
+  }
+
+  private void admit(Plan current, List<Attempt> started) {
+    long nowMillis = 0;
+    for (Attempt next; (next = waiting.peek()) != null; ) {
+      if (current.settler != null && CommitFormat.hasQueries(next.sent)) {
+        if (current.open >= MOST_LEAD) {
+          break;
+        }
+        nowMillis = nowMillis == 0 ? host.clockMillis() : nowMillis;
+      }
+      current.add(waiting.remove(), nowMillis);
+      if (next.isRunning) {
+        started.add(next);
+      }
+    }
+    if (!started.isEmpty()) {
+      long steadyMillis = host.steadyMillis();
+      share.pass(steadyMillis - sharedUpToMillis);
+      sharedUpToMillis = steadyMillis;
+    }
+  }
+
+  /** The commits that can be settled now. If there are any, the caller must settle them. */
+  private List<Attempt> claim(Plan current) {
+    Settler settler = current.settler;
+    if (current.isSettling) {
+      return List.of();
+    }
+    if (settler != null) {
+      settler.trim(current.undecided > 0);
+      current.awaitsQuiet &= !settler.isQuiet();
+    }
+    if (current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES) {
+      return List.of();
+    }
+    List<Attempt> finished = new ArrayList<>();
+    for (Attempt attempt : current.line) {
+      if (attempt.isRunning || (!finished.isEmpty() && isSlowToSettle(attempt, finished))) {
+        break;
+      }
+      finished.add(attempt);
+    }
+    current.isSettling = !finished.isEmpty();
+    return finished;
+  }
+
+  /** Whether those before it should go to the log first. */
+  private static boolean isSlowToSettle(Attempt attempt, List<Attempt> before) {
+    return attempt.isDecidedHere
+        && (attempt.ruling == null || before.size() >= 8 * COMMITS_FOR_A_WORKER);
+  }
+
+  private void work(Plan of, List<Attempt> attempts) {
+    synchronized (this) {
+      if (of.isOver) {
+        return;
+      }
+    }
+    requireNonNull(of.settler).run(attempts);
+    synchronized (this) {
+      attempts.forEach(attempt -> attempt.isRunning = false);
+    }
+    proceed(true);
+  }
+
+  private void settle(Plan of, List<Attempt> first, boolean isWorker) {
+    List<Attempt> attempts = first;
+    while (!attempts.isEmpty()) {
+      int count = 0;
+      while (count < attempts.size()
+          && (of.settler == null || of.settler.settle(attempts.get(count)))) {
+        count++;
+      }
+      synchronized (this) {
+        if (of.isOver) {
+          return;
+        }
+        for (int i = 0; i < count; i++) {
+          of.advance();
+        }
+        of.isSettling = false;
+        of.awaitsQuiet = count < attempts.size();
+        attempts = claim(of);
+      }
+      host.onSettled();
+      if (!isWorker && !attempts.isEmpty()) {
+        List<Attempt> more = attempts;
+        host.execute(() -> settle(of, more, true));
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.abreast.graph.decide;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Standing;
+import dev.abreast.graph.Turn;
+import dev.abreast.graph.apply.CommitParts;
+import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles the commits of one sequence in order: it numbers each, and sees to it that its decision
+ * holds at that place. One thread at a time may call it, but any may call {@link #run}.
+ *
+ * <p>It looks into a plain commit only if a query may have missed it, and builds the overlay only
+ * for a conflict. So plain commits alone cost it next to nothing.
+ */
+final class Settler {
+  /** A commit that has been void so often no longer runs on a guess, but waits for the log. */
+  private static final int MOST_GUESSES = 2;
+
+  /** An overlay is built anew once it has this many commits, and this many for each pending one. */
+  private static final int OVERLAY_COMMITS = Scale.of(512, 4);
+
+  private static final int OVERLAY_GROWTH = 4;
+
+  /** A number in the sequence. The last place is empty, and waits for the next commit. */
+  private static final class Place {
+    final long number;
+    byte @Nullable [] logged;
+    @Nullable Content content;
+    long timeMillis;
+
+    /** What the overlay expects the trail to be when this commit's turn comes. */
+    long trail;
+
+    @Nullable Place next;
+
+    Place(long number) {
+      this.number = number;
+    }
+
+    Place next() {
+      return requireNonNull(next);
+    }
+  }
+
+  private final Graph graph;
+  private final Turn opening;
+  private final Decider.Shared shared;
+  private final Counts counts;
+  private final CommitParts parts = new CommitParts();
+  private final RecentWrites writes = new RecentWrites();
+
+  // The first place that is empty, unapplied, unknown to the table of writes, and not overlaid.
+  private volatile long end;
+  private Place empty;
+  private Place unapplied;
+  private Place unnoted;
+  private Place uncovered;
+  private @Nullable Overlay overlay;
+
+  Settler(Graph graph, Turn opening, Decider.Shared shared, Counts counts) {
+    this.graph = graph;
+    this.opening = opening;
+    this.shared = shared;
+    this.counts = counts;
+    end = opening.first();
+    empty = new Place(end);
+    unapplied = empty;
+    unnoted = empty;
+    uncovered = empty;
+  }
+
+  /** The number of the first commit that the graph lacks, or -1 if it has left this sequence. */
+  private long numberAt(Standing standing) {
+    long position = standing.position();
+    if (position == opening.after()) {
+      return opening.first();
+    }
+    return position >= opening.first() && position <= end ? position : -1;
+  }
+
+  /** For a worker: runs the queries of these commits, each on the newest snapshot. */
+  void run(List<Attempt> attempts) {
+    Decider decider = new Decider(shared);
+    for (Attempt attempt : attempts) {
+      Standing standing = graph.standing();
+      attempt.snapshotEnd = numberAt(standing);
+      if (attempt.snapshotEnd >= 0) {
+        Footing footing = Footing.on(standing, shared.indexes());
+        attempt.ruling = decider.decide(attempt.sent, footing, attempt.timeMillis, true);
+      }
+    }
+  }
+
+  /** Whether the graph has applied all that has been settled, or never will. Any thread may ask. */
+  boolean isQuiet() {
+    long number = numberAt(graph.standing());
+    return number < 0 || number == end;
+  }
+
+  /**
+   * Lets go of the commits that have applied.
+   *
+   * @param isRunningAny whether a worker may have a snapshot that lacks them
+   */
+  void trim(boolean isRunningAny) {
+    passApplied(numberAt(graph.standing()));
+    if (!isRunningAny && unnoted.number < unapplied.number) {
+      unnoted = unapplied;
+      writes.forgetBelow(unnoted.number);
+    }
+  }
+
+  private void passApplied(long number) {
+    while (unapplied.number < number) {
+      unapplied = unapplied.next();
+    }
+    if (uncovered.number < unapplied.number) {
+      overlay = null;
+      uncovered = unapplied;
+    }
+  }
+
+  /** Settles the next commit, or returns false if it must wait until {@link #isQuiet}. */
+  boolean settle(Attempt attempt) {
+    Ruling ruling = attempt.ruling;
+    attempt.ruling = null;
+    if (attempt.isDecidedHere && (ruling == null || hasConflict(ruling, attempt.snapshotEnd))) {
+      Standing standing = graph.standing();
+      long number = numberAt(standing);
+      ruling = number < 0 ? null : runAgain(attempt, standing, number);
+      // What is left undecided is logged as it is, and the log finds it void.
+      if (ruling == null && number >= 0 && number < end) {
+        counts.waits.increment();
+        return false;
+      }
+    }
+    if (ruling != null) {
+      attempt.logged = ruling.logged();
+      attempt.needsItsTime = ruling.readClock();
+    }
+    empty.logged = attempt.logged;
+    empty.content =
+        ruling != null ? ruling.content() : attempt.isDecidedHere ? Content.OPAQUE : null;
+    empty.timeMillis = attempt.timeMillis;
+    empty.next = new Place(empty.number + 1);
+    empty = empty.next;
+    end = empty.number;
+    return true;
+  }
+
+  private boolean hasConflict(Ruling ruling, long snapshotEnd) {
+    for (; unnoted.next != null; unnoted = unnoted.next()) {
+      Content content = contentOf(unnoted);
+      if (content.changes() == null) {
+        writes.forgetBelow(unnoted.number + 1);
+      }
+      writes.add(unnoted.number, content.writes(), snapshotEnd);
+    }
+    LongArrayList reads = ruling.reads();
+    return snapshotEnd < end && (reads == null || writes.touch(reads, snapshotEnd));
+  }
+
+  private Content contentOf(Place place) {
+    if (place.content == null) {
+      place.content = Content.of(requireNonNull(place.logged), parts);
+    }
+    return place.content;
+  }
+
+  /** Runs a commit on the data that it will meet, or returns null if those are not known yet. */
+  private @Nullable Ruling runAgain(Attempt attempt, Standing standing, long number) {
+    passApplied(number);
+    Overlay pending = number == end || attempt.voids >= MOST_GUESSES ? null : cover(standing);
+    if (pending == null && number < end) {
+      return null;
+    }
+    counts.secondRuns.increment();
+    Footing footing = pending == null ? Footing.on(standing, shared.indexes()) : pending.footing();
+    return new Decider(shared).decide(attempt.sent, footing, attempt.timeMillis, false);
+  }
+
+  /** Brings the overlay up to the last commit, or returns null if one can't be taken in. */
+  private @Nullable Overlay cover(Standing standing) {
+    Overlay pending = overlay;
+    if (pending == null
+        || unapplied.trail != standing.trail()
+        || !pending.isReadable()
+        || pending.count() > OVERLAY_COMMITS + OVERLAY_GROWTH * (end - unapplied.number)) {
+      pending = new Overlay(standing, shared.indexes());
+      uncovered = unapplied;
+      uncovered.trail = pending.trail();
+    }
+    overlay = null;
+    for (; uncovered.next != null; uncovered = uncovered.next()) {
+      if (!pending.add(contentOf(uncovered), uncovered.number, uncovered.timeMillis)) {
+        return null;
+      }
+      uncovered.next().trail = pending.trail();
+    }
+    overlay = pending;
+    return pending;
+  }
+}

@@ -1,0 +1,216 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.apply.QueryIndexes;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot, as queries read it. What has a negative handle is not in it. */
+final class SnapshotSource implements Source {
+  /** In a graph with more types of edge, a vertex's record may be long enough to charge for. */
+  private static final int FEW_TYPES = 500;
+
+  private static final int RECORD_BYTES_PER_STEP = 256;
+  private static final int LABELS_PER_STEP = 4;
+
+  private final StoreSnapshot data;
+  private final QueryIndexes indexes;
+  private final boolean hasManyTypes;
+  private final Cursor cursor = new Cursor();
+  private Budget budget = new Budget(0);
+  private @Nullable List<Name> labelsInUse;
+
+  SnapshotSource(StoreSnapshot data, QueryIndexes indexes) {
+    this.data = data;
+    this.indexes = indexes;
+    hasManyTypes = data.store.types.acceptedSize() > FEW_TYPES;
+  }
+
+  @Override
+  public void chargeTo(Budget next) {
+    budget = next;
+  }
+
+  @Override
+  public void charge(long steps) {
+    budget.charge(steps);
+  }
+
+  @Override
+  public @Nullable Vertex find(VertexId id) {
+    int vertex = data.findVertex(Name.ofAny(id.label()), id.id());
+    return vertex == Snapshot.NONE ? null : new Vertex(visit(vertex), id);
+  }
+
+  @Override
+  public @Nullable Edge find(Vertex from, String type, Vertex to, String key) {
+    if (from.handle() < 0 || to.handle() < 0) {
+      return null;
+    }
+    long edge = data.findEdge(visit(from.handle()), Name.ofAny(type), to.handle(), key);
+    return edge < 0 ? null : new Edge(edge, new EdgeId(from.id(), type, to.id(), key), from, to);
+  }
+
+  @Override
+  public boolean vertices(@Nullable String label, Predicate<Vertex> visitor) {
+    for (Name each : label == null ? labelsInUse() : List.of(Name.ofAny(label))) {
+      data.vertices(each, cursor).prefetchVertices();
+      if (!visitVertices(visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Name> labelsInUse() {
+    if (labelsInUse == null) {
+      charge(data.store.labels.acceptedSize() / LABELS_PER_STEP);
+      labelsInUse =
+          data.labels().stream().filter(each -> data.vertices(each, cursor).next()).toList();
+    }
+    return labelsInUse;
+  }
+
+  @Override
+  public boolean has(Index index) {
+    return indexes.isReady(index) && data.indexes().has(definitionOf(index));
+  }
+
+  @Override
+  public boolean verticesWith(Index index, Object value, Predicate<Vertex> visitor) {
+    data.indexes().verticesWith(definitionOf(index), value, cursor);
+    return visitVertices(visitor);
+  }
+
+  private static IndexDefinition definitionOf(Index index) {
+    return IndexDefinition.ofValues(Name.ofAny(index.label()), Name.ofAny(index.property()));
+  }
+
+  private boolean visitVertices(Predicate<Vertex> visitor) {
+    while (cursor.next()) {
+      if (!visitor.test(vertex(cursor.vertex()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean edges(
+      Vertex near,
+      @Nullable String type,
+      boolean outgoing,
+      @Nullable Vertex far,
+      Predicate<Edge> visitor) {
+    if (near.handle() < 0 || (far != null && far.handle() < 0)) {
+      return true;
+    }
+    Name name = type == null ? null : Name.ofAny(type);
+    if (far == null) {
+      Direction direction = outgoing ? Direction.OUT : Direction.IN;
+      data.edges(visit(near.handle()), name, direction, cursor).prefetchVertices();
+    } else {
+      data.edgesBetween(visit(near.handle()), name, far.handle(), cursor);
+    }
+    while (cursor.next()) {
+      long edge = cursor.edge();
+      Vertex other = far != null ? far : vertex(cursor.vertex());
+      Vertex from = outgoing ? near : other;
+      Vertex to = outgoing ? other : near;
+      String typeName = type == null ? data.type(edge).text() : type;
+      String key = Edges.cell(edge) == 0 ? "" : data.key(edge);
+      if (!visitor.test(new Edge(edge, new EdgeId(from.id(), typeName, to.id(), key), from, to))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public List<String> carriersOf(String label) {
+    return data.otherLabelsInUse().carriersOf(label);
+  }
+
+  @Override
+  public List<String> otherLabels(Vertex vertex) {
+    return vertex.handle() < 0 ? List.of() : data.otherLabels(visit(vertex.handle()));
+  }
+
+  @Override
+  public int stepsForOtherLabels(Vertex vertex) {
+    return vertex.handle() < 0 || data.otherLabelsInUse().isEmpty()
+        ? 0
+        : data.stepsForOtherLabels(vertex.handle());
+  }
+
+  @Override
+  public @Nullable Object property(Entity entity, String name, boolean isOutline) {
+    Name property = Name.ofAny(name);
+    if (!visit(entity)) {
+      return null;
+    }
+    if (entity instanceof Vertex(int vertex, _)) {
+      return isOutline
+          ? data.vertexOutline(vertex, property)
+          : data.vertexProperty(vertex, property);
+    }
+    long edge = ((Edge) entity).handle();
+    return isOutline ? data.edgeOutline(edge, property) : data.edgeProperty(edge, property);
+  }
+
+  @Override
+  public Map<String, Object> properties(Entity entity) {
+    if (!visit(entity)) {
+      return Map.of();
+    }
+    return entity instanceof Vertex vertex
+        ? data.vertexProperties(vertex.handle())
+        : data.edgeProperties(((Edge) entity).handle());
+  }
+
+  @Override
+  public boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes) {
+    return visit(entity) && data.hasMoreElements(stored(entity), name, most, textBytes);
+  }
+
+  private Properties stored(Entity entity) {
+    return entity instanceof Vertex vertex
+        ? data.propertiesOfVertex(vertex.handle())
+        : data.propertiesOfEdge(((Edge) entity).handle());
+  }
+
+  private Vertex vertex(int handle) {
+    return new Vertex(handle, data.vertexId(visit(handle)));
+  }
+
+  /** Returns whether the snapshot has it. */
+  private boolean visit(Entity entity) {
+    if (entity instanceof Edge edge) {
+      return edge.handle() >= 0 && visit(edge.from());
+    }
+    return visit(((Vertex) entity).handle()) >= 0;
+  }
+
+  private int visit(int vertex) {
+    if (hasManyTypes && vertex >= 0) {
+      charge(data.recordBytes(vertex) / RECORD_BYTES_PER_STEP);
+    }
+    return vertex;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A graph that queries read: a snapshot, or a {@link Layer} on another source. One thread uses it
+ * at a time. A listing goes on while its visitor returns true, and returns whether it got to the
+ * end. The visitor may start no other listing.
+ */
+interface Source {
+  /** Names the budget that pays for work which no listing shows. */
+  void chargeTo(Budget budget);
+
+  void charge(long steps);
+
+  @Nullable Vertex find(VertexId id);
+
+  @Nullable Edge find(Vertex from, String type, Vertex to, String key);
+
+  /** Those with a first label, or all if that is null. */
+  boolean vertices(@Nullable String label, Predicate<Vertex> visitor);
+
+  boolean has(Index index);
+
+  boolean verticesWith(Index index, Object value, Predicate<Vertex> visitor);
+
+  /** Those of a type, or of all if that is null. With {@code far}, they must be outgoing. */
+  boolean edges(
+      Vertex near,
+      @Nullable String type,
+      boolean outgoing,
+      @Nullable Vertex far,
+      Predicate<Edge> visitor);
+
+  // The rest are as in Data.
+
+  List<String> carriersOf(String label);
+
+  List<String> otherLabels(Vertex vertex);
+
+  int stepsForOtherLabels(Vertex vertex);
+
+  @Nullable Object property(Entity entity, String name, boolean isOutline);
+
+  Map<String, Object> properties(Entity entity);
+
+  boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes);
+}

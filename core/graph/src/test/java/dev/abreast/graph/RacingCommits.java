@@ -1,0 +1,116 @@
+package dev.abreast.graph;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.RandomCommits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Seeded commits that fight over a dozen vertices: statements of every kind of read and write, and
+ * plain changes and guards among them. None makes up an id, so any store gives them one outcome.
+ */
+final class RacingCommits {
+  private static final List<String> STATEMENTS =
+      List.of(
+          "MERGE (c:Counter {id: 0}) SET c.n = coalesce(c.n, 0) + 1 RETURN c.n",
+          "MATCH (v:A {id: $i}), (w:B {id: $j}) SET v.n = w.n, w.n = $j RETURN v.n",
+          "MATCH (v:A) SET v.m = coalesce(v.n, 0) + $i RETURN count(*)",
+          "MATCH (v) RETURN count(v)",
+          "MATCH (v:C) RETURN v.id",
+          "MATCH (v:B {id: $i}) RETURN v",
+          "MATCH (v:B {id: $i}) SET v = {n: $j}",
+          "MATCH (v:A {n: $i}) SET v.n = $j RETURN v.id",
+          "MATCH (v:B {n: $i}) RETURN v.id",
+          "UNWIND [$i, $j, $i] AS n MATCH (v:C {n: n}) SET v.n = (n + 1) % 3 RETURN v.id, n",
+          "MERGE (v:C {id: $i}) ON CREATE SET v.n = $j ON MATCH SET v.f = v.n RETURN v.f",
+          "MERGE (v:A:B {id: $i}) SET v.s = 'x' RETURN labels(v)",
+          "CREATE (v:B {id: $i, n: $j})",
+          "MATCH (v:C {id: $i}) SET v:D REMOVE v:B RETURN labels(v)",
+          "MATCH (v:D) REMOVE v:D RETURN v.id",
+          "MATCH (v:A {id: $i}), (w:C {id: $j}) MERGE (v)-[r:R]->(w) SET r.m = r.n, r.n = $j RETURN r",
+          "MATCH (v:A {id: $i})-[r:R]->(w) RETURN w.id, r.n",
+          "MATCH (v:B {id: $i})<-[r]-(w) RETURN type(r), w.id",
+          "MATCH (v:C {id: $i})<-[r:S]-() RETURN count(r)",
+          "MATCH (v:A {id: $i}), (w:B {id: $j}) RETURN COUNT { (v)-[]->(w) }",
+          "MATCH (v:C {id: $i})-[r]->(w) WITH r ORDER BY w.id, type(r) LIMIT 1 DELETE r",
+          "MATCH (v:B {id: $i})-[r:S]-() SET r = {n: $j}",
+          "MATCH (v:A {id: $i})-[:R*1..2]->(w) RETURN count(w)",
+          "MATCH (v:A {id: $i}) DELETE v",
+          "MATCH (v:C {id: $i}) DETACH DELETE v",
+          "MATCH (v:B {id: $i}) SET v.t = timestamp() RETURN v.t",
+          "MATCH (v:B {id: $i}) SET v.n = 6 / v.n");
+
+  private static final List<String> GUARDS =
+      List.of(
+          "MATCH (v:A {id: $i})-[:R]->(w) RETURN w",
+          "MATCH (v:B {id: $i}) WHERE v.n > $j RETURN v",
+          "MATCH (v:C {id: $i}) RETURN v",
+          "MATCH (c:Counter {id: 0}) WHERE c.n % 3 = $i RETURN c",
+          "MATCH (v:A {id: $i}) WHERE v.t < timestamp() RETURN v");
+
+  private final SplittableRandom random;
+  private final RandomCommits plain;
+
+  /** It follows only the plain commits, which is near enough to aim later ones. */
+  private final NaiveStore model = new NaiveStore();
+
+  RacingCommits(long seed) {
+    random = new SplittableRandom(seed);
+    plain = new RandomCommits(seed, true);
+    if (seed % 2 == 0) {
+      plain.withSeveralLabels();
+    }
+  }
+
+  Commit population(long timeMillis) {
+    Commit commit = plain.population(timeMillis);
+    model.apply(timeMillis, commit);
+    return commit;
+  }
+
+  Commit next(long timeMillis) {
+    int kind = random.nextInt(100);
+    if (kind < 2) {
+      return population(timeMillis);
+    }
+    if (kind < 30) {
+      return nextPlain(timeMillis);
+    }
+    List<Guard> guards = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    if (kind < 50) {
+      Commit mixed = nextPlain(timeMillis);
+      guards.addAll(mixed.guards());
+      changes.addAll(mixed.changes());
+    }
+    if (kind < 36 || random.nextInt(4) == 0) {
+      Member query = member(GUARDS);
+      guards.add(
+          random.nextInt(guards.size() + 1),
+          random.nextBoolean() ? new Guard.Some(query) : new Guard.None(query));
+    }
+    for (int count = kind < 36 ? 0 : random.nextInt(5) == 0 ? 3 : 1; count > 0; count--) {
+      Member statement = kind > 90 ? new Member(STATEMENTS.getFirst()) : member(STATEMENTS);
+      changes.add(random.nextInt(changes.size() + 1), new Change.Cypher(statement));
+    }
+    return new Commit(guards, changes);
+  }
+
+  private Commit nextPlain(long timeMillis) {
+    Commit commit = plain.next(model.newest());
+    model.apply(timeMillis, commit);
+    return commit;
+  }
+
+  private Member member(List<String> texts) {
+    return new Member(
+        texts.get(random.nextInt(texts.size())),
+        Map.of("i", random.nextLong(3), "j", random.nextLong(3)));
+  }
+}

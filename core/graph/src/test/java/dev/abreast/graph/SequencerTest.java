@@ -1,0 +1,190 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.decide.Counts;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.transaction.Data;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a leader's decisions cost in round trips to the log, and what they leave in it. */
+final class SequencerTest {
+  private static final int COMMITS = Scale.of(100, 6);
+  private static final String COUNT = "MATCH (t:Truck {id: 1}) SET t.km = t.km + 1 RETURN t.km";
+
+  private final PlayedLeader leader = new PlayedLeader(1, FeatureLevel.NEWEST);
+  private final Counts counts = leader.sequencer.counts;
+
+  @BeforeEach
+  void addTruck() {
+    leader.submit(Commit.of(put(truck(1), "km", 0L)));
+    leader.finish();
+  }
+
+  @AfterEach
+  void close() {
+    leader.close();
+  }
+
+  @Test
+  void commitsOnOneCounterShareARoundTripWithPlainOnesAndTheirRefusals() {
+    List<Outcome> last = List.of();
+    for (int i = 0; i < COMMITS; i++) {
+      leader.submit(Commit.of(Graphs.add(truck(1), "km", 1L)));
+      leader.submit(
+          new Commit(List.of(new Guard.Absent(truck(1))), List.of(put(truck(1), "km", 0L))));
+      last = leader.submit(cypher(COUNT));
+    }
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(returned(last)).isEqualTo(2L * COMMITS);
+    assertThat(counts.voids.sum()).isZero();
+  }
+
+  @Test
+  void commitsOnOtherPropertiesRunOnlyOnce() {
+    for (int i = 0; i < COMMITS; i++) {
+      leader.submit(Commit.of(put(truck(1), "lat", (long) i)));
+      leader.submit(cypher("MATCH (t:Truck {id: 1}) SET t.p" + i + " = t.km"));
+    }
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(counts.secondRuns.sum()).isZero();
+  }
+
+  @Test
+  void oneRoundTripClearsAllResendsOutOfThePlan() {
+    IntFunction<Commit> keyed = seq -> cypher(COUNT).withRetryKey(new RetryKey("w", seq, seq - 1));
+    IntStream.rangeClosed(1, COMMITS).forEach(seq -> leader.submit(keyed.apply(seq)));
+    leader.finish();
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int seq = 1; seq <= COMMITS; seq++) {
+      answers.add(leader.submit(keyed.apply(seq)));
+      answers.add(leader.submit(keyed.apply(COMMITS + seq)));
+    }
+
+    assertThat(leader.finish()).isEqualTo(2);
+    for (int i = 0; i < COMMITS; i++) {
+      assertThat(returned(answers.get(2 * i))).isEqualTo(i + 1L);
+      assertThat(returned(answers.get(2 * i + 1))).isEqualTo(COMMITS + i + 1L);
+    }
+  }
+
+  @Test
+  void aRefusalThatRestsOnACommitWhichTheLogRefusesIsNotRemembered() {
+    Guard isFree = new Guard.None(new Member("MATCH (:Truck {id: 1})<-[:ON]-(s) RETURN s"));
+    Change book =
+        new Change.Cypher(
+            new Member(
+                "MATCH (t:Truck {id: 1}) CREATE (:Shift {id: 1, note: $note})-[:ON]->(t)",
+                Map.of("note", "x".repeat(Scale.of(1000, 300)))));
+    List<Outcome> first = leader.submit(new Commit(List.of(isFree), List.of(book)));
+    List<Outcome> second =
+        leader.submit(new Commit(List.of(isFree), List.of()).withRetryKey(new RetryKey("w", 1)));
+    leader.limitBytes = leader.graph.stats().sizeBytes() + 300;
+    leader.finish();
+
+    assertThat(((Failure) first.getFirst()).code()).isEqualTo(ErrorCode.GRAPH_FULL);
+    assertThat(second.getFirst()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void nothingIsAnsweredBeforeItsEntryAppliesAndTheEntryHoldsNoQuery() {
+    List<Outcome> refused =
+        leader.submit(
+            new Commit(List.of(new Guard.None(new Member("MATCH (t:Truck) RETURN t"))), List.of()));
+    leader.submit(cypher(COUNT));
+    leader.runTasks();
+
+    assertThat(refused).isEmpty();
+    assertThat(leader.sequencer.take(1 << 20).commits())
+        .hasSize(2)
+        .noneMatch(commit -> new String(commit, UTF_8).contains("MATCH"));
+    assertThat(leader.graph.revision()).isEqualTo(1);
+  }
+
+  @Test
+  void aStatementThatReadsTheClockGetsItsCommitsTime() {
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < COMMITS; i++, leader.nowMillis += 7) {
+      answers.add(leader.submit(cypher("RETURN timestamp()")));
+      leader.submit(Commit.of());
+    }
+    leader.finish();
+
+    for (List<Outcome> answer : answers) {
+      assertThat(returned(answer)).isEqualTo(((Committed) answer.getFirst()).timeMillis());
+    }
+    assertThat(counts.voids.sum()).isZero();
+  }
+
+  @Test
+  void anotherLeaderOfTheSameHistoryMakesUpOtherIds() {
+    try (PlayedLeader restored = new PlayedLeader(2, FeatureLevel.NEWEST)) {
+      restored.submit(Commit.of(put(truck(1), "km", 0L)));
+      Set<Object> ids = new HashSet<>();
+      for (PlayedLeader each : List.of(leader, restored, leader)) {
+        List<Outcome> answer = each.submit(cypher("CREATE (l:Load) RETURN l.id"));
+        each.finish();
+        ids.add(returned(answer));
+      }
+      assertThat(ids).hasSize(3).allMatch(id -> ((String) id).matches("#\\d+\\.0"));
+    }
+  }
+
+  @Test
+  void anIndexThatAStatementNeedsIsBuiltByEveryVoter() {
+    leader.submit(
+        cypher("UNWIND range(1, " + Scale.of(100, 10) + ") AS i CREATE (:Load {code: i})"));
+    leader.finish();
+    List<Outcome> found = leader.submit(cypher("MATCH (l:Load {code: 7}) RETURN l.code"));
+    leader.finish();
+
+    assertThat(returned(found)).isEqualTo(7L);
+    assertThat(leader.graph.queryIndexes().isReady(new Data.Index("Load", "code"))).isTrue();
+  }
+
+  @Test
+  void runawaysAreRefusedAndThenMustWaitWhileShortCommitsPass() {
+    Commit runaway = cypher("UNWIND range(1, 3000) AS a UNWIND range(1, 3000) AS b RETURN a");
+    List<Outcome> answers = new ArrayList<>();
+    for (Commit commit : List.of(runaway, runaway, cypher(COUNT))) {
+      List<Outcome> answer = leader.submit(commit);
+      leader.finish();
+      answers.addAll(answer);
+    }
+
+    assertThat(((Failure) answers.get(0)).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+    assertThat(((Failure) answers.get(1)).code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(answers.get(2)).isInstanceOf(Committed.class);
+  }
+
+  private static Object returned(List<Outcome> answer) {
+    return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
+  }
+
+  private static Commit cypher(String statement) {
+    return Commit.of(new Change.Cypher(new Member(statement)));
+  }
+}
