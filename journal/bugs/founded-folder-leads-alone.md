@@ -18,7 +18,7 @@ An only voter's folder was recovered, copied, and started as one of three. Put b
 As an option, that would leave the hole as the default. As a demand, it would break every script for 0.7.0 that restores a backup.
 
 To try: draw the cluster's id at the folder's first start. A copy would then be another cluster, as an empty folder with that list is. The id is in the checkpoint's header, and both
-commands print it, so this changes a format and an output.
+commands print it, so this changes a format and an output. It would also not stop a new client, which knows no id yet.
 
 ## Test
 
