@@ -86,6 +86,12 @@ public final class Keys {
     return key(Kind.TYPE, 0, type);
   }
 
+  /** Another key for each seed, whose detail is of the same kind. No commit touches it. */
+  public static long variant(long key, long seed) {
+    long hash = Scale.hash(combine(seed, key), SHRUNK_BITS) & ~(FAMILY_BITS | OF_EDGES);
+    return hash | (((family(key) + seed) << FAMILY_SHIFT) & FAMILY_BITS) | (key & OF_EDGES);
+  }
+
   /** A number below {@link #FAMILIES}, which is the same for all keys of one kind and name. */
   public static int family(long key) {
     return (int) (key >>> FAMILY_SHIFT) & (FAMILIES - 1);

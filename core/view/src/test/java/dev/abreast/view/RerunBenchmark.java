@@ -42,6 +42,7 @@ final class RerunBenchmark {
             usual.slice(),
             1024,
             3,
+            usual.chainEdges(),
             64,
             256);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());

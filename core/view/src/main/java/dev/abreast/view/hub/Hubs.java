@@ -82,6 +82,8 @@ public final class Hubs {
 
   private record Key(Hub.Family family, int vertex) {}
 
+  public final Backlinks backlinks = new Backlinks();
+
   private final long limitBytes;
 
   /** The least lately used comes first. */

@@ -27,6 +27,11 @@ public abstract class Step {
     next[next.length - 1] = step;
   }
 
+  /** The steps that it feeds. */
+  public final List<Step> successors() {
+    return List.of(next);
+  }
+
   /** What the step waits on, for people to read. */
   public List<String> watches() {
     return List.of();

@@ -4,6 +4,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.view.watch.Watches;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** What one view keeps between advances: its operators and errors, and the memory they hold. */
@@ -37,6 +38,7 @@ public abstract class ViewState {
   /** Whether its ranking may do no more than double its candidates in one pass. */
   public boolean isWary;
 
+  private @Nullable BitSet looseSteps;
   private @Nullable Errors errors;
   private long heldBytes;
   private long roundingBytes;
@@ -105,6 +107,17 @@ public abstract class ViewState {
   /** A ranking has run out of spares, so that the view has to start over. */
   public final void keepMoreSpares() {
     spareRows = Math.min(Integer.MAX_VALUE, spareRows * SPARE_GROWTH);
+  }
+
+  /** The indexes of the steps that this view runs in no chain with the steps before them. */
+  public final @Nullable BitSet looseSteps() {
+    return looseSteps;
+  }
+
+  /** Makes a step one of those, from the next time that the view starts over. */
+  public final void loosen(Step step) {
+    looseSteps = looseSteps == null ? new BitSet() : looseSteps;
+    looseSteps.set(step.stateIndex);
   }
 
   /** Counts an error against the whole query. */

@@ -3,6 +3,7 @@ package dev.abreast.view.pipeline;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.lookup.Chain;
 import dev.abreast.view.operator.lookup.Extent;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.operator.lookup.Screen;
@@ -26,7 +27,7 @@ public final class Plan {
   final @Nullable Screen screen;
   final @Nullable PartStep part;
 
-  /** How many slots a frame has. The last is the screen's. */
+  /** How many slots a frame has. The last two are the screen's and the lookups'. */
   final int width;
 
   private final List<IndexDefinition> indexes;
@@ -50,18 +51,19 @@ public final class Plan {
     }
     for (Step step : steps) {
       if (step instanceof LookupStep lookup) {
-        lookup.finish(width + 1);
+        lookup.finish(width + 2);
       }
     }
     this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
-    this.width = width + 1;
+    this.width = width + 2;
     this.stateful =
         steps.stream().filter(StatefulStep.class::isInstance).toArray(StatefulStep[]::new);
     for (int i = 0; i < stateful.length; i++) {
       stateful[i].stateIndex = i;
     }
+    Chain.linkAll(steps);
     this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
     this.extent = new Extent(steps);
     this.bytes =

@@ -268,8 +268,9 @@ final class Patterns {
     boolean isRelayed =
         !move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays);
     if (isRelayed) {
-      step.relay(relays);
+      step.relay(relays, flow.draft.statistics.waysBack(relays));
     }
+    tie(move, step, relays);
     Binding.Found edge = new Binding.Found(step, Kind.EDGE, flow);
     Code edgeHandle = Code.ofSlot(edge.handle());
     List<Code> tests = use(hop, edgeHandle);
@@ -286,6 +287,20 @@ final class Patterns {
     if (!move.closes() && !isRelayed && readsLate(move, step)) {
       int vertex = new Binding.Found(step, Kind.VERTEX, flow).value();
       flow.bind(move.far().variable(), new Binding.Stored(vertex, Kind.VERTEX));
+    }
+  }
+
+  /** Lets a hop that mostly finds one edge go on in the lookup that has found its near end. */
+  private void tie(Move.Follow move, HopStep step, List<Relay> relays) {
+    Statistics statistics = flow.draft.statistics;
+    if (!move.closes()
+        && flow.draft.canRelay
+        && relays.size() == 1
+        && flow.binding(move.near().variable()) instanceof Binding.Found near
+        && near.kind() == Kind.VERTEX
+        && !Boolean.getBoolean("nochain")
+        && statistics.mostlyFindsOne((Relay.AlongEdges) relays.getFirst())) {
+      step.tie(new HopStep.Tie(near.step(), near.handle(), statistics.mostWaysBack()));
     }
   }
 

@@ -166,6 +166,28 @@ public final class Statistics {
     return true;
   }
 
+  /** About how many edges of these relays lead to a vertex that any does. */
+  double waysBack(List<Relay> along) {
+    double ways = 0;
+    for (Relay relay : along) {
+      if (relay instanceof Relay.AlongEdges(_, Name type, Direction direction)) {
+        ways += samples.degree(graph, type, direction.reverse()).mean();
+      }
+    }
+    return Math.max(1, ways);
+  }
+
+  /** The most that a chain's relay may have over all its hops. */
+  double mostWaysBack() {
+    return (double) tuning.relayedEdges() * LOPSIDED_EDGES;
+  }
+
+  /** Whether a hop fans out so little that a change may bind all its edges again. */
+  boolean mostlyFindsOne(Relay.AlongEdges hop) {
+    count(hop.type().text(), false);
+    return 2 * samples.degree(graph, hop.type(), hop.direction()).mean() <= tuning.relayedEdges();
+  }
+
   private long count(@Nullable String name, boolean isLabel) {
     var counted = new Counted(name == null ? null : Name.of(name), isLabel);
     return counts.computeIfAbsent(counted, _ -> counted.in(graph));

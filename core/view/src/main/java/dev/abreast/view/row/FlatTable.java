@@ -34,6 +34,10 @@ public class FlatTable extends Cells {
   private static final Registers NO_VALUES = new Registers(0);
 
   private final int firstValue;
+
+  /** The column after the values that a row is known by. */
+  private final int firstCarried;
+
   private int size;
 
   /** Every number in use is below this. */
@@ -46,8 +50,14 @@ public class FlatTable extends Cells {
 
   /** Each row has so many values and so many words. */
   public FlatTable(int values, int words) {
-    super(FIRST_WORD + words + values);
+    this(values, 0, words);
+  }
+
+  /** After its values, each row carries so many more, which it is not known by. */
+  public FlatTable(int values, int carried, int words) {
+    super(FIRST_WORD + words + values + carried);
     firstValue = FIRST_WORD + words;
+    firstCarried = firstValue + values;
   }
 
   public final int size() {
@@ -94,6 +104,38 @@ public class FlatTable extends Cells {
     return number != NONE ? number : add(key, row, slots);
   }
 
+  /** Adds a row that is not there. The slots hold its values, and then those that it carries. */
+  public final int add(long key, Registers row, int[] slots) {
+    if (size == capacity() || !fits(key, row, slots)) {
+      makeRoomFor(key, row, slots, size == capacity());
+    }
+    int number = lastRemoved;
+    if (number == NONE) {
+      number = limit++;
+    } else {
+      lastRemoved = (int) ~number(number, LINK) - 1;
+      for (int column = LINK; column < firstValue; column++) {
+        setNumber(number, column, 0);
+      }
+    }
+    size++;
+    setNumber(number, KEY, key);
+    store(number, row, slots);
+    if (capacity() > FEW) {
+      link(number, bucketOf(number));
+    }
+    return number;
+  }
+
+  /** Has a row carry other values. The slots are as for {@link #add}. */
+  public final void replace(int number, Registers row, int[] slots) {
+    if (!fits(0, row, slots)) {
+      makeRoomFor(0, row, slots, false);
+    }
+    dropObjects(number);
+    store(number, row, slots);
+  }
+
   public final long key(int number) {
     return number(number, KEY);
   }
@@ -125,6 +167,11 @@ public class FlatTable extends Cells {
         : Registers.box(tag, bitsAt(number, column, tag));
   }
 
+  /** The bits of one of a row's values. */
+  public final long bits(int number, int index) {
+    return bitsAt(number, firstValue + index, tagAt(number, firstValue + index));
+  }
+
   /** Whether a row has this key and the values in these slots. */
   public final boolean matches(int number, long key, Registers row, int[] slots) {
     if (key(number) != key) {
@@ -150,12 +197,7 @@ public class FlatTable extends Cells {
     if (capacity() > FEW) {
       unlink(number);
     }
-    for (int column = firstValue; hasObjects() && column < columns; column++) {
-      if (tagAt(number, column) == Tag.OBJECT) {
-        objectBytes -= Sizes.of(objectAt(number, column));
-        setObject(number, column, null);
-      }
-    }
+    dropObjects(number);
     setNumber(number, LINK, ~(lastRemoved + 1));
     lastRemoved = number;
   }
@@ -223,21 +265,7 @@ public class FlatTable extends Cells {
     return (long) size * rowBytes();
   }
 
-  private int add(long key, Registers row, int[] slots) {
-    if (!hasRoomFor(key, row, slots)) {
-      makeRoomFor(key, row, slots);
-    }
-    int number = lastRemoved;
-    if (number == NONE) {
-      number = limit++;
-    } else {
-      lastRemoved = (int) ~number(number, LINK) - 1;
-      for (int column = LINK; column < firstValue; column++) {
-        setNumber(number, column, 0);
-      }
-    }
-    size++;
-    setNumber(number, KEY, key);
+  private void store(int number, Registers row, int[] slots) {
     for (int i = 0; i < slots.length; i++) {
       byte tag = row.tag(slots[i]);
       setCell(number, firstValue + i, tag, row.bits(slots[i]));
@@ -246,22 +274,26 @@ public class FlatTable extends Cells {
         objectBytes += Sizes.of(row.object(slots[i]));
       }
     }
-    if (capacity() > FEW) {
-      link(number, bucket(key, row.hash(slots)));
-    }
-    return number;
   }
 
-  private boolean hasRoomFor(long key, Registers row, int[] slots) {
-    boolean fits = size < capacity() && fits(KEY, Tag.INTEGER, key);
+  private void dropObjects(int number) {
+    for (int column = firstValue; hasObjects() && column < columns; column++) {
+      if (tagAt(number, column) == Tag.OBJECT) {
+        objectBytes -= Sizes.of(objectAt(number, column));
+        setObject(number, column, null);
+      }
+    }
+  }
+
+  private boolean fits(long key, Registers row, int[] slots) {
+    boolean fits = fits(KEY, Tag.INTEGER, key);
     for (int i = 0; fits && i < slots.length; i++) {
       fits = fits(firstValue + i, row.tag(slots[i]), row.bits(slots[i]));
     }
     return fits;
   }
 
-  private void makeRoomFor(long key, Registers row, int[] slots) {
-    boolean grows = size == capacity();
+  private void makeRoomFor(long key, Registers row, int[] slots, boolean grows) {
     int wanted = grows ? size + 1 + Math.min(2 * size, 2 + size / 2) : capacity();
     int[] forms = size == 0 ? new int[columns] : forms();
     for (int column = 0; column < columns; column++) {
@@ -296,7 +328,7 @@ public class FlatTable extends Cells {
 
   private int bucketOf(int number) {
     long hash = 0;
-    for (int column = firstValue; column < columns; column++) {
+    for (int column = firstValue; column < firstCarried; column++) {
       byte tag = tagAt(number, column);
       long word =
           tag == Tag.OBJECT

@@ -31,6 +31,7 @@ public final class Interest {
   private final Set<Relay> costly = ConcurrentHashMap.newKeySet();
   private long widenings;
   private volatile Map<Name, Running[]> byLabel = Map.of();
+  private volatile Map<Name, Running[]> byType = Map.of();
   private volatile Running[] ofAnyLabel = NONE;
 
   /** A relay that views need, or lately did. */
@@ -91,7 +92,8 @@ public final class Interest {
     for (Running running : relays.values()) {
       running.mask = running.users.keySet().longStream().reduce(0, (a, b) -> a | b);
       if (running.excess > COSTLY_TOTAL) {
-        costly.add(running.relay);
+        costly.addAll(
+            running.relay instanceof Relay.Back back ? back.legsWalked() : List.of(running.relay));
       }
     }
     if (relays.values().removeIf(running -> running.users.isEmpty())) {
@@ -117,18 +119,34 @@ public final class Interest {
     return byLabel.getOrDefault(label, ofAnyLabel);
   }
 
+  /** Those for changes to edges. */
+  Running[] relaysOfType(Name type) {
+    return byType.getOrDefault(type, NONE);
+  }
+
   private void arrange() {
-    List<Running> any = relays.values().stream().filter(r -> r.relay.label() == null).toList();
-    Map<Name, List<Running>> lists = new HashMap<>();
+    List<Running> any = new ArrayList<>();
+    Map<Name, List<Running>> ofLabels = new HashMap<>();
+    Map<Name, List<Running>> ofTypes = new HashMap<>();
     for (Running running : relays.values()) {
       Name label = running.relay.label();
-      if (label != null) {
-        lists.computeIfAbsent(label, _ -> new ArrayList<>(any)).add(running);
+      if (running.relay instanceof Relay.Back(Route route, boolean ofEdges) && ofEdges) {
+        ofTypes.computeIfAbsent(route.legs.getLast().type(), _ -> new ArrayList<>()).add(running);
+      } else if (label == null) {
+        any.add(running);
+      } else {
+        ofLabels.computeIfAbsent(label, _ -> new ArrayList<>()).add(running);
       }
     }
-    Map<Name, Running[]> arranged = new HashMap<>();
-    lists.forEach((label, list) -> arranged.put(label, list.toArray(NONE)));
-    byLabel = arranged;
+    ofLabels.values().forEach(list -> list.addAll(any));
+    byLabel = asArrays(ofLabels);
+    byType = asArrays(ofTypes);
     ofAnyLabel = any.toArray(NONE);
+  }
+
+  private static Map<Name, Running[]> asArrays(Map<Name, List<Running>> lists) {
+    Map<Name, Running[]> arrays = new HashMap<>();
+    lists.forEach((name, list) -> arrays.put(name, list.toArray(NONE)));
+    return arrays;
   }
 }

@@ -2,11 +2,10 @@ package dev.abreast.view.watch;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reports a change to a vertex under other keys too: those by which a lookup comes to that vertex.
- */
+/** Reports a change under other keys too: those by which a lookup comes to what changed. */
 public sealed interface Relay {
   /** The label of the vertices, or null for any. */
   @Nullable Name label();
@@ -17,6 +16,24 @@ public sealed interface Relay {
    * @param direction of the edges, as their near ends see them
    */
   record AlongEdges(@Nullable Name label, Name type, Direction direction) implements Relay {}
+
+  /**
+   * Under the route's own keys, for each first element from which it leads to the change.
+   *
+   * @param ofEdges whether it is for changes to the edges of the last leg, or else to their far
+   *     ends
+   */
+  record Back(Route route, boolean ofEdges) implements Relay {
+    @Override
+    public @Nullable Name label() {
+      return route.legs.getLast().label();
+    }
+
+    /** The legs that it walks back along. */
+    List<AlongEdges> legsWalked() {
+      return route.legs.subList(0, route.legs.size() - (ofEdges ? 1 : 0));
+    }
+  }
 
   /** Under {@link Keys#indexValue}, for the old and the new value of one of its properties. */
   record ByValue(Name label, Name property) implements Relay {}

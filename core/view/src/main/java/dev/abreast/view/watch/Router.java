@@ -3,7 +3,6 @@ package dev.abreast.view.watch;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Equality;
-import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
@@ -57,7 +56,19 @@ public final class Router {
 
   private final Interest interest;
   private final int allowance;
-  private final Cursor cursor = new Cursor();
+  private final RelayWalk walk =
+      new RelayWalk(
+          new RelayWalk.Sink() {
+            @Override
+            public void add(long key, long mask, long detail, int vertex, int flags) {
+              Router.this.add(key, mask, detail, vertex, flags);
+            }
+
+            @Override
+            public boolean isFull() {
+              return events.size() >= SLICE_EVENTS;
+            }
+          });
 
   /** Null once the stretch is done. */
   private @Nullable Batch batch;
@@ -71,11 +82,10 @@ public final class Router {
 
   private long after;
 
-  /** The relays of that change, and how far the first that is left has walked, if it has begun. */
+  /** The relays of that change. The first that is left may be under way. */
   private Interest.Running[] relays = NO_RELAYS;
 
   private int nextRelay;
-  private int walked;
 
   /** Hears of the watches that an event gets as far as, whatever their sieves would say. */
   public interface Surveyor {
@@ -98,7 +108,7 @@ public final class Router {
     nextEvent = 0;
     relays = NO_RELAYS;
     nextRelay = 0;
-    walked = 0;
+    walk.stop();
   }
 
   public boolean isDone() {
@@ -229,46 +239,30 @@ public final class Router {
 
   /** Returns whether it has come to the end. */
   private boolean relay(Interest.Running running, Batch.Change change, Snapshot graph) {
-    int vertex = (int) change.subject;
-    if (walked == 0 && (running.mask & change.mask) == 0) {
-      return true;
-    }
-    switch (running.relay) {
-      case Relay.ByValue relay -> byValue(relay, vertex, change.mask, graph);
-      case Relay.AlongEdges relay -> {
-        if (!alongEdges(relay, vertex, change.mask & ~Keys.EXISTENCE, graph)) {
-          return false;
-        }
-        running.noteWalk(walked);
-        change.isOfHub |= walked > allowance;
-        walked = 0;
-      }
-    }
-    return true;
-  }
-
-  /**
-   * Returns whether it has come to the end. An edge that came or went meanwhile has an event of its
-   * own.
-   */
-  private boolean alongEdges(Relay.AlongEdges relay, int vertex, long mask, Snapshot graph) {
-    if (walked == 0) {
-      graph.at(after).edges(vertex, relay.type(), relay.direction().reverse(), cursor);
-    }
-    while (events.size() < SLICE_EVENTS) {
-      if (!cursor.next()) {
+    int walkedBefore = walk.isUnderWay() ? walk.walked : 0;
+    if (!walk.isUnderWay()) {
+      if ((running.mask & change.mask) == 0) {
         return true;
       }
-      edgesWalked++;
-      excessEdges += ++walked > allowance ? 1 : 0;
-      add(
-          Keys.edges(cursor.vertex(), relay.type(), relay.direction()),
-          mask,
-          cursor.edge(),
-          vertex,
-          0);
+      switch (running.relay) {
+        case Relay.ByValue relay -> {
+          byValue(relay, (int) change.subject, change.mask, graph);
+          return true;
+        }
+        case Relay.AlongEdges relay ->
+            walk.begin(relay, (int) change.subject, change.mask, graph.at(after));
+        case Relay.Back relay ->
+            walk.begin(relay, change.subject, change.mask, graph.at(before), graph.at(after));
+      }
     }
-    return false;
+    boolean isDone = walk.proceed();
+    edgesWalked += walk.walked - walkedBefore;
+    excessEdges += Math.max(0, walk.walked - Math.max(walkedBefore, allowance));
+    if (isDone) {
+      running.noteWalk(walk.walked);
+      change.isOfHub |= walk.walked > allowance && change.kind == Batch.Kind.VERTEX;
+    }
+    return isDone;
   }
 
   private void byValue(Relay.ByValue relay, int vertex, long mask, Snapshot graph) {
@@ -292,8 +286,11 @@ public final class Router {
   private void ofEdge(long edge, long mask, Snapshot graph) {
     int from = graph.from(edge);
     int to = graph.to(edge);
-    ofEdge(edge, mask, from, graph.type(edge), to);
+    Name type = graph.type(edge);
+    ofEdge(edge, mask, from, type, to);
     ofEdge(edge, mask, from, null, to);
+    relays = interest.relaysOfType(type);
+    nextRelay = 0;
   }
 
   private void ofEdge(long edge, long mask, int from, @Nullable Name type, int to) {

@@ -4,117 +4,139 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Watches;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the properties of the vertices that a lookup has found. It begins with a watch for each.
- * Once they are a large share of their label, or very many, it trades them for one watch on the
- * label and keeps nothing, at the price of being touched for vertices that it hasn't found.
+ * Watches the properties of the vertices that one link of a chain has found. It begins with a watch
+ * for each, and a row whose key is the vertex. Once they are a large share of their label, or very
+ * many, it trades them for one watch on the label and keeps nothing, at the price of being touched
+ * for vertices that it hasn't found.
  */
-final class FoundVertices {
-  /** From {@link #soleSource}: no source leads to the vertex. */
-  static final int NONE = -1;
-
-  /** From {@link #soleSource}: any number of sources may. */
-  static final int UNKNOWN = -2;
+final class FoundVertices extends FlatTable {
+  /** From {@link #soleElement}: any number of first elements may lead to the vertex. */
+  static final long UNKNOWN = -1;
 
   private static final int LABEL_SHARE = 4;
   private static final int VERY_MANY = 100_000;
-  private static final int VERTEX_BYTES = 24;
 
-  /** An entry's bits: how often it is found, whether it is watched, and the XOR of its sources. */
-  private static final int COUNT_SHIFT = 33;
+  /** The words of a vertex: how many ways lead there, above two flags. */
+  private static final int STATE = 0;
 
-  private static final long WATCHED = 1L << 32;
+  private static final int WATCHED = 1;
+  private static final int UNSETTLED = 2;
+  private static final int COUNT_SHIFT = 2;
+
+  /** The XOR of the first elements of those ways. */
+  private static final int ELEMENTS = 1;
+
+  final int link;
+
+  /** That of another link of the same lookup. */
+  final @Nullable FoundVertices next;
+
+  /** How many ways lead to a vertex, over all of them. */
+  long ways;
 
   private final @Nullable Name label;
   private final long mask;
   private final int sieve;
 
   /** How many vertices it may watch one by one, as of the last look at the label's size. */
-  private long limit;
+  private int limit;
 
-  /** How many ways lead to a vertex, over all of them. */
-  private long ways;
+  private boolean watchesLabel;
 
-  /** Null once the whole label is watched. */
-  private @Nullable Int2LongOpenHashMap entries = new Int2LongOpenHashMap(0);
+  /** During an advance: the rows whose watch may have to begin or end when that does. */
+  private @Nullable RowQueue unsettled;
 
-  FoundVertices(@Nullable Name label, long mask, int sieve) {
-    this.label = label;
-    this.sieve = sieve;
-    this.mask = mask;
+  FoundVertices(Run run, LookupStep step, int link, long bound, @Nullable FoundVertices next) {
+    super(0, 2);
+    this.link = link;
+    this.next = next;
+    label = step.label;
+    mask = step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
+    sieve = requireNonNull(run.watches).hold(step.sifterOfFound().sieve(run, bound));
   }
 
   /** Whether it watches the label for what has become too small a share of it. */
   boolean isTooCoarse(Run run) {
-    return entries == null && ways < limit(run) / LABEL_SHARE;
+    return watchesLabel && ways < limit(run) / LABEL_SHARE;
   }
 
-  /**
-   * One more or one fewer way leads from a source to a vertex. Returns whether the vertex has to be
-   * {@linkplain #settle settled}.
-   */
-  boolean count(Run run, int vertex, int source, int change) {
-    ways += change;
-    if (entries == null) {
+  /** Whether a touch is of a vertex that it may have found, in an aspect that matters. */
+  boolean mayConcern(long key, long aspects, long detail) {
+    if (Keys.concernsEdges(key) || (aspects & mask) == 0) {
       return false;
     }
-    long old = entries.get(vertex);
-    long entry = (old ^ source) + ((long) change << COUNT_SHIFT);
-    int size = entries.size();
-    entries.put(vertex, entry);
-
-    run.hold((long) VERTEX_BYTES * (entries.size() - size));
-    limit = entries.size() > limit ? limit(run) : limit;
-    if (entries.size() > limit) {
-      Watches watches = requireNonNull(run.watches);
-      watches.watch(Keys.label(label), mask, sieve);
-      run.hold((long) -VERTEX_BYTES * entries.size());
-      unwatch(watches);
-      entries = null;
-    }
-    return old >> COUNT_SHIFT == 0 || entry >> COUNT_SHIFT == 0;
+    int row = find(detail);
+    return watchesLabel || (row != NONE && word(row, STATE) >> COUNT_SHIFT != 0);
   }
 
-  /** The source of the only way to a vertex, else {@link #NONE} or {@link #UNKNOWN}. */
-  int soleSource(int vertex) {
-    if (entries == null) {
-      return UNKNOWN;
+  /** The first element of the only way to a vertex, or else {@link #UNKNOWN}. */
+  long soleElement(int vertex) {
+    int row = find(vertex);
+    return row != NONE && word(row, STATE) >> COUNT_SHIFT == 1 ? word(row, ELEMENTS) : UNKNOWN;
+  }
+
+  /** One more or one fewer way leads from a first element to a vertex. */
+  void count(Run run, int vertex, long element, int change) {
+    ways += change;
+    if (watchesLabel) {
+      return;
     }
-    long entry = entries.get(vertex);
-    long count = entry >> COUNT_SHIFT;
-    return count == 1 ? (int) entry : count == 0 ? NONE : UNKNOWN;
+    int row = findOrAdd(vertex);
+    long state = word(row, STATE) + ((long) change << COUNT_SHIFT);
+    boolean isRight = (state >> COUNT_SHIFT != 0) == ((state & WATCHED) != 0);
+    if ((state & UNSETTLED) == 0 && !(isRight && (state & WATCHED) != 0)) {
+      state |= UNSETTLED;
+      unsettled = unsettled == null ? run.newQueue(0) : unsettled;
+      unsettled.addNulls(row);
+    }
+    setWord(row, STATE, state);
+    setWord(row, ELEMENTS, word(row, ELEMENTS) ^ element);
+    limit = size() > limit ? limit(run) : limit;
+    if (size() > limit) {
+      Watches watches = requireNonNull(run.watches);
+      watches.watch(Keys.label(label), mask, sieve);
+      unwatch(watches);
+      watchesLabel = true;
+      unsettled = null;
+      clear();
+    }
+    run.holdGrowth(this);
   }
 
   /** Begins and ends watches for the net change of the advance. */
-  void settle(Run run, IntArrayList unsettled) {
-    if (entries == null) {
+  void settle(Run run) {
+    RowQueue rows = unsettled;
+    if (rows == null) {
       return;
     }
+    unsettled = null;
     Watches watches = requireNonNull(run.watches);
-    int size = entries.size();
-    for (int i = 0; i < unsettled.size(); i++) {
-      int vertex = unsettled.getInt(i);
-      long entry = entries.get(vertex);
-      boolean watched = (entry & WATCHED) != 0;
-      if (entry >> COUNT_SHIFT == 0) {
-        entries.remove(vertex);
-        if (watched) {
-          watches.unwatch(Keys.vertex(vertex), mask, sieve);
+    for (int i = 0; i < rows.size(); i++) {
+      int row = (int) rows.weight(i);
+      long key = Keys.vertex((int) key(row));
+      long state = word(row, STATE);
+      boolean isWatched = (state & WATCHED) != 0;
+      if (state >> COUNT_SHIFT == 0) {
+        remove(row);
+        if (isWatched) {
+          watches.unwatch(key, mask, sieve);
         }
-      } else if (!watched) {
-        entries.put(vertex, entry | WATCHED);
-        watches.watch(Keys.vertex(vertex), mask, sieve);
+      } else {
+        setWord(row, STATE, (state & ~UNSETTLED) | WATCHED);
+        if (!isWatched) {
+          watches.watch(key, mask, sieve);
+        }
       }
     }
-
-    run.hold((long) VERTEX_BYTES * (entries.size() - size));
+    run.holdGrowth(this);
   }
 
   void release(Watches watches) {
@@ -123,25 +145,18 @@ final class FoundVertices {
   }
 
   private void unwatch(Watches watches) {
-    forEachKey(key -> watches.unwatch(key, mask, sieve));
+    if (watchesLabel) {
+      watches.unwatch(Keys.label(label), mask, sieve);
+    }
+    for (int row = after(NONE); row != NONE; row = after(row)) {
+      if ((word(row, STATE) & WATCHED) != 0) {
+        watches.unwatch(Keys.vertex((int) key(row)), mask, sieve);
+      }
+    }
   }
 
-  private long limit(Run run) {
+  private int limit(Run run) {
     long share = run.graph().estimates().vertices(label) / LABEL_SHARE;
     return Math.clamp(share, run.state.setting.tuning().fewVertices(), VERY_MANY);
-  }
-
-  private void forEachKey(LongConsumer visitor) {
-    if (entries == null) {
-      visitor.accept(Keys.label(label));
-      return;
-    }
-    entries
-        .int2LongEntrySet()
-        .fastForEach(entry -> {
-          if ((entry.getLongValue() & WATCHED) != 0) {
-            visitor.accept(Keys.vertex(entry.getIntKey()));
-          }
-        });
   }
 }

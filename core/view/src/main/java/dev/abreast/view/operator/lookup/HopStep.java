@@ -2,13 +2,12 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.PendingChanges;
-import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Route;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,29 @@ import org.jspecify.annotations.Nullable;
 public final class HopStep extends LookupStep {
   final Edges edges;
   final Edges backwards;
-  final RecentHub recentHub = new RecentHub();
-  final RecentNeighbours recentNeighbours = new RecentNeighbours();
 
   /** Whether both ends are in the row. A source is then their {@link Hop#ends}, else an Integer. */
   final boolean closes;
 
+  /** About how many of its edges lead to a vertex that it finds. */
+  double waysBack = 1;
+
+  /** Null unless it may follow other steps in a {@link Chain}. */
+  @Nullable Tie tie;
+
+  /** The step before it, if they are together in any chain. */
+  @Nullable LookupStep previous;
+
   private List<Relay> relays = List.of();
+
+  /**
+   * Where a hop that mostly finds one edge goes on from.
+   *
+   * @param parent the step that finds its near end
+   * @param nearSlot the slot of that vertex's handle
+   * @param mostWaysBack how many first elements a change may be walked back to, as a rule
+   */
+  public record Tie(LookupStep parent, int nearSlot, double mostWaysBack) {}
 
   private HopStep(Code source, Edges edges, @Nullable Name label, boolean closes) {
     super(source, label);
@@ -54,14 +69,45 @@ public final class HopStep extends LookupStep {
   @Override
   public List<String> watches() {
     List<String> watches = new ArrayList<>(List.of(edges.toString()));
+    if (!Chain.around(this, null).head.equals(this)) {
+      watches.set(0, edges + ", by walking back from each");
+    }
     watches.addAll(describeLoads(Load.Kind.EDGE_PROPERTY, "those edges"));
     watches.addAll(describeVertexLoads());
     return watches;
   }
 
   /** Has changes to the far ends reported along these edges, in place of a watch on each. */
-  public void relay(List<Relay> along) {
+  public void relay(List<Relay> along, double typicalWaysBack) {
     relays = along;
+    waysBack = typicalWaysBack;
+  }
+
+  /** Lets a hop with one type and one direction follow other steps in a {@link Chain}. */
+  public void tie(Tie near) {
+    tie = near;
+  }
+
+  /** Whether a sieve that sees its edges would spare wakes, which a chain's links have none of. */
+  boolean needsOwnSieve() {
+    return screen != null
+        || sifts(Load.Kind.EDGE_PROPERTY)
+        || (!watchesFound() && sifts(Load.Kind.VERTEX_PROPERTY));
+  }
+
+  /** Only for a hop with one type and one direction. */
+  Relay.AlongEdges leg() {
+    return (Relay.AlongEdges) edges.relays(label).getFirst();
+  }
+
+  /** Whether all its edges are known to lead to its label. */
+  boolean admitsAll(Snapshot graph) {
+    return label == null || edges.leadOnlyTo(label, graph);
+  }
+
+  @Override
+  @Nullable Route route() {
+    return relays.size() == 1 ? Route.from(leg()) : null;
   }
 
   @Override
@@ -75,20 +121,12 @@ public final class HopStep extends LookupStep {
   }
 
   @Override
-  public boolean mayBeWoken(Run run) {
-    PendingChanges touches = run.touches;
-    for (int i = 0; i < touches.size(); i++) {
-      if (Keys.concernsEdges(touches.key(i))
-          ? edges.hasTypeOf(touches.detail(i), run.graph())
-          : readsVertexProperty() && watchesFound()) {
-        return true;
-      }
-    }
-    return false;
+  boolean mayBeNamed(long key, long mask, long detail, Snapshot graph) {
+    return Keys.concernsEdges(key) && edges.hasTypeOf(detail, graph);
   }
 
   @Override
-  public Operator start(Run run) {
-    return new Hop(this, run);
+  Lookup lookup(Chain chain) {
+    return new Hop(this, chain);
   }
 }

@@ -28,7 +28,7 @@ final class HubWalk {
         || step.edges.estimateDegree(vertex, run.graph()) < setting.tuning().hubEdges()) {
       return true;
     }
-    Region region = step.sifterOfOneRow().region(run, best == null ? hop.bound() : best.bound());
+    Region region = step.sifterOfOneRow().region(run, best == null ? hop.bound(run) : best.bound());
     Screen screen = step.screen;
     Load order = best == null || screen == null ? null : screen.order(run);
     if (order == null && region.equals(Region.All.EVERYWHERE)) {

@@ -2,10 +2,13 @@ package dev.abreast.view.operator.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
+import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.nested.Join;
@@ -14,12 +17,14 @@ import dev.abreast.view.operator.walk.Condition;
 import dev.abreast.view.watch.Element;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Sieve;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * reads every property of it that later steps need, so that those don't read the graph at all.
  */
 public abstract class LookupStep extends StatefulStep {
+  /** In place of the operator of a step that another's lookup runs. */
+  private static final Operator FOLLOWER =
+      Operator.keepingNothing(_ -> {
+        throw new IllegalStateException("a row came to a step in the middle of a chain");
+      });
+
   public final Offers offers = new Offers();
 
   /** Gives a row's source, or null if the row matches nothing. */
@@ -39,6 +50,17 @@ public abstract class LookupStep extends StatefulStep {
   BitSet liveOut = new BitSet();
 
   int[] output = NO_SLOTS;
+
+  /** The slots of an input row that matter once its source is known. */
+  int[] kept = NO_SLOTS;
+
+  /** The slot that holds the source for a moment, alone and before those. */
+  int[] sourceOnly = NO_SLOTS;
+
+  int[] sourceAndKept = NO_SLOTS;
+
+  /** Set by {@link Chain#linkAll}. */
+  @Nullable Chain longest;
 
   List<Condition> tests = List.of();
 
@@ -62,7 +84,6 @@ public abstract class LookupStep extends StatefulStep {
   /** All that it reads. */
   Load[] loads = {};
 
-  private boolean readsEdge;
   private boolean readsVertexProperty;
   private boolean prefetches;
   private boolean isBlind;
@@ -122,6 +143,43 @@ public abstract class LookupStep extends StatefulStep {
   /** What brings the changes of the vertices found to the keys of their sources. */
   abstract List<Relay> relays();
 
+  /** How changes further on come back to what it finds, or null if it can head no long chain. */
+  abstract @Nullable Route route();
+
+  /** The lookup for a chain that begins here. */
+  abstract Lookup lookup(Chain chain);
+
+  /** Whether a touch of this kind may name what it finds. */
+  abstract boolean mayBeNamed(long key, long mask, long detail, Snapshot graph);
+
+  @Override
+  public final Operator start(Run run) {
+    Chain chain =
+        run.watches == null ? longest().shortest() : Chain.around(this, run.state.looseSteps());
+    return chain.head.equals(this) ? lookup(chain) : FOLLOWER;
+  }
+
+  @Override
+  public final boolean mayBeWoken(Run run) {
+    PendingChanges touches = run.touches;
+    for (int i = 0; i < touches.size(); i++) {
+      long key = touches.key(i);
+      if (mayBeNamed(key, touches.mask(i), touches.detail(i), run.graph())
+          || (longest().watchesVertices && !Keys.concernsEdges(key))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  final Chain longest() {
+    return requireNonNull(longest);
+  }
+
+  final int sourceSlot() {
+    return sourceOnly[0];
+  }
+
   @Override
   public BitSet require(BitSet later) {
     liveOut = (BitSet) later.clone();
@@ -136,19 +194,21 @@ public abstract class LookupStep extends StatefulStep {
     }
     List<Load> needed = offers.loadsFor(later);
     loads = needed.toArray(Load[]::new);
-    readsEdge = needed.stream().anyMatch(Load::isOfEdge);
     readsVertexProperty =
         needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
     prefetches |= needed.stream().anyMatch(Load::readsRecord);
     isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
     later.andNot(withScope(offers.among(later), mark));
+    kept = withScope(later, earlierMark).stream().toArray();
     later.or(source.reads());
-    return withScope(later, earlierMark);
+    return later;
   }
 
-  /** Ends planning, once the step has its screen if it is to have one. */
+  /** Ends planning, once the step has its screen if it is to have one. It may use the last slot. */
   public final void finish(int frameWidth) {
     width = frameWidth;
+    sourceOnly = new int[] {frameWidth - 1};
+    sourceAndKept = IntStream.concat(IntStream.of(sourceOnly), IntStream.of(kept)).toArray();
     binder = new Binder(this, tests, earlierMark, screen, slotSet(output));
     ranker = screen == null ? null : new Binder(this, tests, earlierMark, screen, new BitSet());
   }
@@ -212,11 +272,6 @@ public abstract class LookupStep extends StatefulStep {
     return known;
   }
 
-  /** Whether it matters by which edge a vertex was found. */
-  final boolean readsEdge() {
-    return readsEdge;
-  }
-
   final boolean readsVertexProperty() {
     return readsVertexProperty;
   }
@@ -229,6 +284,13 @@ public abstract class LookupStep extends StatefulStep {
   /** Whether everything that a source leads to gives the same row. */
   public final boolean isBlind() {
     return isBlind;
+  }
+
+  /** Whether a write to a property of this kind may leave all that it gives as it was. */
+  final boolean sifts(Load.Kind kind) {
+    BitSet tested = offers.derivedAmong(slotSet(output));
+    tests.forEach(test -> tested.or(test.code().reads()));
+    return offers.loadsFor(tested).stream().anyMatch(load -> load.kind() == kind);
   }
 
   /** Whether it may want only a region of what a source leads to. */

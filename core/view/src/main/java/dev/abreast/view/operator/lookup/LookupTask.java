@@ -1,19 +1,16 @@
 package dev.abreast.view.operator.lookup;
 
+import static dev.abreast.view.row.FlatTable.NONE;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Scalar;
-import dev.abreast.view.operator.PendingChanges;
+import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.SparedTests;
 import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.operator.Waiting;
 import dev.abreast.view.operator.walk.Walk;
-import dev.abreast.view.row.Row;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,78 +25,79 @@ final class LookupTask extends Task {
 
   private final Lookup lookup;
   private final LookupStep step;
+  private @Nullable Matches matches;
   private @Nullable Suspects suspects;
-  private @Nullable ArrayDeque<Input> queue;
 
-  /** Vertices whose watch may have to begin or end when the advance does. */
-  private @Nullable IntArrayList unsettled;
+  /** The position of the first candidate's next row, once its visit has begun. */
+  private int nextRow = NONE;
+
+  private boolean existed;
+  private boolean exists;
+  private int needlessTouches;
+
+  /** The input rows, each after its source. */
+  private @Nullable RowQueue queue;
 
   private boolean shortlists;
   private @Nullable Shortlist shortlist;
 
-  /** While the shortlist is being made: the input that has been through. */
-  private @Nullable ArrayDeque<Input> ranked;
+  /** How many input rows have been through this pass. */
+  private int done;
 
-  private int inputs;
-  private int needlessTouches;
+  /** Once an input row's turn has come: what is left of its walk. */
+  private @Nullable Walk walk;
 
-  private static final class Input extends Waiting {
-    final Object source;
-    final int index;
+  private boolean isOpen;
+  private long walked;
+  private long surprisingAt;
+  private SourceRows.Change change = SourceRows.Change.WEIGHT_ONLY;
 
-    /** Once its turn has come: what is left of its walk. */
-    @Nullable Walk walk;
-
-    boolean isOpen;
-    long walked;
-    long surprisingAt;
-
-    /** As {@link Lookup#keep} gave it. */
-    int sourceChange;
-
-    Input(Object source, int index, Run run, int[] slots, long weight) {
-      super(run, slots, weight);
-      this.source = source;
-      this.index = index;
-      surprisingAt = (long) Surprise.GROWTH * run.state.setting.tuning().hubEdges();
-    }
-  }
-
-  LookupTask(Lookup lookup, LookupStep step) {
+  LookupTask(Lookup lookup) {
     this.lookup = lookup;
-    this.step = step;
+    this.step = lookup.chain.head;
   }
 
-  void suspect(PendingChanges touches) {
-    suspects = new Suspects(touches);
+  void suspect(Run run) {
+    suspects = new Suspects(run, lookup);
     busy = true;
   }
 
   @Override
   public void accept(Run run, long weight) {
-    Object source = Scalar.valueOf(step.source.scalar(), run);
-    if (source != null) {
+    Scalar.assign(step.source.scalar(), run, step.sourceSlot());
+    if (!run.isNull(step.sourceSlot())) {
       if (queue == null) {
-        queue = new ArrayDeque<>(4);
-        shortlists = run.fromScratch && lookup.cutoff != null && lookup.cutoff.canShortlist(run);
+        queue = run.newQueue(step.sourceAndKept.length);
+        Cutoff cutoff = lookup.cutoff(run);
+        shortlists = run.fromScratch && cutoff != null && cutoff.canShortlist(run);
       }
-      queue.add(new Input(source, inputs++, run, step.input, weight));
+      queue.add(run, step.sourceAndKept, weight);
       unflushed = shortlists;
-      busy = !unflushed;
-      run.hold(unflushed ? WAITING_BYTES : 0);
+      busy = !shortlists;
+      if (shortlists) {
+        run.hold(WAITING_BYTES);
+      }
     } else if (step.keepsUnmatched()) {
-      run.restore(step.output, new Object[step.output.length]);
+      for (int slot : step.output) {
+        run.setNull(slot);
+      }
       step.emit(run, weight);
     }
   }
 
   @Override
   public void work(Run run) {
+    matches = matches == null ? new Matches(run, lookup) : matches;
     if (suspects != null) {
-      followTouches(run, suspects);
-      suspects = suspects.candidate() == null && !suspects.hasTouch() ? null : suspects;
+      if (!suspects.hasCandidate() && !suspects.isDone()) {
+        suspects.takeTouch(run);
+      }
+      if (suspects.hasCandidate()) {
+        revisit(run, suspects, matches);
+      }
+      suspects = suspects.isDone() ? null : suspects;
     } else {
-      expand(run, requireNonNull(queue));
+      expand(run, requireNonNull(queue), matches);
     }
     busy = suspects != null || (queue != null && !queue.isEmpty());
   }
@@ -107,29 +105,21 @@ final class LookupTask extends Task {
   /** Makes a slice of the shortlist. */
   @Override
   public void flush(Run run) {
-    Cutoff cutoff = requireNonNull(lookup.cutoff);
-    ArrayDeque<Input> waiting = requireNonNull(queue);
-    if (shortlist == null || ranked == null) {
-      shortlist = new Shortlist(cutoff.wanted(run));
-      ranked = new ArrayDeque<>(waiting.size());
+    Cutoff cutoff = requireNonNull(lookup.cutoff(run));
+    RowQueue waiting = requireNonNull(queue);
+    shortlist = shortlist == null ? new Shortlist(cutoff.wanted(run)) : shortlist;
+    waiting.load(done, run, step.sourceAndKept);
+    Walk own = walk == null ? beginWalk(run) : walk;
+    isOpen = isOpen || lookup.open(run, own, shortlist);
+    if (isOpen && rank(run, own, shortlist, cutoff.screen)) {
+      endWalk(own);
     }
-    Input input = waiting.getFirst();
-    run.restore(step.input, input.values);
-    Walk walk = input.walk == null ? Walk.take() : input.walk;
-    input.walk = walk;
-    input.isOpen = input.isOpen || lookup.open(run, walk, input.source, shortlist);
-    if (input.isOpen && rank(run, input, walk, shortlist, cutoff.screen)) {
-      input.walk = null;
-      input.isOpen = false;
-      input.walked = 0;
-      ranked.add(waiting.removeFirst());
-    }
-    if (waiting.isEmpty()) {
+    if (done == waiting.size()) {
       shortlist.close(run);
       cutoff.bound = shortlist.bound();
-      lookup.expect(inputs);
-      run.hold((long) -WAITING_BYTES * inputs);
-      queue = ranked;
+      lookup.expect(run, done);
+      run.hold((long) -WAITING_BYTES * done);
+      done = 0;
       unflushed = false;
       busy = true;
     }
@@ -138,103 +128,87 @@ final class LookupTask extends Task {
   @Override
   public void end(Run run) {
     lookup.endAdvance(run, needlessTouches);
-    if (lookup.found != null && unsettled != null) {
-      lookup.found.settle(run, unsettled);
-    }
   }
 
-  private void followTouches(Run run, Suspects work) {
-    if (work.candidate() == null) {
-      PendingChanges touches = run.touches;
-      int touch = work.takeTouch();
-      if (lookup.mayConcern(touches.key(touch), touches.mask(touch), touches.detail(touch))) {
-        lookup.follow(run, touches.key(touch), touches.detail(touch), work);
+  /** Joins the first candidate with a slice of its source's rows, at both revisions. */
+  private void revisit(Run run, Suspects work, Matches found) {
+    SourceRows rows = lookup.rows();
+    int source = work.source();
+    Walk first = Walk.take().standOn(work.vertex(), work.edge());
+    if (nextRow == NONE) {
+      existed = work.lasts() || lookup.exists(source, first, run.before);
+      exists = work.lasts() || lookup.exists(source, first, run.graph());
+      nextRow = existed || exists ? rows.first(source) : NONE;
+      if (exists != existed) {
+        rows.load(source, run, step.sourceOnly);
+        lookup.aim(run, first);
+        countFound(run, first, exists ? 1 : -1);
       }
     }
-    Candidate candidate = work.candidate();
-    if (candidate != null) {
-      revisit(run, candidate, work);
-    }
-  }
-
-  /** Joins a candidate with a slice of its source's rows, at both revisions. */
-  private void revisit(Run run, Candidate candidate, Suspects work) {
-    boolean existed = candidate.lasts() || lookup.exists(candidate, run.before);
-    boolean exists = candidate.lasts() || lookup.exists(candidate, run.graph());
-    if (work.nextRow == 0) {
-      work.rows = lookup.rowsOf(candidate.source());
-      countFound(run, candidate.source(), candidate.vertex(), Boolean.compare(exists, existed));
-    }
-    long bound = lookup.bound();
-    for (long end = run.sliceEnd(); run.work() < end && work.nextRow < work.rows.size(); ) {
-      Row row = work.rows.get(work.nextRow++);
+    for (long end = run.sliceEnd(); run.work() < end && nextRow != NONE; ) {
+      long weight = rows.restore(source, nextRow, run, step);
+      nextRow = rows.next(source, nextRow);
       run.charge(REVISIT_WORK);
-      run.restore(step.input, row.values());
-      boolean matched = existed && step.bind(run, candidate.at(run.before), bound);
-      @Nullable Object[] old = matched ? run.capture(step.output) : null;
-      if (exists && step.bind(run, candidate.at(run.graph()), bound)) {
-        if (old != null && run.holds(step.output, old)) {
-          SparedTests.excusePairing(run, REVISIT_WORK);
-          continue;
-        }
-        emit(run, row.weight());
-      } else if (old == null) {
-        SparedTests.excusePairing(run, REVISIT_WORK);
-        needlessTouches++;
+      long boundBefore = found.bound;
+      long emittedBefore = found.emitted;
+      if (existed) {
+        first.graph = run.before;
+        found.ofOld(run, first);
       }
-      if (old != null) {
-        run.restore(step.output, old);
-        emit(run, -row.weight());
+      if (exists) {
+        first.graph = run.graph();
+        found.ofNew(run, first, weight, 1);
+      }
+      found.retractOld(run, weight);
+      needlessTouches += found.bound == boundBefore ? 1 : 0;
+      if (found.emitted == emittedBefore) {
+        SparedTests.excusePairing(run, REVISIT_WORK);
       }
     }
-    if (work.nextRow == work.rows.size()) {
-      work.nextCandidate();
+    first.giveBack();
+    if (nextRow == NONE) {
+      work.nextCandidate(run);
     }
   }
 
   /** Joins the first input row with a slice of what its source leads to. */
-  private void expand(Run run, ArrayDeque<Input> waiting) {
-    Input input = waiting.getFirst();
-    run.restore(step.input, input.values);
-    Walk walk = input.walk;
-    if (walk == null) {
-      input.sourceChange = lookup.keep(run, input.source, input.values, input.weight);
-      walk = Walk.take();
-      input.walk = walk;
+  private void expand(Run run, RowQueue waiting, Matches found) {
+    waiting.load(0, run, step.sourceAndKept);
+    long weight = waiting.weight(0);
+    Walk own = walk;
+    if (own == null) {
+      own = beginWalk(run);
+      change = lookup.keep(run, weight);
       // A vertex that needs a watch of its own needs it beyond the bound too.
-      if (shortlist != null
-          && shortlist.isWhole()
-          && !(lookup.vertexMask != 0 && lookup.watchesFound(input.source))) {
-        Shortlist list = shortlist;
-        walk.listed = own -> list.advance(own, input.index);
-        input.isOpen = true;
+      if (shortlist != null && shortlist.isWhole() && !lookup.countsFound(run, own)) {
+        own.listed = shortlist.of(done);
+        isOpen = true;
       }
     }
-    input.isOpen = input.isOpen || lookup.open(run, walk, input.source, null);
-    if (input.isOpen && walk(run, input, walk)) {
-      waiting.removeFirst().leave(run);
+    isOpen = isOpen || lookup.open(run, own, null);
+    if (isOpen && join(run, own, weight, found)) {
+      endWalk(own);
+      waiting.removeFirst(run);
     }
   }
 
   /** Returns whether it came to the end. */
-  private boolean walk(Run run, Input input, Walk walk) {
+  private boolean join(Run run, Walk own, long weight, Matches found) {
     Snapshot graph = run.graph();
-    long bound = lookup.bound();
-    boolean admitsAll = lookup.admitsAll(walk, graph);
-    boolean counts = admitsAll && step.isBlind() && walk.listed == null && lookup.canCount();
-    walk.prefetches = step.prefetches() || !admitsAll;
+    boolean admitsAll = lookup.admitsAll(own, graph);
+    boolean counts = admitsAll && step.isBlind() && own.listed == null && lookup.canCount();
+    own.prefetches = step.prefetches() || !admitsAll;
     for (long end = run.sliceEnd(); run.work() < end; ) {
-      if (step.isDecided(run) || !advance(run, walk, input)) {
-        walk.giveBack();
+      if (step.isDecided(run) || !advance(run, own)) {
         return true;
       }
-      if (admitsAll || lookup.admits(input.source, walk, graph)) {
-        countFound(run, input.source, walk.vertex, input.sourceChange);
-        if (step.bind(run, walk, bound)) {
-          long copies = counts ? 1 + walk.cursor.skipSome() : 1;
-          run.charge(copies / EDGES_PER_UNIT);
-          emit(run, Math.multiplyExact(input.weight, copies));
-        } else {
+      if (admitsAll || lookup.admits(own, graph)) {
+        countFound(run, own, change.ofSource);
+        long copies = counts ? 1 + own.cursor.skipSome() : 1;
+        run.charge(copies / EDGES_PER_UNIT);
+        long boundBefore = found.bound;
+        found.ofNew(run, own, Math.multiplyExact(weight, copies), change.ofRow);
+        if (found.bound == boundBefore) {
           SparedTests.excusePairing(run, 1);
         }
       }
@@ -243,18 +217,16 @@ final class LookupTask extends Task {
   }
 
   /** Returns whether it came to the end. */
-  private boolean rank(Run run, Input input, Walk walk, Shortlist best, Screen screen) {
+  private boolean rank(Run run, Walk own, Shortlist best, Screen screen) {
     Snapshot graph = run.graph();
-    boolean admitsAll = lookup.admitsAll(walk, graph);
-    walk.prefetches = screen.fetches || !admitsAll;
+    boolean admitsAll = lookup.admitsAll(own, graph);
+    own.prefetches = screen.fetches || !admitsAll;
     for (long end = run.sliceEnd(); run.work() < end; ) {
-      if (!advance(run, walk, input)) {
-        walk.giveBack();
+      if (!advance(run, own)) {
         return true;
       }
-      if ((admitsAll || lookup.admits(input.source, walk, graph))
-          && step.bindForRank(run, walk, best.bound())) {
-        best.add(run, input.index, walk.vertex, walk.edge, screen.rank(run));
+      if ((admitsAll || lookup.admits(own, graph)) && step.bindForRank(run, own, best.bound())) {
+        best.add(run, done, own.vertex, own.edge, screen.rank(run));
       } else {
         SparedTests.excusePairing(run, 1);
       }
@@ -262,35 +234,40 @@ final class LookupTask extends Task {
     return false;
   }
 
-  private boolean advance(Run run, Walk walk, Input input) {
+  private Walk beginWalk(Run run) {
+    Walk own = Walk.take();
+    own.graph = run.graph();
+    lookup.aim(run, own);
+    walk = own;
+    walked = 0;
+    surprisingAt = (long) Surprise.GROWTH * run.state.setting.tuning().hubEdges();
+    return own;
+  }
+
+  private void endWalk(Walk own) {
+    own.giveBack();
+    walk = null;
+    isOpen = false;
+    done++;
+  }
+
+  private boolean advance(Run run, Walk own) {
     // A scan for lack of an index says nothing about how much its row leads to.
-    if (input.walked++ == input.surprisingAt
+    if (walked++ == surprisingAt
         && step.site != null
-        && !(walk.scans && walk.listed == null && !lookup.admitsAll(walk, run.graph()))) {
-      run.surprise = new Surprise(step.site, input.surprisingAt);
-      input.surprisingAt *= Surprise.GROWTH;
+        && !(own.scans && own.listed == null && !lookup.admitsAll(own, run.graph()))) {
+      run.surprise = new Surprise(step.site, surprisingAt);
+      surprisingAt *= Surprise.GROWTH;
     }
-    walk.graph = run.graph();
-    boolean moved =
-        walk.listed != null
-            ? walk.listed.advance(walk)
-            : lookup.advance(walk, input.source, run.graph());
-    run.charge(walk.passed + (moved ? 1L : 0L));
-    walk.passed = 0;
+    boolean moved = own.listed != null ? own.listed.advance(own) : lookup.advance(own, run.graph());
+    run.charge(own.passed + (moved ? 1L : 0L));
+    own.passed = 0;
     return moved;
   }
 
-  private void emit(Run run, long weight) {
-    if (lookup.cutoff != null) {
-      lookup.cutoff.admitted += Long.signum(weight);
-    }
-    step.emit(run, weight);
-  }
-
-  private void countFound(Run run, Object source, int vertex, int change) {
-    if (lookup.countFound(run, source, vertex, change)) {
-      unsettled = unsettled == null ? new IntArrayList(4) : unsettled;
-      unsettled.add(vertex);
+  private void countFound(Run run, Walk first, int ways) {
+    if (ways != 0 && lookup.countsFound(run, first)) {
+      lookup.countFound(run, 0, first.vertex, lookup.findsEdges() ? first.edge : 0, ways);
     }
   }
 }

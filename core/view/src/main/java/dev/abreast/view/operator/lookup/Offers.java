@@ -63,6 +63,13 @@ public final class Offers {
     return some;
   }
 
+  /** Those of some slots that are derived here. */
+  BitSet derivedAmong(BitSet wanted) {
+    BitSet some = new BitSet();
+    wanted.stream().filter(derived::containsKey).forEach(some::set);
+    return some;
+  }
+
   /** The loads that it takes to fill some slots. */
   List<Load> loadsFor(BitSet wanted) {
     BitSet needed = among(wanted);

@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class Seek extends Lookup {
   private final SeekStep step;
 
-  Seek(SeekStep step, Run run) {
-    super(step, run, ownMask(step, run.graph()));
+  Seek(SeekStep step, Chain chain) {
+    super(chain);
     this.step = step;
   }
 
-  private static long ownMask(SeekStep step, Snapshot graph) {
+  @Override
+  long ownMask(Snapshot graph) {
     long mask = step.mask(Load.Kind.VERTEX_PROPERTY, graph);
     return step.mode == Mode.PROPERTY ? mask | graph.mask(requireNonNull(step.property)) : mask;
   }
@@ -44,29 +45,34 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean sharesKeys(Object source) {
-    return scans(source) && step.mode != Mode.SCAN;
+  boolean sharesKeys() {
+    return step.mode == Mode.ID && step.label == null;
   }
 
   @Override
   boolean canChange() {
-    return step.mode != Mode.VISIT || vertexMask != 0;
+    return step.mode != Mode.VISIT || step.readsVertexProperty();
   }
 
   @Override
-  boolean watchesFound(Object source) {
-    return step.watchesFound() && !scans(source);
+  boolean watchesFound(Walk walk) {
+    return step.watchesFound() && !scans(walk.sought());
   }
 
   @Override
-  long relayedMask() {
-    return step.mode == Mode.PROPERTY ? sourceMask : 0;
+  long relayedMask(Snapshot graph) {
+    return step.mode == Mode.PROPERTY ? Keys.EXISTENCE | ownMask(graph) : 0;
   }
 
   @Override
-  boolean open(Run run, Walk walk, Object source, @Nullable Shortlist best) {
+  void aim(Run run, Walk walk) {
+    walk.sought = run.get(step.sourceSlot());
+  }
+
+  @Override
+  boolean open(Run run, Walk walk, @Nullable Shortlist best) {
     Snapshot graph = run.graph();
-
+    Object source = walk.sought();
     if (step.mode == Mode.VISIT || (step.mode == Mode.ID && !source.equals(SeekStep.EVERY))) {
       return true;
     }
@@ -82,7 +88,7 @@ final class Seek extends Lookup {
       }
     }
     if (!step.choice().equals(IndexChoice.NONE)) {
-      var search = new IndexSearch(run, walk, step, best == null ? bound() : best.bound());
+      var search = new IndexSearch(run, walk, step, best == null ? bound(run) : best.bound());
       if (search.open(step.choice(), best)) {
         return true;
       }
@@ -104,12 +110,12 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean advance(Walk walk, Object source, Snapshot graph) {
+  boolean advance(Walk walk, Snapshot graph) {
     if (step.mode == Mode.ID && !walk.scans) {
-      return findById(walk, source, graph);
+      return findById(walk, walk.sought(), graph);
     }
     if (step.mode == Mode.VISIT) {
-      walk.vertex = (Integer) source;
+      walk.vertex = (Integer) walk.sought();
       return walk.segments++ == 0;
     }
     if (!walk.cursor.next()) {
@@ -120,10 +126,10 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean admits(Object source, Walk walk, Snapshot graph) {
+  boolean admits(Walk walk, Snapshot graph) {
     return step.mode == Mode.VISIT
         ? step.admits(graph, walk.vertex)
-        : leadsTo(source, walk.vertex, graph);
+        : leadsTo(walk.sought(), walk.vertex, graph);
   }
 
   @Override
@@ -137,32 +143,31 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean exists(Candidate candidate, Snapshot graph) {
-    return graph.hasVertex(candidate.vertex())
-        && (step.mode != Mode.PROPERTY || leadsTo(candidate.source(), candidate.vertex(), graph));
+  boolean findsEdges() {
+    return false;
   }
 
   @Override
-  boolean mayConcern(long key, long mask, long detail) {
-    return !Keys.concernsEdges(key) && (mask & sourceMask) != 0;
+  boolean exists(int source, Walk element, Snapshot graph) {
+    return graph.hasVertex(element.vertex)
+        && (step.mode != Mode.PROPERTY
+            || leadsTo(requireNonNull(rows().get(source, 0)), element.vertex, graph));
   }
 
   @Override
-  void follow(Run run, long key, long detail, Suspects suspects) {
-    int vertex = (int) detail;
+  void suspect(Run run, long element, boolean lasts, Suspects suspects) {
+    int vertex = (int) element;
     if (!step.admits(run.graph(), vertex)) {
       return;
     }
-    suspect(SeekStep.EVERY, vertex, suspects);
+    name(run, SeekStep.EVERY, vertex, suspects);
     switch (step.mode) {
       case SCAN -> {}
-      case VISIT -> suspect(vertex, vertex, suspects);
-      case ID -> suspect(run.graph().id(vertex), vertex, suspects);
+      case VISIT -> name(run, vertex, vertex, suspects);
+      case ID -> name(run, run.graph().id(vertex), vertex, suspects);
       case PROPERTY -> {
-        Object old = sourceOf(vertex, run.before);
-        Object now = sourceOf(vertex, run.graph());
-        suspect(old, vertex, suspects);
-        suspect(now, vertex, suspects);
+        name(run, sourceOf(vertex, run.before), vertex, suspects);
+        name(run, sourceOf(vertex, run.graph()), vertex, suspects);
       }
     }
   }
@@ -177,9 +182,10 @@ final class Seek extends Lookup {
     return walk.vertex != Snapshot.NONE;
   }
 
-  private void suspect(@Nullable Object source, int vertex, Suspects suspects) {
-    if (source != null && hasSource(source)) {
-      suspects.add(new Candidate(source, vertex, Walk.NO_EDGE, step.mode == Mode.VISIT));
+  private void name(Run run, @Nullable Object source, int vertex, Suspects suspects) {
+    if (source != null) {
+      run.set(step.sourceSlot(), source);
+      suspects.add(run, vertex, Walk.NO_EDGE, step.mode == Mode.VISIT);
     }
   }
 

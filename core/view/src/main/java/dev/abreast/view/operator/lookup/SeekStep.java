@@ -9,13 +9,12 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.model.CompoundType;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.PendingChanges;
-import dev.abreast.view.operator.Run;
 import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Route;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -204,20 +203,19 @@ public final class SeekStep extends LookupStep {
   }
 
   @Override
-  public boolean mayBeWoken(Run run) {
-    PendingChanges touches = run.touches;
-    boolean readsProperty = mode == Mode.PROPERTY || readsVertexProperty();
-    for (int i = 0; i < touches.size(); i++) {
-      if (!Keys.concernsEdges(touches.key(i))
-          && (readsProperty || (touches.mask(i) & Keys.EXISTENCE) != 0)) {
-        return true;
-      }
-    }
-    return false;
+  @Nullable Route route() {
+    return label == null || watchesFound() ? null : Route.from(label, property);
   }
 
   @Override
-  public Operator start(Run run) {
-    return new Seek(this, run);
+  boolean mayBeNamed(long key, long mask, long detail, Snapshot graph) {
+    boolean hearsOfWrites =
+        mode == Mode.PROPERTY || readsVertexProperty() || longest().links.length > 1;
+    return !Keys.concernsEdges(key) && (hearsOfWrites || (mask & Keys.EXISTENCE) != 0);
+  }
+
+  @Override
+  Lookup lookup(Chain chain) {
+    return new Seek(this, chain);
   }
 }

@@ -78,11 +78,12 @@ final class Shortlist {
     run.hold(-heldBytes);
   }
 
-  /**
-   * Moves a walk to the next element of an input, and returns false if there is none. Inputs come
-   * in ascending order, but any may have been walked without this list.
-   */
-  boolean advance(Walk walk, int input) {
+  /** The elements of an input. Inputs come in ascending order, but any may be left out. */
+  Walk.Listed of(int input) {
+    return walk -> advance(walk, input);
+  }
+
+  private boolean advance(Walk walk, int input) {
     while (next < inputs.size() && inputs.getInt(next) < input) {
       next++;
     }

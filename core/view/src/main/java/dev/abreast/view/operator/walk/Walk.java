@@ -22,6 +22,7 @@ public final class Walk implements Element {
     boolean advance(Walk walk);
   }
 
+  private static final Listed NO_MORE = _ -> false;
   private static final int MAX_SPARES = 8;
   private static final ThreadLocal<ArrayDeque<Walk>> SPARES =
       ThreadLocal.withInitial(ArrayDeque::new);
@@ -40,8 +41,10 @@ public final class Walk implements Element {
   /** Null while it follows its cursor. */
   public @Nullable Listed listed;
 
-  /** The values of the element, if another view has read them. */
-  public @Nullable Element known;
+  /** Its source: the bits of one that is a number, or else the value. */
+  public long origin;
+
+  public @Nullable Object sought;
 
   /** For a seek: whether it comes to vertices that it must test, for lack of an index. */
   public boolean scans;
@@ -67,7 +70,7 @@ public final class Walk implements Element {
   public Walk reset() {
     segments = 0;
     listed = null;
-    known = null;
+    sought = null;
     scans = false;
     hasPaused = false;
     awaitedCopy = 0;
@@ -79,9 +82,24 @@ public final class Walk implements Element {
 
   @Override
   public @Nullable Object read(Load load) {
-    return known != null
-        ? known.read(load)
-        : load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null);
+    return load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null);
+  }
+
+  /** Puts it on one element, with no cursor. */
+  public Walk standOn(int far, long along) {
+    listed = NO_MORE;
+    vertex = far;
+    edge = along;
+    return this;
+  }
+
+  /** The edge that it stands on, or the vertex if there is none. */
+  public long element() {
+    return edge == NO_EDGE ? vertex : edge;
+  }
+
+  public Object sought() {
+    return requireNonNull(sought);
   }
 
   /** Gives the walk up, on any thread. */

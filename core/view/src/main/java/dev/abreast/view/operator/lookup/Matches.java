@@ -1,0 +1,136 @@
+package dev.abreast.view.operator.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.RowQueue;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.walk.Walk;
+import dev.abreast.view.watch.Sieve;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the matches of one first element through the links of a chain, for the frame's row, and
+ * emits them. Those of the old revision wait, so that one which has stayed as it was goes nowhere.
+ */
+final class Matches {
+  private final Lookup lookup;
+  private final Chain chain;
+  private final @Nullable Cutoff cutoff;
+
+  /** The old revision's matches. One whose note is not 0 has stayed. */
+  private @Nullable RowQueue old;
+
+  // Of the first element that is being bound:
+  private long element;
+  private long weight;
+  private int ways;
+  private boolean isOld;
+  private int edgesLeft;
+
+  /** How many matches it has bound, and how many rows it has emitted. */
+  long bound;
+
+  long emitted;
+
+  Matches(Run run, Lookup lookup) {
+    this.lookup = lookup;
+    chain = lookup.chain;
+    cutoff = lookup.cutoff(run);
+  }
+
+  /**
+   * Emits the matches that an element has at the new revision, except those that wait.
+   *
+   * @param rowChange 1 if they are new to the lookup, -1 if they leave it, and else 0
+   */
+  void ofNew(Run run, Walk first, long copies, int rowChange) {
+    bindAll(run, first, copies, rowChange, false);
+  }
+
+  /** Has the matches that an element had at the old revision wait. */
+  void ofOld(Run run, Walk first) {
+    bindAll(run, first, 0, -1, true);
+  }
+
+  /** Takes back those that wait and have not stayed. */
+  void retractOld(Run run, long copies) {
+    for (RowQueue rows = old; rows != null && !rows.isEmpty(); rows.removeFirst(run)) {
+      if (rows.note(0) == 0 && !run.mustStartOver) {
+        rows.load(0, run, chain.output);
+        emit(run, -copies);
+      }
+    }
+  }
+
+  private void bindAll(Run run, Walk first, long copies, int change, boolean ofOld) {
+    if (run.mustStartOver
+        || !chain.head.bind(run, first, cutoff == null ? Sieve.NO_BOUND : cutoff.bound)) {
+      return;
+    }
+    element = first.element();
+    weight = copies;
+    ways = change;
+    isOld = ofOld;
+    edgesLeft = run.state.setting.tuning().chainEdges();
+    bindFrom(1, run);
+  }
+
+  private void bindFrom(int link, Run run) {
+    if (link == chain.links.length) {
+      take(run);
+      return;
+    }
+    HopStep hop = chain.hop(link);
+    Snapshot graph = isOld ? run.before : run.graph();
+    int near = run.handle(requireNonNull(hop.tie).nearSlot());
+    Walk walk = Walk.take();
+    walk.graph = graph;
+    while (!run.mustStartOver && hop.edges.advance(walk, near, Snapshot.NONE, graph)) {
+      run.charge(1);
+      if (--edgesLeft < 0) {
+        lookup.breakAt(link, run);
+      } else if (hop.admitsAll(graph) || hop.admits(graph, walk.vertex)) {
+        if (chain.links[link].watchesFound()) {
+          lookup.countFound(run, link, walk.vertex, element, ways);
+        }
+        if (hop.bind(run, walk, Sieve.NO_BOUND)) {
+          bindFrom(link + 1, run);
+        }
+      }
+    }
+    walk.giveBack();
+  }
+
+  private void take(Run run) {
+    bound++;
+    if (isOld) {
+      old = old == null ? run.newQueue(chain.output.length) : old;
+      old.add(run, chain.output, 1);
+    } else if (old == null || !hasStayed(run, old)) {
+      emit(run, weight);
+    }
+  }
+
+  private boolean hasStayed(Run run, RowQueue rows) {
+    for (int row = 0; row < rows.size(); row++) {
+      boolean isSame = rows.note(row) == 0;
+      for (int i = 0; isSame && i < chain.output.length; i++) {
+        isSame = run.same(chain.output[i], rows.cells(), rows.start(row) + i);
+      }
+      if (isSame) {
+        rows.setNote(row, 1);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void emit(Run run, long copies) {
+    emitted++;
+    if (cutoff != null) {
+      cutoff.admitted += Long.signum(copies);
+    }
+    chain.last.emit(run, copies);
+  }
+}

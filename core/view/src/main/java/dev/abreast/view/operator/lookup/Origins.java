@@ -1,0 +1,187 @@
+package dev.abreast.view.operator.lookup;
+
+import static dev.abreast.view.row.FlatTable.NONE;
+
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.hub.Backlinks;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.walk.Edges;
+import dev.abreast.view.operator.walk.Walk;
+
+/**
+ * Finds the first elements from which a link of a chain comes to a vertex whose properties changed,
+ * from whichever side has fewer edges to look at. It looks at the new revision alone, since a way
+ * that came or went meanwhile has had a touch of its own.
+ */
+final class Origins {
+  /** About how many edges can be walked for the cost of finding those between two vertices. */
+  private static final int EDGES_PER_PROBE = 8;
+
+  /** About how many can be listed for that cost. */
+  private static final int EDGES_LISTED_PER_PROBE = 16;
+
+  private final Run run;
+  private final Snapshot graph;
+  private final Lookup lookup;
+  private final Chain chain;
+  private final int link;
+  private final int vertex;
+  private final Suspects suspects;
+
+  /** How many more edges it may look at. */
+  private long budget;
+
+  private Origins(Run run, Lookup lookup, int link, int vertex, Suspects suspects) {
+    this.run = run;
+    this.graph = run.graph();
+    this.lookup = lookup;
+    this.chain = lookup.chain;
+    this.link = link;
+    this.vertex = vertex;
+    this.suspects = suspects;
+  }
+
+  /** Adds them to the suspects, or breaks the chain if that takes more than its rows would. */
+  static void suspect(Run run, Lookup lookup, FoundVertices found, int vertex, Suspects suspects) {
+    long sole = found.soleElement(vertex);
+    if (sole != FoundVertices.UNKNOWN) {
+      lookup.suspect(run, sole, found.link == 0, suspects);
+    } else if (lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
+      new Origins(run, lookup, found.link, vertex, suspects).search(found.ways);
+    }
+  }
+
+  /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
+  private void search(long ways) {
+    if (walkBack(EDGES_PER_PROBE) || !suspects.isNewHub(link, vertex)) {
+      return;
+    }
+    long degree = chain.hop(link).backwards.estimateDegree(vertex, graph);
+    if (link == 0) {
+      int sources = lookup.rows().size();
+      if (degree <= (long) EDGES_PER_PROBE * sources) {
+        walkBack(Long.MAX_VALUE);
+      } else if (!takeShared(degree, degree / EDGES_LISTED_PER_PROBE, sources)) {
+        walkOn(Long.MAX_VALUE);
+      }
+      return;
+    }
+    long most = EDGES_PER_PROBE * (ways + run.state.setting.tuning().chainEdges());
+    boolean isFound =
+        lookup.findsEdges()
+            ? takeShared(degree, degree, Math.min(ways, degree))
+                || (degree <= ways && walkBack(most))
+                || walkOn(most)
+            : walkBack(most);
+    if (!isFound) {
+      lookup.breakAt(link, run);
+    }
+  }
+
+  /** Returns false if it gave up after so many edges. */
+  private boolean walkBack(long most) {
+    budget = most;
+    back(link, vertex, this::suspect);
+    run.charge(most - budget);
+    return budget >= 0;
+  }
+
+  private void suspect(int source, long edge, int first) {
+    if (lookup.findsEdges()) {
+      run.setHandle(chain.head.sourceSlot(), source);
+      suspects.add(run, first, edge, link == 0);
+    } else {
+      lookup.suspect(run, first, false, suspects);
+    }
+  }
+
+  private void back(int from, int reached, Edges.Crossing visitor) {
+    if (!(chain.links[from].step() instanceof HopStep hop)) {
+      visitor.visit(Snapshot.NONE, Walk.NO_EDGE, reached);
+      return;
+    }
+    Walk walk = Walk.take();
+    while (hop.backwards.advance(walk, reached, Snapshot.NONE, graph) && --budget >= 0) {
+      if (from == 0) {
+        visitor.visit(walk.vertex, walk.edge, reached);
+      } else {
+        back(chain.links[from].parent(), walk.vertex, visitor);
+      }
+    }
+    walk.giveBack();
+  }
+
+  /**
+   * Uses a list that the node's views share, if they have spent on searches what it costs.
+   *
+   * @param price that of the list, in probes
+   */
+  private boolean takeShared(long degree, long price, long probes) {
+    Backlinks.Listed listed =
+        degree > Backlinks.MOST_EDGES
+            ? null
+            : run.state
+                .setting
+                .hubs()
+                .backlinks
+                .of(graph, chain.links[link].step(), chain.head, vertex, price, probes, this::list);
+    if (listed == null) {
+      return false;
+    }
+    SourceRows rows = lookup.rows();
+    run.charge(rows.size());
+    for (int source = rows.after(NONE); source != NONE; source = rows.after(source)) {
+      int near = (int) rows.bitsOf(source);
+      for (int at = listed.first(near); listed.isOf(at, near); at++) {
+        suspects.add(run, source, listed.vertex(at), listed.edge(at), link == 0);
+      }
+    }
+    return true;
+  }
+
+  private boolean list(Backlinks.Lister lister) {
+    budget = Backlinks.MOST_EDGES;
+    back(link, vertex, lister::add);
+    return budget >= 0;
+  }
+
+  /** Goes forwards from each source. Returns false if it gave up after so many edges. */
+  private boolean walkOn(long most) {
+    budget = most;
+    SourceRows rows = lookup.rows();
+    Edges edges = chain.hop(0).edges;
+    int far = link == 0 ? vertex : Snapshot.NONE;
+    Walk walk = Walk.take();
+    for (int source = rows.after(NONE);
+        source != NONE && --budget >= 0;
+        source = rows.after(source)) {
+      walk.reset().prefetches = true;
+      while (edges.advance(walk, (int) rows.bitsOf(source), far, graph) && --budget >= 0) {
+        if (link == 0 || leadsThere(0, walk.vertex)) {
+          suspects.add(run, source, walk.vertex, walk.edge, link == 0);
+        }
+      }
+    }
+    walk.giveBack();
+    run.charge(most - budget);
+    return budget >= 0;
+  }
+
+  /** Whether a way goes on to the vertex from one that a link on that way has found. */
+  private boolean leadsThere(int from, int reached) {
+    int next = link;
+    while (chain.links[next].parent() != from) {
+      next = chain.links[next].parent();
+    }
+    Edges edges = chain.hop(next).edges;
+    Walk walk = Walk.take();
+    boolean leads = false;
+    while (!leads
+        && --budget >= 0
+        && edges.advance(walk, reached, next == link ? vertex : Snapshot.NONE, graph)) {
+      leads = next == link || leadsThere(next, walk.vertex);
+    }
+    walk.giveBack();
+    return leads;
+  }
+}
