@@ -225,7 +225,7 @@ class ViewTest {
               seek (i:Item) by kind = $0
                   watches that value of Item.kind; price of any Item there
               expand (i)-[_1:IN]->(b:Bin)
-                  watches outgoing IN edges
+                  watches outgoing IN edges, by walking back from each
               aggregate sum(i.price) by b
               visit (b)
                   watches size of each vertex found

@@ -5,6 +5,7 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
 import dev.abreast.view.watch.Region;
@@ -223,11 +224,12 @@ final class Hub {
     if (column.read == size) {
       bytes.addAndGet(column.sort());
     }
+    var value = new Registers(1);
     for (int end = Math.min(size, column.read + SLICE); column.read < end; column.read++) {
       prefetch(column.read, end, positions);
       int position = positions.applyAsInt(column.read);
-      column.add(
-          position, load.read(graph, vertices.getInt(position), edges.getLong(position), null));
+      load.read(graph, vertices.getInt(position), edges.getLong(position), null, value, 0);
+      column.add(position, value.get(0));
     }
   }
 

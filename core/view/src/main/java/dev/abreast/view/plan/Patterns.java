@@ -298,7 +298,6 @@ final class Patterns {
         && relays.size() == 1
         && flow.binding(move.near().variable()) instanceof Binding.Found near
         && near.kind() == Kind.VERTEX
-        && !Boolean.getBoolean("nochain")
         && statistics.mostlyFindsOne((Relay.AlongEdges) relays.getFirst())) {
       step.tie(new HopStep.Tie(near.step(), near.handle(), statistics.mostWaysBack()));
     }

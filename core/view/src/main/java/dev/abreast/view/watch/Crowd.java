@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ final class Crowd {
   private static final Comparator<Region.Span> BY_NAME =
       Comparator.comparing(span -> String.valueOf(span.measure().load().name()));
 
-  private final Map<Entry, Entry> entries = new Object2ObjectOpenHashMap<>(2);
+  private final ObjectOpenHashSet<Entry> entries = new ObjectOpenHashSet<>(1);
   private final List<Grid> grids = new ArrayList<>(1);
 
   /** Each grid's masks and the names that it needs, side by side, so that most are never read. */
@@ -64,7 +63,7 @@ final class Crowd {
       entry = sought;
       entry.sieve = sieve;
       entry.neededNames = sieve == null ? 0 : sieve.region.neededNames();
-      entries.put(entry, entry);
+      entries.add(entry);
       List<List<Region.Span>> boxes = boxes(entry);
       entry.hasOneBox = boxes.size() == 1;
       for (List<Region.Span> box : boxes) {
@@ -106,7 +105,7 @@ final class Crowd {
   }
 
   void forEach(long mask, WatchIndex.Visitor visitor) {
-    for (Entry entry : entries.keySet()) {
+    for (Entry entry : entries) {
       if ((entry.mask & mask) != 0) {
         ViewBag.forEach(entry.views, view -> visitor.visit(entry.mask, entry.number, view));
       }

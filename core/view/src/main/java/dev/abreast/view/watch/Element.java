@@ -1,8 +1,9 @@
 package dev.abreast.view.watch;
 
-import org.jspecify.annotations.Nullable;
+import dev.abreast.view.eval.Registers;
 
 /** A vertex, or an edge with its far end, at one revision. */
 public interface Element {
-  @Nullable Object read(Load load);
+  /** Puts one of its values into a slot. */
+  void read(Load load, Registers row, int slot);
 }

@@ -1,51 +1,72 @@
 package dev.abreast.view.watch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Registers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One of some {@link Events}, with its element before and after. For one thread. */
 public final class Event {
-  private final long mask;
-  private final int vertex;
-  private final long edge;
-  private final @Nullable Side before;
-  private final @Nullable Side after;
-  private final Snapshot newest;
+  private final Side old = new Side();
+  private final Side now = new Side();
+  private long mask;
+  private int vertex;
+  private long edge;
+  private @Nullable Side before;
+  private @Nullable Side after;
+  private Snapshot newest;
   private long names;
 
   /** What sieves have spent on it. */
   long work;
 
-  /** Reads each value once, however many sieves ask. */
-  private final class Side implements Element {
+  /** The element at one revision. It reads each value once, however many sieves ask. */
+  public final class Side implements Element {
     private static final int REMEMBERED = 8;
 
-    private final Snapshot graph;
-    private final @Nullable Object[] known = new Object[2 * REMEMBERED];
+    private final @Nullable Load[] loads = new Load[REMEMBERED];
+    private final Registers values = new Registers(REMEMBERED);
+    private @Nullable Snapshot graph;
     private int count;
 
-    Side(Snapshot graph) {
-      this.graph = graph;
+    @Override
+    public void read(Load load, Registers row, int slot) {
+      row.copy(slot, values, locate(load));
     }
 
-    @Override
-    public @Nullable Object read(Load load) {
+    long measure(Measure measure) {
+      return measure.of(values.get(locate(measure.load())));
+    }
+
+    private int locate(Load load) {
       for (int i = Math.min(count, REMEMBERED) - 1; i >= 0; i--) {
-        if (known[2 * i] instanceof Load other
-            && other.kind() == load.kind()
+        Load other = requireNonNull(loads[i]);
+        if (other.kind() == load.kind()
             && other.isOutline() == load.isOutline()
             && Objects.equals(other.name(), load.name())) {
-          return known[2 * i + 1];
+          return i;
         }
       }
-      Object value = load.read(graph, vertex, edge, null);
-      int at = 2 * (count++ % REMEMBERED);
-      known[at] = load;
-      known[at + 1] = value;
-      return value;
+      int at = count % REMEMBERED;
+      load.read(requireNonNull(graph), vertex, edge, null, values, at);
+      loads[at] = load;
+      count++;
+      return at;
+    }
+
+    /** Returns null if the element isn't there at this revision. */
+    private @Nullable Side at(Snapshot revision, int flags) {
+      values.clear(0, Math.min(count, REMEMBERED));
+      graph = revision;
+      count = 0;
+      boolean exists =
+          (flags & Events.COMES_OR_GOES) == 0
+              || (edge < 0 ? revision.hasVertex(vertex) : revision.hasEdge(edge));
+      return exists ? this : null;
     }
   }
 
@@ -55,13 +76,20 @@ public final class Event {
    * @param newest any snapshot of the graph
    */
   public Event(Events events, int index, Snapshot newest) {
-    this.newest = newest;
+    open(events, index, newest);
+  }
+
+  /** Makes it stand for another. */
+  void open(Events events, int index, Snapshot graph) {
+    newest = graph;
     mask = events.mask(index);
     vertex = events.vertex(index);
     edge = Keys.concernsEdges(events.key(index)) ? events.detail(index) : -1;
+    names = 0;
+    work = 0;
     int flags = events.flags(index);
-    before = (flags & Events.ARRIVES) != 0 ? null : side(newest.at(events.before(index)), flags);
-    after = (flags & Events.LEAVES) != 0 ? null : side(newest.at(events.after(index)), flags);
+    before = (flags & Events.ARRIVES) != 0 ? null : old.at(graph.at(events.before(index)), flags);
+    after = (flags & Events.LEAVES) != 0 ? null : now.at(graph.at(events.after(index)), flags);
   }
 
   /** Counts the work of a sieve. */
@@ -92,11 +120,11 @@ public final class Event {
   }
 
   /** The element before the change, or null if it wasn't there. */
-  public @Nullable Element before() {
+  public @Nullable Side before() {
     return before;
   }
 
-  public @Nullable Element after() {
+  public @Nullable Side after() {
     return after;
   }
 
@@ -113,7 +141,7 @@ public final class Event {
       names = 1;
       for (Side side : new @Nullable Side[] {before, after}) {
         if (side != null) {
-          side.graph.propertyNames(vertex, name -> names |= bits(name));
+          requireNonNull(side.graph).propertyNames(vertex, name -> names |= bits(name));
         }
       }
     }
@@ -122,12 +150,5 @@ public final class Event {
 
   static long bits(Name name) {
     return (1L << name.hash()) | (1L << (name.hash() >> Byte.SIZE));
-  }
-
-  private @Nullable Side side(Snapshot graph, int flags) {
-    boolean exists =
-        (flags & Events.COMES_OR_GOES) == 0
-            || (edge < 0 ? graph.hasVertex(vertex) : graph.hasEdge(edge));
-    return exists ? new Side(graph) : null;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,9 +39,9 @@ final class Grid {
   private @Nullable Long2ObjectOpenHashMap<Cell> cells;
 
   /** How many boxes there are of each scale, which is one shift above the other. */
-  private final Int2IntOpenHashMap scales = new Int2IntOpenHashMap(0);
+  private @Nullable Int2IntOpenHashMap scales;
 
-  private int[] scalesInUse = {};
+  private int[] scalesInUse = IntArrays.EMPTY_ARRAY;
 
   /** Where an element is. One that isn't there is in no box. */
   private record Point(long x, long y, boolean isOdd) {}
@@ -190,12 +191,12 @@ final class Grid {
     }
   }
 
-  private @Nullable Point pointOf(@Nullable Element element) {
+  private @Nullable Point pointOf(Event.@Nullable Side element) {
     if (element == null || first == null) {
       return null;
     }
-    long x = first.of(element.read(first.load()));
-    long y = second == null ? 0 : second.of(element.read(second.load()));
+    long x = element.measure(first);
+    long y = second == null ? 0 : element.measure(second);
     return new Point(x, y, first.isOdd(x) || (second != null && second.isOdd(y)));
   }
 
@@ -204,6 +205,7 @@ final class Grid {
     int across = shift(box[0], box[1]);
     int down = shift(box[2], box[3]);
     int scale = (across << Byte.SIZE) | down;
+    scales = scales == null ? new Int2IntOpenHashMap(0) : scales;
     scales.addTo(scale, change);
     scales.remove(scale, 0);
     if (scales.size() != scalesInUse.length) {

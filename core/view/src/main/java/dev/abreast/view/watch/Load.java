@@ -6,6 +6,7 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.EdgeRef;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.VertexRef;
 import org.jspecify.annotations.Nullable;
 
@@ -56,27 +57,38 @@ public record Load(Kind kind, @Nullable Name name, boolean isOutline) {
     return canChange() ? graph.mask(requireNonNull(name)) : 0;
   }
 
-  /** With a cursor that stands on the edge, if there is one, the edge needn't be found again. */
-  public @Nullable Object read(Snapshot graph, int vertex, long edge, @Nullable Cursor cursor) {
+  /**
+   * Reads it into a slot.
+   *
+   * @param cursor one that stands on the edge, if there is any, so that the edge needn't be found
+   */
+  public void read(
+      Snapshot graph, int vertex, long edge, @Nullable Cursor cursor, Registers row, int slot) {
     if (isOutline) {
-      return isOfEdge()
-          ? graph.edgeOutline(edge, requireNonNull(name))
-          : graph.vertexOutline(vertex, requireNonNull(name));
+      row.set(
+          slot,
+          isOfEdge()
+              ? graph.edgeOutline(edge, requireNonNull(name))
+              : graph.vertexOutline(vertex, requireNonNull(name)));
+      return;
     }
-    return switch (kind) {
-      case PRESENCE -> true;
-      case VERTEX_HANDLE -> Integer.valueOf(vertex);
-      case VERTEX -> VertexRef.of(graph, vertex);
-      case VERTEX_ID -> graph.id(vertex);
-      case VERTEX_HAS_LABEL -> graph.label(vertex).equals(name);
-      case VERTEX_PROPERTY -> graph.vertexProperty(vertex, requireNonNull(name));
-      case EDGE_HANDLE -> Long.valueOf(edge);
-      case EDGE -> EdgeRef.of(graph, edge);
-      case EDGE_HAS_TYPE -> graph.type(edge).equals(name);
-      case EDGE_PROPERTY ->
-          cursor != null
-              ? cursor.edgeProperty(requireNonNull(name))
-              : graph.edgeProperty(edge, requireNonNull(name));
-    };
+    switch (kind) {
+      case PRESENCE -> row.setBoolean(slot, true);
+      case VERTEX_HANDLE -> row.setHandle(slot, vertex);
+      case VERTEX -> row.setObject(slot, VertexRef.of(graph, vertex));
+      case VERTEX_ID -> graph.readId(vertex, row, slot);
+      case VERTEX_HAS_LABEL -> row.setBoolean(slot, graph.label(vertex).equals(name));
+      case VERTEX_PROPERTY -> graph.readVertexProperty(vertex, requireNonNull(name), row, slot);
+      case EDGE_HANDLE -> row.setInteger(slot, edge);
+      case EDGE -> row.setObject(slot, EdgeRef.of(graph, edge));
+      case EDGE_HAS_TYPE -> row.setBoolean(slot, graph.type(edge).equals(name));
+      case EDGE_PROPERTY -> {
+        if (cursor != null) {
+          cursor.readEdgeProperty(requireNonNull(name), row, slot);
+        } else {
+          graph.readEdgeProperty(edge, requireNonNull(name), row, slot);
+        }
+      }
+    }
   }
 }

@@ -39,6 +39,7 @@ public final class Probe {
   private @Nullable Snapshot newest;
   private int index;
   private @Nullable Event event;
+  private boolean isOpen;
 
   Probe open(Events list, int at, Snapshot graph, int room) {
     mostViews = room;
@@ -48,7 +49,7 @@ public final class Probe {
     events = list;
     index = at;
     newest = graph;
-    event = null;
+    isOpen = false;
     key = list.key(at);
     mask = list.mask(at);
     views.clear();
@@ -59,7 +60,10 @@ public final class Probe {
   Event event() {
     if (event == null) {
       event = new Event(requireNonNull(events), index, requireNonNull(newest));
+    } else if (!isOpen) {
+      event.open(requireNonNull(events), index, requireNonNull(newest));
     }
+    isOpen = true;
     return event;
   }
 
@@ -98,6 +102,7 @@ public final class Probe {
   /** Lets go of what an event with many views has made it keep. */
   void trim(int size) {
     seen = null;
+    event = null;
     views.clear();
     views.trim(size);
   }

@@ -161,12 +161,12 @@ public sealed interface Region {
     return mayHold(event.before()) || mayHold(event.after());
   }
 
-  private boolean mayHold(@Nullable Element element) {
+  private boolean mayHold(Event.@Nullable Side element) {
     if (element == null || !(this instanceof Span || this instanceof All)) {
       return element != null;
     }
     if (this instanceof Span span) {
-      long at = span.measure.of(element.read(span.measure.load()));
+      long at = element.measure(span.measure);
       return (span.low() <= at && at <= span.high()) || span.measure.isOdd(at);
     }
     List<Region> parts = ((All) this).parts;

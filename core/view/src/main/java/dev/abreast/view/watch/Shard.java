@@ -2,7 +2,9 @@ package dev.abreast.view.watch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -11,31 +13,36 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One table of a {@link WatchIndex}: linear probing over (key, mask, owner) triples, placed by key
- * alone, so that one run of slots holds all watches of a key. An owner is a sieve's number above a
- * view's id, or the complement of an index into {@link #crowds}, or 0 in a free slot.
+ * One table of a {@link WatchIndex}: linear probing over slots of three ints, placed by key alone,
+ * so that one run of slots holds all watches of a key. A slot has the key's <b>print</b>, which is
+ * part of its hash, and then its <b>content</b>: the numbers of a mask, a sieve and a view, or 0 if
+ * it is free. In place of those, a {@link Crowd} has {@link Masks#SPARE}, a digest of its masks,
+ * and its index. Keys with one print are one key here, which costs a needless touch and loses none.
  *
  * <p>It is its own lock. A monitor that was once contended is looked up in a table ever after.
  */
 @SuppressWarnings("serial") // It is never serialized.
 final class Shard extends StampedLock {
   private static final int STRIDE = 3;
-  private static final int OWNER = 2;
+  private static final int FIELD_BITS = 24;
+  private static final int FIELD = (1 << FIELD_BITS) - 1;
   private static final int MIN_SLOTS = 8;
   private static final int MOST_SPINS = 2048;
 
   /** A key with more watches than this gets a {@link Crowd}. */
-  private static final int FEW = Scale.of(6, 1);
+  private static final int FEW = Scale.of(8, 1);
 
   private final Sieves sieves;
+  private final Masks masks;
   private final List<@Nullable Crowd> crowds = new ArrayList<>(0);
   private final IntArrayList freeCrowds = new IntArrayList(0);
-  private long[] table = new long[MIN_SLOTS * STRIDE];
-  private int lastSlot = MIN_SLOTS - 1;
+  private int[] table = new int[MIN_SLOTS * STRIDE];
+  private int slots = MIN_SLOTS;
   private int used;
 
-  Shard(Sieves sieves) {
+  Shard(Sieves sieves, Masks masks) {
     this.sieves = sieves;
+    this.masks = masks;
   }
 
   /**
@@ -64,151 +71,207 @@ final class Shard extends StampedLock {
     return HashCommon.murmurHash3(key);
   }
 
-  void add(long key, long mask, int sieve, int view) {
+  void add(long key, long aspects, int sieve, int view) {
+    int print = print(key);
+    int mask = masks.numberOf(aspects);
     int watches = 0;
-    for (int slot = find(key, home(key)); slot >= 0; slot = find(key, slot + 1)) {
-      if (owner(slot) < 0) {
-        table[slot * STRIDE + 1] |= mask;
-        crowd(slot).add(mask, sieve, sieves.get(sieve), view);
-        return;
-      }
+    int slot = find(print, home(print));
+    for (; slot >= 0 && !isCrowd(slot); slot = find(print, next(slot))) {
       watches++;
     }
-    put(key, mask, owner(sieve, view));
-    if (watches == FEW) {
-      gather(key);
+    if (slot < 0 && watches < FEW && (sieve | view) <= FIELD) {
+      put(print, content(mask, sieve, view));
+    } else {
+      join(slot < 0 ? gather(print) : slot, masks.get(mask), sieve, view);
     }
   }
 
-  void remove(long key, long mask, int sieve, int view) {
-    int slot = find(key, home(key));
+  void remove(long key, long aspects, int sieve, int view) {
+    int print = print(key);
+    int mask = masks.numberOf(aspects);
+    int slot = find(print, home(print));
     while (slot >= 0
-        && owner(slot) > 0
-        && (owner(slot) != owner(sieve, view) || table[slot * STRIDE + 1] != mask)) {
-      slot = find(key, slot + 1);
+        && !isCrowd(slot)
+        && (maskNumber(slot) != mask || middle(slot) != sieve || low(slot) != view)) {
+      slot = find(print, next(slot));
     }
     ViewBag.checkWatched(slot >= 0);
-    if (owner(slot) < 0) {
-      if (!crowd(slot).remove(mask, sieve, view)) {
+    if (isCrowd(slot)) {
+      if (!crowd(slot).remove(masks.get(mask), sieve, view)) {
         return;
       }
-      crowds.set((int) ~owner(slot), null);
-      freeCrowds.add((int) ~owner(slot));
+      crowds.set(low(slot), null);
+      freeCrowds.add(low(slot));
     }
     free(slot);
-    if (used * 8 < lastSlot && lastSlot >= MIN_SLOTS) {
-      resize((lastSlot + 1) / 2);
+    if (used * 6 < slots && slots > MIN_SLOTS) {
+      resize(Math.max(MIN_SLOTS, slots / 3));
     }
   }
 
   void collect(Probe probe) {
-    for (int slot = find(probe.key, home(probe.key)); slot >= 0; slot = find(probe.key, slot + 1)) {
-      long owner = owner(slot);
-      if ((table[slot * STRIDE + 1] & probe.mask) == 0) {
-        continue;
+    int print = print(probe.key);
+    for (int slot = find(print, home(print)); slot >= 0; slot = find(print, next(slot))) {
+      if (isCrowd(slot)) {
+        if ((middle(slot) & digest(probe.mask)) != 0) {
+          crowd(slot).collect(probe);
+        }
+        return;
       }
-      if (owner < 0) {
-        crowd(slot).collect(probe);
-      } else {
+      if ((masks.get(maskNumber(slot)) & probe.mask) != 0) {
         probe.candidates++;
-        probe.reach(sieves.get((int) (owner >> Integer.SIZE)), (int) owner);
+        probe.reach(sieves.get(middle(slot)), low(slot));
       }
     }
   }
 
-  void forEach(long key, long mask, WatchIndex.Visitor visitor) {
-    for (int slot = find(key, home(key)); slot >= 0; slot = find(key, slot + 1)) {
-      if (owner(slot) < 0) {
-        crowd(slot).forEach(mask, visitor);
-      } else if ((table[slot * STRIDE + 1] & mask) != 0) {
-        visitor.visit(
-            table[slot * STRIDE + 1], (int) (owner(slot) >> Integer.SIZE), (int) owner(slot));
+  void forEach(long key, long aspects, WatchIndex.Visitor visitor) {
+    int print = print(key);
+    for (int slot = find(print, home(print)); slot >= 0; slot = find(print, next(slot))) {
+      if (isCrowd(slot)) {
+        crowd(slot).forEach(aspects, visitor);
+      } else if ((masks.get(maskNumber(slot)) & aspects) != 0) {
+        visitor.visit(masks.get(maskNumber(slot)), middle(slot), low(slot));
       }
     }
   }
 
   long readAhead(long key) {
-    long[] known = table;
-    return known[((int) hash(key) & (known.length / STRIDE - 1)) * STRIDE + OWNER];
+    int[] known = table;
+    return known[home(print(key), known.length / STRIDE) * STRIDE + 1];
   }
 
-  /** Moves all watches of a key into a crowd. */
-  private void gather(long key) {
+  /** Moves all watches of a key into a crowd, and returns its slot. */
+  private int gather(int print) {
     var crowd = new Crowd();
-    long masks = 0;
-    for (int slot; (slot = find(key, home(key))) >= 0; free(slot)) {
-      int sieve = (int) (owner(slot) >> Integer.SIZE);
-      masks |= table[slot * STRIDE + 1];
-      crowd.add(table[slot * STRIDE + 1], sieve, sieves.get(sieve), (int) owner(slot));
+    long all = 0;
+    for (int slot; (slot = find(print, home(print))) >= 0; free(slot)) {
+      long mask = masks.get(maskNumber(slot));
+      all |= mask;
+      crowd.add(mask, middle(slot), sieves.get(middle(slot)), low(slot));
     }
     if (freeCrowds.isEmpty()) {
+      BrokenInvariant.check(crowds.size() <= FIELD, "a table of watches has too many crowds");
       freeCrowds.add(crowds.size());
       crowds.add(null);
     }
     crowds.set(freeCrowds.topInt(), crowd);
-    put(key, masks, ~freeCrowds.popInt());
+    put(print, content(Masks.SPARE, digest(all), freeCrowds.popInt()));
+    return find(print, home(print));
   }
 
-  private static long owner(int sieve, int view) {
-    return ((long) sieve << Integer.SIZE) | view;
+  private void join(int slot, long mask, int sieve, int view) {
+    setContent(slot, content(slot) | content(0, digest(mask), 0));
+    crowd(slot).add(mask, sieve, sieves.get(sieve), view);
   }
 
-  private long owner(int slot) {
-    return table[slot * STRIDE + OWNER];
+  /** An event's detail is of one kind for all keys with one print. */
+  private static int print(long key) {
+    return ((int) hash(key) & ~1) | (Keys.concernsEdges(key) ? 1 : 0);
+  }
+
+  /** If two masks have an aspect in common, so do their digests. */
+  private static int digest(long mask) {
+    return (int) (mask | (mask >>> FIELD_BITS) | (mask >>> (2 * FIELD_BITS))) & FIELD;
+  }
+
+  private static long content(int mask, int middle, int low) {
+    return ((long) mask << (2 * FIELD_BITS)) | ((long) middle << FIELD_BITS) | low;
+  }
+
+  private long content(int slot) {
+    return content(table, slot * STRIDE);
+  }
+
+  private static long content(int[] ints, int at) {
+    return ((long) ints[at + 1] << Integer.SIZE) | Integer.toUnsignedLong(ints[at + 2]);
+  }
+
+  private void setContent(int slot, long content) {
+    table[slot * STRIDE + 1] = (int) (content >>> Integer.SIZE);
+    table[slot * STRIDE + 2] = (int) content;
+  }
+
+  private int maskNumber(int slot) {
+    return (int) (content(slot) >>> (2 * FIELD_BITS));
+  }
+
+  private int middle(int slot) {
+    return (int) (content(slot) >>> FIELD_BITS) & FIELD;
+  }
+
+  private int low(int slot) {
+    return (int) content(slot) & FIELD;
+  }
+
+  private boolean isCrowd(int slot) {
+    return maskNumber(slot) == Masks.SPARE;
   }
 
   private Crowd crowd(int slot) {
-    return requireNonNull(crowds.get((int) ~owner(slot)));
+    return requireNonNull(crowds.get(low(slot)));
   }
 
-  private int home(long key) {
-    return (int) hash(key) & lastSlot;
+  private int home(int print) {
+    return home(print, slots);
   }
 
-  /** The next slot of a run that holds this key, or -1. */
-  private int find(long key, int from) {
-    for (int slot = from & lastSlot; owner(slot) != 0; slot = (slot + 1) & lastSlot) {
-      if (table[slot * STRIDE] == key) {
+  private static int home(int print, int count) {
+    return (int) ((Integer.toUnsignedLong(print) * count) >>> Integer.SIZE);
+  }
+
+  private int next(int slot) {
+    return slot + 1 == slots ? 0 : slot + 1;
+  }
+
+  /** How many steps lead from one slot to another. */
+  private int distance(int from, int to) {
+    return to >= from ? to - from : to - from + slots;
+  }
+
+  /** The next slot of a run that holds this print, or -1. */
+  private int find(int print, int from) {
+    for (int slot = from; content(slot) != 0; slot = next(slot)) {
+      if (table[slot * STRIDE] == print) {
         return slot;
       }
     }
     return -1;
   }
 
-  private void put(long key, long mask, long owner) {
-    int slot = home(key);
-    while (owner(slot) != 0) {
-      slot = (slot + 1) & lastSlot;
+  private void put(int print, long content) {
+    int slot = home(print);
+    while (content(slot) != 0) {
+      slot = next(slot);
     }
-    table[slot * STRIDE] = key;
-    table[slot * STRIDE + 1] = mask;
-    table[slot * STRIDE + OWNER] = owner;
-    if (++used * 3 > lastSlot * 2) {
-      resize((lastSlot + 1) * 2);
+    table[slot * STRIDE] = print;
+    setContent(slot, content);
+    if (++used * 3L > slots * 2L) {
+      resize(slots + slots / 2);
     }
   }
 
   /** Empties a slot, and moves back the entries that probed past it. */
   private void free(int slot) {
     int hole = slot;
-    for (int next = (hole + 1) & lastSlot; owner(next) != 0; next = (next + 1) & lastSlot) {
-      if (((next - home(table[next * STRIDE])) & lastSlot) >= ((next - hole) & lastSlot)) {
+    for (int next = next(hole); content(next) != 0; next = next(next)) {
+      if (distance(home(table[next * STRIDE]), next) >= distance(hole, next)) {
         System.arraycopy(table, next * STRIDE, table, hole * STRIDE, STRIDE);
         hole = next;
       }
     }
-    table[hole * STRIDE + OWNER] = 0;
+    setContent(hole, 0);
     used--;
   }
 
-  private void resize(int slots) {
-    long[] old = table;
-    table = new long[slots * STRIDE];
-    lastSlot = slots - 1;
+  private void resize(int count) {
+    int[] old = table;
+    table = new int[Math.multiplyExact(count, STRIDE)];
+    slots = count;
     used = 0;
     for (int at = 0; at < old.length; at += STRIDE) {
-      if (old[at + OWNER] != 0) {
-        put(old[at], old[at + 1], old[at + OWNER]);
+      if (content(old, at) != 0) {
+        put(old[at], content(old, at));
       }
     }
   }

@@ -33,7 +33,8 @@ public final class WatchIndex {
     this.sieves = sieves;
     this.interest = interest;
     shards = new Shard[shardCount];
-    Arrays.setAll(shards, _ -> new Shard(sieves));
+    var masks = new Masks();
+    Arrays.setAll(shards, _ -> new Shard(sieves, masks));
   }
 
   /** A small index, with sieves and relays of its own. */

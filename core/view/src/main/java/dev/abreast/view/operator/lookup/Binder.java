@@ -1,10 +1,10 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.eval.Tag;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.walk.Condition;
 import dev.abreast.view.watch.Element;
@@ -73,12 +73,17 @@ final class Binder {
   /** Returns whether the row goes on. One that fails a test does, marked with its least error. */
   @SuppressWarnings("NullAway") // Each kind of op has the fields that it uses.
   boolean bind(Frame frame, Element element, long bound) {
-    if (mark != Conditions.NO_MARK) {
-      frame.set(mark, earlierMark == Conditions.NO_MARK ? null : frame.get(earlierMark));
+    if (mark != Conditions.NO_MARK && earlierMark != Conditions.NO_MARK) {
+      frame.copy(mark, frame, earlierMark);
+    } else if (mark != Conditions.NO_MARK) {
+      frame.setNull(mark);
     }
     for (Op op : ops) {
       if (op.kind == Kind.READ) {
-        frame.set(op.slot, frame.chargeForDecoding(element.read(op.load)));
+        element.read(op.load, frame, op.slot);
+        if (frame.tag(op.slot) == Tag.OBJECT) {
+          frame.chargeForDecoding(frame.object(op.slot));
+        }
       } else if (op.kind == Kind.TEST) {
         if (!accepts(frame, op.scalar)) {
           return false;
@@ -94,7 +99,7 @@ final class Binder {
 
   private boolean accepts(Frame frame, Scalar test) {
     try {
-      return Logic.accepts(test.eval(frame));
+      return Scalar.accepts(test, frame);
     } catch (QueryError error) {
       frame.set(mark, error.atStage(stage).least((QueryError) frame.get(mark)));
       return true;
@@ -103,7 +108,7 @@ final class Binder {
 
   private static void derive(Frame frame, int slot, Scalar value) {
     try {
-      frame.set(slot, value.eval(frame));
+      Scalar.assign(value, frame, slot);
     } catch (QueryError error) {
       frame.set(slot, error);
     }

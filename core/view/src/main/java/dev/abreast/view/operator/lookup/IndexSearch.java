@@ -121,7 +121,8 @@ final class IndexSearch {
             return false;
           }
           own.vertex = own.cursor.vertex();
-          Object key = load.read(graph, own.vertex, Walk.NO_EDGE, null);
+          own.read(load, run, step.sourceSlot());
+          Object key = run.get(step.sourceSlot());
           if (isFirst && key instanceof String text) {
             cutoff.offerOrigin(run, text);
           }

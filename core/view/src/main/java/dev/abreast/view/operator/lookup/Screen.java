@@ -9,6 +9,7 @@ import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.nested.ForkStep;
 import dev.abreast.view.operator.nested.JoinStep;
@@ -238,7 +239,7 @@ public final class Screen {
   private static boolean succeeds(Assignment[] assignments, Frame frame) {
     try {
       for (Assignment each : assignments) {
-        frame.set(each.slot(), each.value().scalar().eval(frame));
+        Scalar.assign(each.value().scalar(), frame, each.slot());
       }
       return true;
     } catch (QueryError _) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Conditions;
-import dev.abreast.view.eval.Frame;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.walk.Condition;
@@ -188,18 +187,22 @@ final class Sifter implements Sieve.Test {
   private boolean differs(Event event, Sieve sieve) {
     Element before = event.before();
     Element after = event.after();
-    var frame = new Frame(width, sieve.arguments, event.graph(), 0, Sieve.LIMITS) {};
+    SiftingFrame frame = SiftingFrame.take(width, sieve, event.graph());
     try {
       frame.restore(rowSlots, sieve.row);
-      @Nullable Object[] old =
-          before != null && binder.bind(frame, before, sieve.bound) ? frame.capture(seen) : null;
+      boolean matched = before != null && binder.bind(frame, before, sieve.bound);
+      if (matched) {
+        frame.chargeForSlots(seen);
+        frame.remember(seen);
+      }
       boolean matches = after != null && binder.bind(frame, after, sieve.bound);
-      return old == null ? matches : !matches || !frame.holds(seen, old);
+      return matched ? !matches || !frame.isAsRemembered(seen) : matches;
     } catch (RuntimeException _) {
       // The view meets the same trouble when it advances, and ends alone.
       return true;
     } finally {
       event.charge(Math.min(frame.work(), Sieve.MOST_WORK));
+      frame.giveBack(seen.length);
     }
   }
 

@@ -26,7 +26,7 @@ public final class SearchStep extends StatefulStep {
   /** A value of one step that the rules read: of its edge, or of its near or its far vertex. */
   public record Read(int slot, Load load, boolean ofNear) {
     void into(Frame frame, int near, long edge, int far, @Nullable Cursor cursor) {
-      frame.set(slot, load.read(frame.graph(), ofNear ? near : far, edge, cursor));
+      load.read(frame.graph(), ofNear ? near : far, edge, cursor, frame, slot);
     }
   }
 

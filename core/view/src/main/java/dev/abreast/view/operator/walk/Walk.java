@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.watch.Element;
 import dev.abreast.view.watch.Load;
 import java.util.ArrayDeque;
@@ -81,8 +82,8 @@ public final class Walk implements Element {
   }
 
   @Override
-  public @Nullable Object read(Load load) {
-    return load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null);
+  public void read(Load load, Registers row, int slot) {
+    load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null, row, slot);
   }
 
   /** Puts it on one element, with no cursor. */
