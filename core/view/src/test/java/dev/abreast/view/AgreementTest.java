@@ -36,7 +36,7 @@ class AgreementTest {
   private static final int QUERIES = 12;
   private static final int PATH_QUERIES = Integer.getInteger("pathQueries", 8);
   private static final int ADVANCES = 30;
-  private static final int CROWD = 8;
+  private static final int CROWD = 10;
   private static final ViewLimits AMPLE = new ViewLimits(0, 100_000_000, 1L << 30);
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
@@ -92,6 +92,18 @@ class AgreementTest {
       var queries = new RandomQueries(seed);
       new Trial(seed, graph)
           .run(Stream.generate(queries::nextOfShortcuts).limit(2 * QUERIES).toList(), CROWD);
+    }
+  }
+
+  /** Each later hop of a chain has its vertices relayed or watched, and some chains break. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeOnChainsOfHops(long seed) {
+    int relayedEdges = List.of(3, 1, 2, 4, 1000).get(Math.floorMod(seed, 5));
+    Tuning tuning = Tuning.small(relayedEdges, seed % 4 == 3 ? 4 : 1000);
+    try (Graph graph = new Graph()) {
+      new Trial(seed, graph, AMPLE.work(), AMPLE.memoryBytes(), tuning)
+          .run(Stream.generate(new ChainQueries(seed)::next).limit(QUERIES).toList(), CROWD);
     }
   }
 
@@ -170,13 +182,17 @@ class AgreementTest {
     }
 
     Trial(long seed, Graph graph, long work, long memoryBytes) {
+      this(seed, graph, work, memoryBytes, tuning(seed));
+    }
+
+    Trial(long seed, Graph graph, long work, long memoryBytes, Tuning tuning) {
       this.isTight = work < AMPLE.work() || memoryBytes < AMPLE.memoryBytes();
       this.seed = seed;
       this.graph = graph;
       this.random = new Random(seed * 7919);
       this.rowLimit = seed % 5 == 0 ? 6 : ViewLimits.DEFAULT.rows();
       this.planner =
-          new Planner(new ViewLimits(rowLimit, work, memoryBytes), tuning(seed), new Interest());
+          new Planner(new ViewLimits(rowLimit, work, memoryBytes), tuning, new Interest());
     }
 
     /** Most seeds bring the thresholds down to where a graph of a dozen vertices meets them. */

@@ -42,7 +42,8 @@ final class RerunBenchmark {
             usual.slice(),
             1024,
             3,
-            usual.chainEdges(),
+            usual.chainDegree(),
+ usual.chainEdges(),
             64,
             256);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());

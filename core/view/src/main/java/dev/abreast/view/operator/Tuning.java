@@ -12,6 +12,7 @@ import java.util.List;
  * @param slice about how many units of work come between two chances to stop
  * @param hubEdges how many edges make a vertex worth a copy in the {@link Hubs}
  * @param relayedEdges how many edges may lead to a typical vertex for a hop to relay its changes
+ * @param chainDegree how many edges a hop may find from a typical vertex to follow others in a chain
  * @param chainEdges how many edges the later hops of a chain may walk for one first element
  * @param sharedEdges how many edges a typical vertex must have for views to share what follows it
  * @param mostParts how many shared parts one view may take
@@ -23,24 +24,21 @@ public record Tuning(
     int slice,
     int hubEdges,
     int relayedEdges,
+    double chainDegree,
     int chainEdges,
     int sharedEdges,
     int mostParts) {
-  public static final Tuning DEFAULT = new Tuning(16, 256, 64, 256, 1024, 3, 32, 64, 256);
+  public static final Tuning DEFAULT = new Tuning(16, 256, 64, 256, 1024, 3, 1.5, 32, 64, 256);
 
   /**
    * Settings that a graph of a dozen vertices meets. They relay nothing, a little or everything.
    */
   public static Tuning small(long seed) {
-    return new Tuning(
-        1,
-        2,
-        8,
-        1,
-        1,
-        List.of(0, 2, 1000).get(Math.floorMod(seed, 3)),
-        seed % 2 == 0 ? 1000 : 5,
-        0,
-        3);
+    return small(List.of(0, 2, 1000).get(Math.floorMod(seed, 3)), seed % 2 == 0 ? 1000 : 5);
+  }
+
+  /** The same, with these two as given. Any hop may be in a chain. */
+  public static Tuning small(int relayedEdges, int chainEdges) {
+    return new Tuning(1, 2, 8, 1, 1, relayedEdges, 1000, chainEdges, 0, 3);
   }
 }

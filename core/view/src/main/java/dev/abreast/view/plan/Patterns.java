@@ -324,7 +324,7 @@ final class Patterns {
     HopStep step = HopStep.from(near, edges(move), label);
     List<Relay> relays = edges(move).relays(label);
     if (flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays)) {
-      step.relay(relays);
+      step.relay(relays, flow.draft.statistics.waysBack(relays));
     }
     return step;
   }

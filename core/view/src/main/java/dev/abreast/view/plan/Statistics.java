@@ -185,7 +185,7 @@ public final class Statistics {
   /** Whether a hop fans out so little that a change may bind all its edges again. */
   boolean mostlyFindsOne(Relay.AlongEdges hop) {
     count(hop.type().text(), false);
-    return 2 * samples.degree(graph, hop.type(), hop.direction()).mean() <= tuning.relayedEdges();
+    return samples.degree(graph, hop.type(), hop.direction()).mean() <= tuning.chainDegree();
   }
 
   private long count(@Nullable String name, boolean isLabel) {

@@ -89,9 +89,16 @@ final class Origins {
   private void suspect(int source, long edge, int first) {
     if (lookup.findsEdges()) {
       run.setHandle(chain.head.sourceSlot(), source);
-      suspects.add(run, first, edge, link == 0);
+      add(lookup.findSource(run), edge, first);
     } else {
       lookup.suspect(run, first, false, suspects);
+    }
+  }
+
+  /** Takes a first edge, whose source is known by its number if the lookup has it. */
+  private void add(int source, long edge, int first) {
+    if (source != NONE && (link == 0 || chain.head.admits(graph, first))) {
+      suspects.add(run, source, first, edge, link == 0);
     }
   }
 
@@ -133,7 +140,7 @@ final class Origins {
     for (int source = rows.after(NONE); source != NONE; source = rows.after(source)) {
       int near = (int) rows.bitsOf(source);
       for (int at = listed.first(near); listed.isOf(at, near); at++) {
-        suspects.add(run, source, listed.vertex(at), listed.edge(at), link == 0);
+        add(source, listed.edge(at), listed.vertex(at));
       }
     }
     return true;
@@ -158,7 +165,7 @@ final class Origins {
       walk.reset().prefetches = true;
       while (edges.advance(walk, (int) rows.bitsOf(source), far, graph) && --budget >= 0) {
         if (link == 0 || leadsThere(0, walk.vertex)) {
-          suspects.add(run, source, walk.vertex, walk.edge, link == 0);
+          add(source, walk.edge, walk.vertex);
         }
       }
     }

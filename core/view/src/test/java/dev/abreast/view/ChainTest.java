@@ -1,0 +1,108 @@
+package dev.abreast.view;
+
+import org.junit.jupiter.api.AutoClose;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import dev.abreast.model.VertexId;
+import static dev.abreast.view.Warehouse.bin;
+import static dev.abreast.view.Warehouse.item;
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static dev.abreast.view.Warehouse.unlink;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import org.junit.jupiter.api.Test;
+
+/** What a view keeps and does where one lookup follows several hops. */
+final class ChainTest {
+  private static final int ITEMS = 10_000;
+  private static final int MAKERS = 20;
+  private static final String OF_THE_SITE = "MATCH (:Site {id: 1})-[:HAS]->(i:Item)";
+
+  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+
+  @Test
+  void hopsThatFindOneEdgeKeepNoRowsAndNoWatches() {
+    for (String start : List.of(OF_THE_SITE, "MATCH (i:Item {kind: 'k1'})")) {
+      String query = start + "-[:IN]->(b:Bin) RETURN sum(i.price * b.size)";
+      Watched watched = warehouse.watch(query);
+      long work = watched.workWithParts();
+      for (int i = 0; i < 120; i++) {
+        warehouse.changeALittle();
+        watched.catchUp();
+      }
+
+      assertAgrees(watched, query);
+      assertThat(watched.workWithParts() - work).isLessThan(ITEMS);
+      assertThat(watched.mostWatches).isBetween(1, 5);
+      assertThat(watched.view.memoryBytes()).isLessThan(4000);
+      watched.close();
+    }
+  }
+
+  @Test
+  void anAggregateOfTheWholeGraphKeepsNoMatches() {
+    addMakers();
+    Watched watched =
+        warehouse.watch("MATCH (:Bin)<-[:IN]-(i:Item)-[:BY]->(m:Maker) RETURN m.id, sum(i.price)");
+
+    assertThat(watched.view.result().rows()).hasSize(MAKERS);
+    assertThat(watched.mostWatches).isBetween(1, 2 * ITEMS / 4 + 1);
+  }
+
+  @Test
+  void aHubAtTheEndHasAWatchAndItsChangeReachesEveryWayThere() {
+    addMakers();
+    String query = OF_THE_SITE + "-[:BY]->(m:Maker) RETURN m.land, count(*)";
+    List<Watched> views = Stream.generate(() -> warehouse.watch(query)).limit(4).toList();
+    long work = views.getLast().workWithParts();
+
+    warehouse.commit(put(maker(3), Map.of("land", "south")));
+    views.forEach(Watched::catchUp);
+
+    views.forEach(view -> assertAgrees(view, query));
+    assertThat(views.getLast().mostWatches).isBetween(MAKERS, 2 * MAKERS);
+    assertThat(views.getLast().workWithParts() - work).isLessThan(work / 3);
+  }
+
+  @Test
+  void aVertexWithManyEdgesBreaksTheChainSoThatEachOfThemStaysCheap() {
+    String query = OF_THE_SITE + "-[:IN]->(b:Bin) RETURN sum(i.price * b.size)";
+    Watched watched = warehouse.watch(query);
+    warehouse.commit(
+        IntStream.range(1, 2000).mapToObj(i -> link(item(0), "IN", bin(i))).toArray(Change[]::new));
+    watched.catchUp();
+    warehouse.commit(unlink(item(0), "IN", bin(1)));
+    watched.catchUp();
+    long work = watched.workWithParts();
+
+    warehouse.commit(unlink(item(0), "IN", bin(2)));
+    watched.catchUp();
+
+    assertAgrees(watched, query);
+    assertThat(watched.workWithParts() - work).isLessThan(30);
+    watched.close();
+  }
+
+  private void addMakers() {
+    List<Change> changes = new ArrayList<>();
+    for (int i = 0; i < ITEMS; i++) {
+      changes.add(put(maker(i % MAKERS), Map.of("land", "north")));
+      changes.add(link(item(i), "BY", maker(i % MAKERS)));
+    }
+    warehouse.commit(changes.toArray(Change[]::new));
+  }
+
+  private static VertexId maker(int id) {
+    return new VertexId("Maker", id);
+  }
+
+  private void assertAgrees(Watched watched, String query) {
+    assertThat(watched.view.result().toMemberResult())
+        .isEqualTo(warehouse.read(query).toMemberResult());
+  }
+}
