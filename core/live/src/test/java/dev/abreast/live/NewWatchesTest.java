@@ -21,7 +21,7 @@ final class NewWatchesTest {
   @Test
   void aValueThatWentAndCameBackInAMergedBatchIsNeverTakenForTheViewsOwn() {
     try (var node = new TestNode(OPTIONS)) {
-      node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
+      fill(node);
       Screen screen = node.connect();
       String query =
           "MATCH (d:Driver {id: 0})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN d.name, l.kg";
@@ -45,7 +45,7 @@ final class NewWatchesTest {
   void aLongCatchingUpTakesTurnsWithTheLongJobsOfTheSlowLane() {
     var pacing = new LiveOptions.Pacing(1, 40, 100, 16, 1 << 12);
     try (var node = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
-      node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
+      fill(node);
       Screen screen = node.connect();
       String query = "MATCH (:Driver {id: 0})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN l.kg";
       screen.subscribe(1, Map.of("m", new Member(query)));
@@ -75,6 +75,12 @@ final class NewWatchesTest {
       node.settle();
       assertThat(screen.rows(1, "m")).containsExactly(List.of(2000L));
     }
+  }
+
+  /** A truck with several loads keeps that hop out of a chain, so each truck needs a new watch. */
+  private static void fill(TestNode node) {
+    node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));
+    node.commit(truck(9, 0), load(7, 1, 9), load(8, 1, 9), load(9, 1, 9));
   }
 
   private static String driver(String name) {

@@ -1,11 +1,11 @@
 package dev.abreast.view;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.Random;
 import dev.abreast.model.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Random trees of hops, each with one type and one direction, as chains are made of. */
 final class ChainQueries {

@@ -1,12 +1,5 @@
 package dev.abreast.view;
 
-import org.junit.jupiter.api.AutoClose;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import dev.abreast.model.VertexId;
 import static dev.abreast.view.Warehouse.bin;
 import static dev.abreast.view.Warehouse.item;
 import static dev.abreast.view.Warehouse.link;
@@ -15,6 +8,13 @@ import static dev.abreast.view.Warehouse.unlink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** What a view keeps and does where one lookup follows several hops. */

@@ -43,7 +43,7 @@ final class RerunBenchmark {
             1024,
             3,
             usual.chainDegree(),
- usual.chainEdges(),
+            usual.chainEdges(),
             64,
             256);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());

@@ -12,7 +12,8 @@ import java.util.List;
  * @param slice about how many units of work come between two chances to stop
  * @param hubEdges how many edges make a vertex worth a copy in the {@link Hubs}
  * @param relayedEdges how many edges may lead to a typical vertex for a hop to relay its changes
- * @param chainDegree how many edges a hop may find from a typical vertex to follow others in a chain
+ * @param chainDegree how many edges a hop may find from a typical vertex to follow others in a
+ *     chain
  * @param chainEdges how many edges the later hops of a chain may walk for one first element
  * @param sharedEdges how many edges a typical vertex must have for views to share what follows it
  * @param mostParts how many shared parts one view may take
