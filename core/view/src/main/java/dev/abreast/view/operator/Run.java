@@ -6,7 +6,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.RowBuffer;
-import dev.abreast.view.row.RowColumn;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
@@ -194,11 +193,6 @@ public final class Run extends Frame {
     clearRow();
     dropTasks();
     tables = null;
-  }
-
-  public void holdGrowth(RowColumn rows) {
-    state.holdRounding(rows.takeRoundingGrowth());
-    hold(rows.takeGrowth());
   }
 
   /** Counts what a table has taken on or given up since the last call. */
