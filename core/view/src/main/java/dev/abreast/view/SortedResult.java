@@ -69,21 +69,33 @@ final class SortedResult extends Output implements Result {
   @Override
   public Diff diffFrom(Result older) {
     var old = (SortedResult) older;
-    IntList removed = new IntArrayList(2);
-    IntList addedAt = new IntArrayList(2);
-    List<List<@Nullable Object>> added = new ArrayList<>(2);
+    Edits edits = editsFrom(old);
+    if (looksTheSame(old, edits)) {
+      return NO_CHANGE;
+    }
+    List<List<@Nullable Object>> added = new ArrayList<>(edits.addedAt.size());
+    edits.came.forEach(row -> addCopies(row, added));
+    return new Diff(edits.removed, edits.addedAt, added);
+  }
+
+  /** The positions of a {@link Diff}, and the rows that came as they are stored. */
+  private record Edits(IntList removed, IntList addedAt, List<PackedRow> came) {}
+
+  private Edits editsFrom(SortedResult old) {
+    var edits = new Edits(new IntArrayList(2), new IntArrayList(2), new ArrayList<>(2));
     TreeDiff.between(
         old.tree(),
         tree(),
         order(),
         (row, position) -> {
-          long weight = row.weight();
-          for (int i = 0; i < Math.abs(weight); i++) {
-            (weight < 0 ? removed : addedAt).add((int) position + i);
+          for (int i = 0; i < Math.abs(row.weight()); i++) {
+            (row.weight() < 0 ? edits.removed : edits.addedAt).add((int) position + i);
           }
-          addCopies(row, weight, added);
+          if (row.weight() > 0) {
+            edits.came.add(row);
+          }
         });
-    return looksTheSame(old, removed, addedAt) ? NO_CHANGE : new Diff(removed, addedAt, added);
+    return edits;
   }
 
   /** Whether nobody who reads this result could tell it from the other. */
@@ -98,7 +110,7 @@ final class SortedResult extends Output implements Result {
     if (tree().size() != other.tree().size()) {
       return false;
     }
-    return !differsFrom(other) || (mayHideChanges(other) && diffFrom(other).isEmpty());
+    return mayHideChanges(other) ? looksTheSame(other, editsFrom(other)) : !differsFrom(other);
   }
 
   /**
@@ -121,7 +133,9 @@ final class SortedResult extends Output implements Result {
   }
 
   /** A hidden sort key can change, and even move its row, while the list of rows stays the same. */
-  private boolean looksTheSame(SortedResult old, IntList removed, IntList addedAt) {
+  private boolean looksTheSame(SortedResult old, Edits edits) {
+    IntList removed = edits.removed;
+    IntList addedAt = edits.addedAt;
     if (removed.size() != addedAt.size() || removed.isEmpty() || !mayHideChanges(old)) {
       return removed.isEmpty() && addedAt.isEmpty();
     }
@@ -130,7 +144,7 @@ final class SortedResult extends Output implements Result {
     for (int i = 0; i < removed.size(); i++) {
       at = Math.max(at, Math.min(removed.getInt(i), addedAt.getInt(i)));
       for (; at <= Math.max(removed.getInt(i), addedAt.getInt(i)); at++) {
-        if (!old.visible(old.tree().rowAt(at)).equals(visible(tree().rowAt(at)))) {
+        if (!showsTheSame(old, at)) {
           return false;
         }
       }
@@ -138,18 +152,26 @@ final class SortedResult extends Output implements Result {
     return true;
   }
 
+  private boolean showsTheSame(SortedResult old, int at) {
+    PackedRow row = tree().rowAt(at);
+    PackedRow oldRow = old.tree().rowAt(at);
+    boolean isSame = true;
+    for (int i = 0; isSame && i < columns.size(); i++) {
+      isSame = row.hasValueOf(position(i), oldRow, old.position(i));
+    }
+    return isSame;
+  }
+
   private List<List<@Nullable Object>> rowsOf(RowTree tree) {
     List<List<@Nullable Object>> rows = new ArrayList<>((int) tree.size());
-    tree.forEach(row -> addCopies(row, row.weight(), rows));
+    tree.forEach(row -> addCopies(row, rows));
     return rows;
   }
 
-  private void addCopies(PackedRow row, long copies, List<List<@Nullable Object>> rows) {
-    if (copies > 0) {
-      List<@Nullable Object> visible = visible(row);
-      for (int i = 0; i < copies; i++) {
-        rows.add(visible);
-      }
+  private void addCopies(PackedRow row, List<List<@Nullable Object>> rows) {
+    List<@Nullable Object> visible = visible(row);
+    for (int i = 0; i < row.weight(); i++) {
+      rows.add(visible);
     }
   }
 

@@ -11,6 +11,9 @@ final class Arithmetic {
   /** No double has a digit this far from the decimal point in its shortest form. */
   private static final int MAX_DIGITS = 400;
 
+  /** Each of these powers of ten is a float. */
+  private static final double[] TENS = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9};
+
   private Arithmetic() {}
 
   static Object apply(BinaryOperator operator, Object a, Object b, Edition edition) {
@@ -77,6 +80,14 @@ final class Arithmetic {
         };
     if (!Double.isFinite(value)) {
       return value;
+    }
+    if (rounding == RoundingMode.HALF_UP && digits >= 0 && digits < TENS.length) {
+      // The product is off by less than 0.001, so away from a tie it rounds as the decimals do.
+      double scaled = value * TENS[(int) digits];
+      double nearest = Math.rint(scaled);
+      if (Math.abs(scaled) < 0x1p40 && Math.abs(scaled - nearest) < 0.499) {
+        return nearest / TENS[(int) digits] + 0.0;
+      }
     }
     return BigDecimal.valueOf(value)
         .setScale(Math.clamp(digits, -MAX_DIGITS, MAX_DIGITS), rounding)

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.value;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,9 @@ final class Maps {
   private Maps() {}
 
   static List<String> sortedKeys(Map<?, ?> map) {
-    return map.keySet().stream().map(String.class::cast).sorted(Order::strings).toList();
+    String[] keys = map.keySet().toArray(new String[0]);
+    Arrays.sort(keys, Order::strings);
+    return List.of(keys);
   }
 
   static Map<?, ?> merge(Map<?, ?> base, Map<?, ?> overrides) {

@@ -55,6 +55,25 @@ final class ExactSumTest {
   }
 
   @Test
+  void pricesAndIntegersWithWeightsFitTheWordsAndSumExactly() {
+    SplittableRandom random = new SplittableRandom(2);
+    ExactSum sum = new ExactSum();
+    BigDecimal exact = BigDecimal.ZERO;
+    for (int i = 0; i < 20_000; i++) {
+      double price = random.nextInt(1, 1_000_000) / 100.0;
+      long whole = random.nextLong(-5000, 5000);
+      long weight = random.nextLong(1, 50);
+      sum.add(price, weight);
+      sum.add(whole, weight);
+      exact =
+          exact.add(
+              new BigDecimal(price).add(new BigDecimal(whole)).multiply(new BigDecimal(weight)));
+      assertThat((Double) sum.sum()).isEqualTo(exact.doubleValue());
+      assertThat(sum.fitsWords()).isTrue();
+    }
+  }
+
+  @Test
   void anIntegerSumFailsOnlyWhileItIsOutOfRange() {
     ExactSum sum = new ExactSum();
     sum.add(Long.MAX_VALUE, 2);

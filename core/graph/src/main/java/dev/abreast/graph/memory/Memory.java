@@ -1,11 +1,14 @@
 package dev.abreast.graph.memory;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.ref.Reference.reachabilityFence;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,6 +46,12 @@ final class Memory {
   private static final int SPARE_PAGES = Scale.of((8 << 20) / PAGE_BYTES, 1);
 
   private static final int PAGES_RETURNED_AT_ONCE = 16;
+
+  /** Up to this many bytes are copied by a loop, which costs less than a native call. */
+  private static final int SHORT_BYTES = 64;
+
+  private static final ValueLayout.OfLong LITTLE_LONG =
+      JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   private static final VarHandle LONGS = JAVA_LONG.varHandle();
 
@@ -251,8 +260,16 @@ final class Memory {
   /** Appends {@code count} bytes to {@code out}. They must lie in pages allocated together. */
   public void read(long address, int count, Bytes out) {
     int start = out.extend(count);
-    MemorySegment.copy(
-        ADDRESS_SPACE, inProcess(address), MemorySegment.ofArray(out.data), start, count);
+    long from = inProcess(address);
+    if (count >= Long.BYTES && count <= SHORT_BYTES) {
+      int last = count - Long.BYTES;
+      for (int at = 0; at < last; at += Long.BYTES) {
+        out.setLong(start + at, ADDRESS_SPACE.get(LITTLE_LONG, from + at));
+      }
+      out.setLong(start + last, ADDRESS_SPACE.get(LITTLE_LONG, from + last));
+    } else {
+      MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, from, out.data, start, count);
+    }
     reachabilityFence(this);
   }
 

@@ -121,6 +121,17 @@ public final class Routines {
     };
   }
 
+  /** The vertex with the handle in a slot, or null. One that is gone still tells its id. */
+  public static Routine vertex(int handle) {
+    return frame -> {
+      if (frame.isNull(handle)) {
+        return handle;
+      }
+      frame.setObject(frame.result(), VertexRef.of(frame.graph(), frame.handle(handle)));
+      return frame.result();
+    };
+  }
+
   /** Leaves a truth in the frame's result, and returns that slot. */
   public static int result(Frame frame, boolean truth) {
     frame.setBoolean(frame.result(), truth);

@@ -14,6 +14,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.eval.Routines;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.calculate.UnwindStep;
 import dev.abreast.view.operator.reduce.Aggregator;
@@ -21,7 +22,9 @@ import dev.abreast.view.operator.reduce.Listing;
 import dev.abreast.view.operator.reduce.ReduceStep;
 import dev.abreast.view.operator.sort.SortStep;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -202,7 +205,17 @@ final class Clauses {
   }
 
   private void aggregate(Clause.Aggregate aggregate) {
-    int[] keys = aggregate.keys().stream().mapToInt(expressions::slot).toArray();
+    Map<Variable, Integer> vertices = new LinkedHashMap<>();
+    for (Variable key : aggregate.keys()) {
+      Integer handle = expressions.handleSlot(key);
+      if (handle != null && flow.slots.get(handle)) {
+        vertices.put(key, handle);
+      }
+    }
+    int[] keys =
+        aggregate.keys().stream()
+            .mapToInt(key -> vertices.containsKey(key) ? vertices.get(key) : expressions.slot(key))
+            .toArray();
     List<Aggregator> aggregators = new ArrayList<>();
     asked(aggregate).forEach(each -> aggregators.add(aggregator(each, aggregate)));
     List<Assignment> firsts = firsts(aggregate, aggregators);
@@ -216,9 +229,19 @@ final class Clauses {
     flow.noteFailure();
     flow.append(step, describe(aggregate));
     flow.seal();
-    if (!firsts.isEmpty()) {
-      flow.assign(aggregate.stage(), firsts, "");
+    List<Assignment> unpacked = new ArrayList<>(firsts);
+    vertices.forEach((key, handle) -> unpacked.add(vertexOf(key, handle)));
+    if (!unpacked.isEmpty()) {
+      flow.assign(aggregate.stage(), unpacked, "");
     }
+  }
+
+  /** Groups are told apart by a vertex's handle. Its id is read only if a later step wants it. */
+  private Assignment vertexOf(Variable key, int handle) {
+    int slot = flow.newSlot();
+    flow.bind(key, new Binding.Stored(slot, Kind.VERTEX));
+    flow.draft.handles.put(slot, handle);
+    return new Assignment(slot, Code.pure(Routines.vertex(handle), handle));
   }
 
   /** The aggregates that the query's text has. */

@@ -41,6 +41,9 @@ final class Draft {
   /** What is known of the values in some slots. */
   final Map<Integer, List<SortKey>> slopes = new HashMap<>();
 
+  /** For some slots that hold a vertex, the slot that holds its handle. */
+  final Map<Integer, Integer> handles = new HashMap<>();
+
   /** A plan that runs inside an expression has only reads, and no relay. */
   boolean canRelay = true;
 

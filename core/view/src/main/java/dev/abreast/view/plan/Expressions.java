@@ -112,6 +112,10 @@ final class Expressions {
       return found.kind() == kind ? Code.ofSlot(found.handle()) : Code.pure(_ -> null);
     }
     int slot = slot(variable);
+    Integer known = flow.draft.handles.get(slot);
+    if (known != null && kind == Kind.VERTEX) {
+      return Code.ofSlot(known);
+    }
     Routine handle =
         frame -> {
           Object value = frame.tag(slot) == Tag.OBJECT ? frame.object(slot) : null;
@@ -125,6 +129,15 @@ final class Expressions {
           return frame.result();
         };
     return Code.pure(handle, slot);
+  }
+
+  /** The slot that holds the handle of the vertex in a variable, if there is one. */
+  @Nullable Integer handleSlot(Variable variable) {
+    return switch (flow.binding(variable)) {
+      case Binding.Found found when found.kind() == Kind.VERTEX -> Integer.valueOf(found.handle());
+      case Binding.Stored stored -> flow.draft.handles.get(stored.slot());
+      default -> null;
+    };
   }
 
   /** The slot of a variable's value. One that moves with the clock is put in a slot here. */

@@ -2,6 +2,7 @@ package dev.abreast.view.row;
 
 import dev.abreast.view.eval.Registers;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,17 @@ public final class PackedRow {
   public PackedRow detached() {
     byte[] record = Arrays.copyOfRange(data, at, Records.endOfRow(data, at));
     return new PackedRow().point(record, 0, box).weigh(weight);
+  }
+
+  /** Whether one of its values is the same as one of another row. */
+  public boolean hasValueOf(int position, PackedRow other, int otherPosition) {
+    if (box != null || other.box != null) {
+      return Objects.equals(value(position), other.value(otherPosition));
+    }
+    int own = Records.seek(data, at, position);
+    int theirs = Records.seek(other.data, other.at, otherPosition);
+    return Arrays.equals(
+        data, own, Records.end(data, own), other.data, theirs, Records.end(other.data, theirs));
   }
 
   boolean hasValuesOf(PackedRow other) {
