@@ -8,7 +8,6 @@ import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
-import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
@@ -48,7 +47,7 @@ public final class Cursor {
   private int nextLabel;
 
   private @Nullable IndexWalk indexWalk;
-  private @Nullable Name property;
+  private IndexDefinition.@Nullable Field field;
   private @Nullable Object value;
 
   /** Moves to the next vertex or edge, and returns false at the end. */
@@ -184,9 +183,9 @@ public final class Cursor {
    * value, if one is given.
    */
   public IndexWalk openIndex(
-      StoreSnapshot snapshot, @Nullable Name property, @Nullable Object value) {
+      StoreSnapshot snapshot, IndexDefinition.@Nullable Field field, @Nullable Object value) {
     pointAt(snapshot);
-    this.property = property;
+    this.field = field;
     this.value = value;
     source = Source.INDEX;
     prefetched = value == null ? -1 : 0;
@@ -230,8 +229,8 @@ public final class Cursor {
       if (value == null) {
         return true;
       }
-      Object stored = requireNonNull(snapshot).vertexProperty(vertex, requireNonNull(property));
-      if (stored != null && Values.equal(stored, value)) {
+      Object stored = requireNonNull(field).read(requireNonNull(snapshot), vertex);
+      if (stored != null && field.terms().has(stored, value)) {
         return true;
       }
     }

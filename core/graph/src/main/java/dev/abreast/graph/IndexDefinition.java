@@ -9,15 +9,31 @@ import org.jspecify.annotations.Nullable;
  * last. Two fields find the vertices in a box.
  */
 public record IndexDefinition(Name label, List<Field> fields) {
-  /** A property, or the id if that is null. */
-  public record Field(@Nullable Name property, Axis axis) {
+  /**
+   * A property, or the id if that is null.
+   *
+   * @param terms other than the value itself only on {@link Axis#HASH}
+   */
+  public record Field(@Nullable Name property, Axis axis, Terms terms) {
+    public Field(@Nullable Name property, Axis axis) {
+      this(property, axis, Terms.VALUE);
+    }
+
     public @Nullable Object read(Snapshot graph, int vertex) {
       return property == null ? graph.id(vertex) : graph.vertexProperty(vertex, property);
     }
   }
 
   public static IndexDefinition ofValues(Name label, Name property) {
-    return new IndexDefinition(label, List.of(new Field(property, Axis.HASH)));
+    return ofValues(label, property, Terms.VALUE);
+  }
+
+  public static IndexDefinition ofValues(Name label, Name property, Terms terms) {
+    return new IndexDefinition(label, List.of(new Field(property, Axis.HASH, terms)));
+  }
+
+  public Terms terms() {
+    return fields.getFirst().terms;
   }
 
   public static IndexDefinition ofOrder(Name label, @Nullable Name property) {

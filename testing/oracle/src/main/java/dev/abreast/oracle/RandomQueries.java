@@ -77,6 +77,11 @@ public final class RandomQueries {
     return new Member(new SemiJoinQueries(dice).query());
   }
 
+  /** A query that can start from an index of elements, of strings in one case, or of edges. */
+  public Member nextOfTerms() {
+    return new Member(new TermQueries(dice).query());
+  }
+
   /** A query of the kind that fills a panel. */
   public Member nextOfPanels() {
     return new PanelQueries(dice).member();

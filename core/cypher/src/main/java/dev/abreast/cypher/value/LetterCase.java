@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
  * Changes a string's case in linear time. The JDK takes quadratic time on letters that grow, such
  * as ß, and on Σ, whose small form depends on its place in the word.
  */
-final class LetterCase {
+public final class LetterCase {
   private static final int PIECE_CHARS = 128;
 
   /** After a cased letter and before none, not counting accents, apostrophes and full stops. */
@@ -16,12 +16,12 @@ final class LetterCase {
 
   private LetterCase() {}
 
-  static String lower(String text) {
+  public static String lower(String text) {
     String settled = text.indexOf('Σ') < 0 ? text : FINAL_SIGMA.matcher(text).replaceAll("ς");
     return settled.replace('Σ', 'σ').replace("İ", "i\u0307").toLowerCase(Locale.ROOT);
   }
 
-  static String upper(String text) {
+  public static String upper(String text) {
     if (text.length() <= PIECE_CHARS) {
       return text.toUpperCase(Locale.ROOT);
     }

@@ -1,5 +1,6 @@
 package dev.abreast.graph.index;
 
+import dev.abreast.graph.Terms;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexBuild {
   private static final int POSITION_BITS = 20;
-  private static final int RUN_ENTRIES = Scale.of(1 << POSITION_BITS, 7);
+  private static final int RUN_ENTRIES = Scale.of((1 << POSITION_BITS) - Terms.MOST, 7);
   private static final int RUN_BYTES = 32 << 20;
 
   private static final int GATHERED = 4;
@@ -82,10 +83,7 @@ final class IndexBuild {
         fetched = members.keysAhead();
         graph.prefetchVertices(members, Integer.SIZE);
       }
-      if (index.file(graph, TreeNode.high(members.key()), entry)) {
-        starts.add(keys.write(entry.key).length);
-        vertices.add(entry.vertex);
-      }
+      index.fileAll(graph, TreeNode.high(members.key()), entry, this::takeEntry);
       nextMember = members.key() + 1;
     }
     if (endsRun || nextMember == TreeWalk.END || !hasRoom()) {
@@ -136,6 +134,11 @@ final class IndexBuild {
     for (int i = 0; i < count; i++) {
       gathered[GATHERED * i + 3] = keys.data[Math.max(0, gathered[GATHERED * i + 2] - 1)];
     }
+  }
+
+  private void takeEntry() {
+    starts.add(keys.write(entry.key).length);
+    vertices.add(entry.vertex);
   }
 
   private boolean hasRoom() {

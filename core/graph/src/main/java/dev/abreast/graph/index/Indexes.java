@@ -1,9 +1,12 @@
 package dev.abreast.graph.index;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Terms;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.PagedLog;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +56,11 @@ public final class Indexes {
   // key.
   private static final long HAD_ENTRY = 1L << 32;
   private static final long COMES_OR_GOES = 1L << 33;
+
+  /**
+   * How many entries a vertex is taken to have in an index of {@link Terms}, before it is built.
+   */
+  private static final int TERMS_PER_VERTEX = 6;
 
   private final Store store;
   private final StoreSnapshot newest;
@@ -145,7 +154,11 @@ public final class Indexes {
     if (index != null || !hasNamesOf(definition)) {
       return index;
     }
-    if (!hasRoom(newest.estimates().vertices(definition.label()) * BYTES_PER_VERTEX)) {
+    int entries =
+        definition.terms() == Terms.ELEMENTS || definition.terms().areStarts()
+            ? TERMS_PER_VERTEX
+            : 1;
+    if (!hasRoom(newest.estimates().vertices(definition.label()) * entries * BYTES_PER_VERTEX)) {
       throw noRoom();
     }
     if (count() >= MAX_COUNT
@@ -226,18 +239,32 @@ public final class Indexes {
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
       boolean comesOrGoes =
           (mask & Keys.EXISTENCE) != 0 && index.keyLayout instanceof IndexKeyLayout.InOrder;
-      if (comesOrGoes || ((bitOf(first) | bitOf(second)) & mask) != 0) {
-        boolean had =
-            index.keyLayout.file(
-                oldValue(first, vertex, before, after),
-                oldValue(second, vertex, before, after),
-                vertex,
-                from);
-        moves.append(TreeNode.key(index.position, vertex));
-        moves.append((had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0) | from.key.length);
-        moves.append(from.key.data, 0, from.key.length);
+      if (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0) {
+        continue;
       }
+      Object old = oldValue(first, vertex, before, after);
+      Terms terms = index.definition.terms();
+      if (terms == Terms.VALUE) {
+        boolean had =
+            index.keyLayout.file(old, oldValue(second, vertex, before, after), vertex, from);
+        note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
+        continue;
+      }
+      Set<Object> staying = terms.of(after.get(requireNonNull(first).number));
+      for (Object term : terms.of(old)) {
+        if (!staying.contains(term) && index.keyLayout.file(term, null, vertex, from)) {
+          note(index, vertex, HAD_ENTRY);
+        }
+      }
+      note(index, vertex, 0);
     }
+  }
+
+  /** Notes a move from the key in {@link #from}. */
+  private void note(PropertyIndex index, int vertex, long flags) {
+    moves.append(TreeNode.key(index.position, vertex));
+    moves.append(flags | from.key.length);
+    moves.append(from.key.data, 0, from.key.length);
   }
 
   public void endStep(boolean kept) {
@@ -257,10 +284,20 @@ public final class Indexes {
     moves.dropBefore(stepStart);
   }
 
-  /** Files a vertex as the step has left it, and takes out an entry that it had on the way. */
+  /**
+   * Files a vertex as the step has left it, and takes out an entry that it had on the way. An index
+   * of {@link Terms} does those in separate moves, and files last.
+   */
   private void move(PropertyIndex index, int vertex, long details) {
     boolean had = (details & HAD_ENTRY) != 0;
     boolean comesOrGoes = (details & COMES_OR_GOES) != 0;
+    if (index.definition.terms() != Terms.VALUE) {
+      index.move(vertex, had ? from : null, null);
+      if (!had) {
+        index.fileAll(newest, vertex, to, () -> index.move(vertex, null, to));
+      }
+      return;
+    }
     boolean has = index.file(newest, vertex, to);
     if (comesOrGoes && index.definition.fields().getFirst().property() == null) {
       from.set(to);

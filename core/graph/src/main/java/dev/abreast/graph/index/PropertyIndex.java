@@ -3,6 +3,7 @@ package dev.abreast.graph.index;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.Terms;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
@@ -146,6 +147,21 @@ public final class PropertyIndex {
     Field last = definition.fields().getLast();
     Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
     return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
+  }
+
+  /** Fills in each entry that a vertex has in turn, and has a taker take it. */
+  void fileAll(Snapshot graph, int vertex, IndexEntry out, Runnable taker) {
+    if (definition.terms() == Terms.VALUE) {
+      if (file(graph, vertex, out)) {
+        taker.run();
+      }
+      return;
+    }
+    for (Object term : definition.terms().of(definition.fields().getFirst().read(graph, vertex))) {
+      if (keyLayout.file(term, null, vertex, out)) {
+        taker.run();
+      }
+    }
   }
 
   /** Replaces the entry of a vertex. The old one need not be there. */

@@ -27,9 +27,7 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
     if (hasNoValues(index)) {
       return cursor.openNothing();
     }
-    cursor
-        .openIndex(at, index.fields().getFirst().property(), value)
-        .openValue(required(index), value);
+    cursor.openIndex(at, index.fields().getFirst(), value).openValue(required(index), value);
     return cursor;
   }
 

@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.graph.Direction;
+import dev.abreast.graph.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,9 @@ sealed interface Move {
   /** Every vertex with the node's label. */
   record Scan(PatternVertex node) implements Move {}
 
-  /** The vertices that satisfy {@code node.property = value}, or {@code IN value}. */
-  record Seek(PatternVertex node, Expr condition, String property, Expr value, boolean anyOf)
+  /** The vertices for which one of a property's terms is {@code = value}, or {@code IN value}. */
+  record Seek(
+      PatternVertex node, Expr condition, String property, Terms terms, Expr value, boolean anyOf)
       implements Move {}
 
   /** The vertices whose property is within some bounds. */

@@ -1,17 +1,11 @@
 package dev.abreast.view.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
-import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,15 +25,8 @@ import java.util.stream.Stream;
 final class MoveOrder {
   private static final int FIRST_MOVES_TRIED = 8;
 
-  /** Guesses: the length of a list after IN, and the rows that a hop between two vertices keeps. */
-  private static final double LIST_LENGTH = 4;
-
+  /** A guess at the rows that a hop between two vertices keeps. */
   private static final double CLOSING_SHARE = 0.5;
-
-  /** Guesses: the share of a label that is beyond one bound, and between two. */
-  private static final double OPEN_RANGE_SHARE = 0.3;
-
-  private static final double CLOSED_RANGE_SHARE = 0.01;
 
   /** Guesses: the share of rows that any other condition keeps, and one with a subquery. */
   private static final double CONDITION_SHARE = 0.5;
@@ -63,38 +49,18 @@ final class MoveOrder {
 
   private static final double CANDIDATE_VISITS = 2;
 
-  /** A guess at the rows that a ranking keeps, with its spares. */
-  private static final double RANKED_ROWS = 50;
-
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
   private final Permission permission;
-  private final Map<Variable, PatternVertex> nodes = new HashMap<>();
-  private final List<Anchor> anchors = new ArrayList<>();
-  private final List<Bound> bounds = new ArrayList<>();
-  private final List<Move.Same> aliases = new ArrayList<>();
-  private final List<Candidates> candidates = new ArrayList<>();
+  private final Starts starts;
 
-  /** The conditions that read each variable, and the least share of its label that a seek keeps. */
+  /** The conditions that read each variable. */
   private final Map<Variable, List<Filter>> filters = new HashMap<>();
-
-  private final Map<Variable, Double> soughtShares = new HashMap<>();
 
   private record Filter(Set<Variable> reads, double share) {}
 
   private final boolean hasOwnAnchor;
-
-  /** A condition that limits a property from below, from above or both. */
-  private record Bound(
-      Expr.Property side,
-      PatternVertex node,
-      boolean isLower,
-      boolean isUpper,
-      Set<Variable> needs) {}
-
-  /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
-  private record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
 
   /** A move, how many vertices or edges it visits for each row, and how many of them it keeps. */
   private record Option(Move move, double visits, double kept) {
@@ -112,50 +78,16 @@ final class MoveOrder {
     this.draft = draft;
     this.statistics = draft.statistics;
     this.permission = Permission.of(match);
-    match.nodes().forEach(node -> nodes.put(node.variable(), node));
+    this.starts = new Starts(match, permission, draft);
+    this.hasOwnAnchor = starts.hasOwnAnchor();
     for (Expr condition : match.conditions()) {
       var filter =
           new Filter(
-              variablesOf(condition),
+              starts.variablesOf(condition),
               condition instanceof Expr.Subquery ? SUBQUERY_SHARE : CONDITION_SHARE);
       filter.reads.forEach(
           read -> filters.computeIfAbsent(read, _ -> new ArrayList<>()).add(filter));
-      addCandidates(condition);
-      if (condition instanceof Expr.Or(var operands)) {
-        addAlternatives(condition, operands);
-      }
-      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
-        if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
-          addAnchor(condition, left, right, operator == BinaryOperator.IN);
-        }
-        if (operator == BinaryOperator.EQUAL) {
-          addAnchor(condition, right, left, false);
-        }
-        boolean isLess =
-            operator == BinaryOperator.LESS || operator == BinaryOperator.LESS_OR_EQUAL;
-        if (isLess
-            || operator == BinaryOperator.GREATER
-            || operator == BinaryOperator.GREATER_OR_EQUAL) {
-          addBound(left, List.of(right), !isLess, isLess);
-          addBound(right, List.of(left), isLess, !isLess);
-          if ((isLess ? left : right) instanceof Expr.Call(var function, var ends)
-              && function == ScalarFunction.DISTANCE) {
-            addArea(ends.getFirst(), List.of(ends.getLast(), isLess ? right : left));
-            addArea(ends.getLast(), List.of(ends.getFirst(), isLess ? right : left));
-          }
-        }
-        if (operator == BinaryOperator.STARTS_WITH) {
-          addBound(left, List.of(right), true, true);
-        }
-      }
-      if (condition instanceof Expr.Call(var function, var arguments)
-          && function == ScalarFunction.WITHIN_BOX) {
-        addArea(arguments.getFirst(), arguments.subList(1, arguments.size()));
-      }
     }
-    hasOwnAnchor =
-        match.nodes().stream().anyMatch(PatternVertex::bound)
-            || anchors.stream().anyMatch(anchor -> anchor.seek.property().equals(Entities.ID));
   }
 
   /**
@@ -189,150 +121,6 @@ final class MoveOrder {
     match.nodes().stream().filter(node -> !node.bound()).forEach(n -> variables.add(n.variable()));
     match.hops().stream().filter(hop -> !hop.bound()).forEach(hop -> variables.add(hop.edge()));
     return variables;
-  }
-
-  private void addCandidates(Expr condition) {
-    if (draft.within(condition).noneMatch(Expr.Subquery.class::isInstance)) {
-      return;
-    }
-    Set<Variable> reads = Parts.freeVariables(condition);
-    for (PatternVertex node : match.nodes()) {
-      if (!node.bound() && reads.contains(node.variable()) && mayGoFirst(condition, node)) {
-        Stream.ofNullable(Candidates.of(condition, node, match, draft))
-            .filter(this::beatsRanking)
-            .forEach(candidates::add);
-      }
-    }
-  }
-
-  /**
-   * A ranking takes its vertices best first, and stops once enough have passed. The more that a
-   * condition accepts, the sooner that is. A permission has to see them all.
-   */
-  private boolean beatsRanking(Candidates found) {
-    return permission.isNeeded()
-        || !draft.lateReads.ranks(found.node().variable())
-        || found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
-  }
-
-  /**
-   * Whether a condition may see a node's vertices before any other does. One that a caller's
-   * parameters steer must be the whole permission. Any other need not wait for flags.
-   */
-  private boolean mayGoFirst(Expr condition, PatternVertex node) {
-    if (!permission.isNeeded()) {
-      return true;
-    }
-    boolean isSteered =
-        draft
-            .within(condition)
-            .anyMatch(part ->
-                part instanceof Expr.Parameter
-                    && !match.trusted().contains(part)
-                    && !match.constants().contains(part));
-    List<Expr> others =
-        permission.ordered().stream().filter(each -> !each.equals(condition)).toList();
-    if (isSteered
-        && (match.nodes().stream().anyMatch(each -> match.trusted().contains(each.variable()))
-            || others.stream().flatMap(draft::within).anyMatch(match.trusted()::contains))) {
-      return false;
-    }
-    return permission.ordered().stream()
-        .filter(each -> variablesOf(each).contains(node.variable()))
-        .filter(each -> isSteered || !Permission.isFlag(each))
-        .findFirst()
-        .filter(condition::equals)
-        .isPresent();
-  }
-
-  private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
-    if (side instanceof Variable own
-        && value instanceof Variable other
-        && !anyOf
-        && nodes.containsKey(own)) {
-      aliases.add(new Move.Same(node(own), other));
-    }
-    if (side instanceof Expr.Call(var function, var arguments)
-        && function == ScalarFunction.ELEMENT_ID) {
-      // The condition itself is still tested, and rules out the same id under another label.
-      Expr id = new Expr.Property(arguments.getFirst(), Entities.ID);
-      addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
-    }
-    if (side instanceof Expr.Property(Variable owner, String property)
-        && nodes.containsKey(owner)
-        && !node(owner).bound()
-        && (node(owner).label() != null || property.equals(Entities.ID))
-        && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
-      Set<Variable> needs = variablesOf(value);
-      Move.Seek seek = new Move.Seek(node(owner), condition, property, value, anyOf);
-      anchors.add(new Anchor(seek, visits(seek), needs));
-      soughtShares.merge(owner, visits(seek) / statistics.vertices(seek.node().label()), Math::min);
-    }
-  }
-
-  /** {@code n.p = a OR n.p = b} is sought as {@code n.p IN [a, b]} is. */
-  private void addAlternatives(Expr condition, List<Expr> operands) {
-    Set<Expr> sides = new HashSet<>();
-    List<Expr> values = new ArrayList<>();
-    for (Expr operand : operands) {
-      if (operand instanceof Expr.Binary(var operator, var left, var right)
-          && operator == BinaryOperator.EQUAL) {
-        sides.add(left);
-        values.add(right);
-      }
-    }
-    if (sides.size() == 1 && values.size() == operands.size()) {
-      addAnchor(condition, sides.iterator().next(), new Expr.ListOf(values), true);
-    }
-  }
-
-  /** A point that is made of two properties goes by the first. */
-  private void addArea(Expr point, List<Expr> limits) {
-    Expr property =
-        point instanceof Expr.Call(var function, var arguments)
-                && function == ScalarFunction.POINT
-                && arguments.getFirst() instanceof Expr.MapOf(_, var values)
-                && values.size() == 2
-            ? values.getFirst()
-            : point;
-    addBound(property, limits, true, true);
-  }
-
-  private void addBound(Expr side, List<Expr> limits, boolean isLower, boolean isUpper) {
-    Expr all = new Expr.ListOf(limits);
-    if (side instanceof Expr.Property(Variable owner, _)
-        && nodes.containsKey(owner)
-        && node(owner).label() != null
-        && Syntax.within(all).noneMatch(Expr.Subquery.class::isInstance)) {
-      bounds.add(new Bound((Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
-    }
-  }
-
-  private Set<Variable> variablesOf(Expr expr) {
-    return draft
-        .within(expr)
-        .filter(Variable.class::isInstance)
-        .map(Variable.class::cast)
-        .collect(Collectors.toSet());
-  }
-
-  private double visits(Move.Range range) {
-    boolean isOpen = !range.hasLower() || !range.hasUpper();
-    return statistics.vertices(range.node().label())
-        * (isOpen ? OPEN_RANGE_SHARE : CLOSED_RANGE_SHARE);
-  }
-
-  private PatternVertex node(Variable variable) {
-    return requireNonNull(nodes.get(variable));
-  }
-
-  private double visits(Move.Seek seek) {
-    draft.charge(Samples.SIZE);
-    double each =
-        seek.property().equals(Entities.ID)
-            ? 1
-            : statistics.verticesPerValue(requireNonNull(seek.node().label()), seek.property());
-    return seek.anyOf() ? each * LIST_LENGTH : each;
   }
 
   private final class Attempt {
@@ -373,36 +161,37 @@ final class MoveOrder {
       List<Option> options = new ArrayList<>();
       draft.charge(
           hops.size()
-              + anchors.size()
-              + bounds.size()
-              + nodes.size()
-              + aliases.size()
-              + candidates.size());
+              + starts.anchors.size()
+              + starts.bounds.size()
+              + match.nodes().size()
+              + starts.aliases.size()
+              + starts.candidates.size());
       for (Hop hop : hops) {
         addFollow(hop, true, options);
         addFollow(hop, false, options);
         if (hop.bound() && unbound.contains(hop.left()) && unbound.contains(hop.right())) {
-          options.add(new Option(new Move.EndOf(node(hop.left()), hop), 2, 2));
+          options.add(new Option(new Move.EndOf(starts.node(hop.left()), hop), 2, 2));
         }
       }
-      for (Anchor anchor : anchors) {
-        if (unbound.contains(anchor.seek.node().variable())
-            && anchor.needs.stream().noneMatch(unbound::contains)) {
+      for (Starts.Anchor anchor : starts.anchors) {
+        if (unbound.contains(anchor.seek().node().variable())
+            && anchor.needs().stream().noneMatch(unbound::contains)) {
           options.add(
               start(
-                  anchor.seek,
-                  anchor.seek.node(),
-                  statistics.atLeastAsMet(anchor.seek, anchor.visits)));
+                  anchor.seek(),
+                  anchor.seek().node(),
+                  statistics.atLeastAsMet(anchor.seek(), anchor.visits())));
         }
       }
-      for (Move.Same alias : aliases) {
+      for (Move.Same alias : starts.aliases) {
         if (unbound.contains(alias.node().variable()) && !unbound.contains(alias.other())) {
           options.add(new Option(alias, 1, 1));
         }
       }
-      candidates.stream().filter(this::canFind).map(this::find).forEach(options::add);
+      starts.candidates.stream().filter(this::canFind).map(this::find).forEach(options::add);
       for (Move.Range range : ranges()) {
-        options.add(start(range, range.node(), statistics.atLeastAsMet(range, visits(range))));
+        options.add(
+            start(range, range.node(), statistics.atLeastAsMet(range, starts.visits(range))));
       }
       for (PatternVertex node : match.nodes()) {
         if (unbound.contains(node.variable())) {
@@ -488,11 +277,12 @@ final class MoveOrder {
     /** The ranges of the unbound nodes, by those bounds that can be computed now. */
     private Collection<Move.Range> ranges() {
       Map<Expr, Move.Range> ranges = new LinkedHashMap<>();
-      for (Bound bound : bounds) {
-        if (unbound.contains(bound.node.variable()) && Collections.disjoint(bound.needs, unbound)) {
+      for (Starts.Bound bound : starts.bounds) {
+        if (unbound.contains(bound.node().variable())
+            && Collections.disjoint(bound.needs(), unbound)) {
           ranges.merge(
-              bound.side,
-              new Move.Range(bound.node, bound.side.name(), bound.isLower, bound.isUpper),
+              bound.side(),
+              new Move.Range(bound.node(), bound.side().name(), bound.isLower(), bound.isUpper()),
               Move.Range::and);
         }
       }
@@ -500,8 +290,8 @@ final class MoveOrder {
     }
 
     private void addFollow(Hop hop, boolean fromLeft, List<Option> options) {
-      PatternVertex near = node(fromLeft ? hop.left() : hop.right());
-      PatternVertex far = node(fromLeft ? hop.right() : hop.left());
+      PatternVertex near = starts.node(fromLeft ? hop.left() : hop.right());
+      PatternVertex far = starts.node(fromLeft ? hop.right() : hop.left());
       if (unbound.contains(near.variable())
           || !Collections.disjoint(SearchRules.needs(hop, draft), unbound)) {
         return;
@@ -538,7 +328,7 @@ final class MoveOrder {
         hops.remove(follow.hop());
         unbound.remove(follow.hop().edge());
       }
-      for (Candidates each : candidates) {
+      for (Candidates each : starts.candidates) {
         if (each.node().variable().equals(target(option.move))
             && !(each.isExact() && option.move.equals(new Move.Accepted(each)))) {
           cost += rows * SUBQUERY_VISITS;
@@ -558,7 +348,7 @@ final class MoveOrder {
           }
         }
       }
-      return Math.min(share, soughtShares.getOrDefault(next.getFirst(), 1.0));
+      return Math.min(share, starts.soughtShares.getOrDefault(next.getFirst(), 1.0));
     }
   }
 }

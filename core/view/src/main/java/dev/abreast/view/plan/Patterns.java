@@ -9,10 +9,14 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.Equality;
+import dev.abreast.cypher.value.Lists;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.Terms;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.calculate.UnwindStep;
 import dev.abreast.view.operator.lookup.HopStep;
@@ -170,6 +174,10 @@ final class Patterns {
 
   private void seek(Move.Seek seek) {
     Code value = expressions.compile(seek.value()).code();
+    if (seek.terms() != Terms.VALUE) {
+      seekTerms(seek, value);
+      return;
+    }
     if (seek.anyOf() || value.tracked()) {
       value = unwind(SeekStep.valuesToSeek(value, seek.anyOf()));
     } else if (!value.canFail()) {
@@ -189,6 +197,45 @@ final class Patterns {
           SeekStep.equalTo(label(seek.node()), seek.property(), sought),
           text + Text.of(seek.value()));
     }
+  }
+
+  /** The terms only narrow the vertices down, so the condition stays. */
+  private void seekTerms(Move.Seek seek, Code value) {
+    PatternVertex node = seek.node();
+    Code term =
+        unwind(SeekStep.termsToSeek(SeekStep.valuesToSeek(value, seek.anyOf()), seek.terms()));
+    Function<String, SeekStep> search =
+        first -> SeekStep.withTerm(Name.of(first), seek.property(), seek.terms(), term);
+    String text = "seek " + Text.of(node) + " by " + Text.of(seek.condition());
+    if (isSpread(node)) {
+      findSpread(node, search, text);
+    } else {
+      find(node, search.apply(requireNonNull(node.label())), text);
+    }
+    if (seek.anyOf() && seek.terms() == Terms.ELEMENTS) {
+      Code list = expressions.compile(new Expr.Property(node.variable(), seek.property())).code();
+      filters.append(null, "", List.of(isFirstShared(term, value, list)));
+    }
+  }
+
+  /** A list may hold several of the elements sought, and its vertex counts only for the first. */
+  private static Code isFirstShared(Code term, Code sought, Code list) {
+    Scalar test =
+        frame -> {
+          Object own = term.scalar().eval(frame);
+          Set<Object> held = Terms.ELEMENTS.of(list.scalar().eval(frame));
+          return Lists.unwind(sought.scalar().eval(frame)).stream()
+              .map(Equality::groupKey)
+              .filter(each ->
+                  each != null
+                      && Boolean.TRUE.equals(Equality.equal(each, each))
+                      && held.contains(each))
+              .findFirst()
+              .map(first -> first.equals(own) || !held.contains(own))
+              .orElse(true);
+        };
+    Code code = Code.over(test, term, sought, list);
+    return new Code(test, code.reads(), false, code.tracked());
   }
 
   private void scanSpread(PatternVertex node) {

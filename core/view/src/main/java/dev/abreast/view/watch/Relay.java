@@ -2,6 +2,7 @@ package dev.abreast.view.watch;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Terms;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,6 @@ public sealed interface Relay {
     }
   }
 
-  /** Under {@link Keys#indexValue}, for the old and the new value of one of its properties. */
-  record ByValue(Name label, Name property) implements Relay {}
+  /** Under {@link Keys#indexValue}, for the old and the new terms of one of its properties. */
+  record ByValue(Name label, Name property, Terms terms) implements Relay {}
 }

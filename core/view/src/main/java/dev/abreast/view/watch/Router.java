@@ -2,14 +2,13 @@ package dev.abreast.view.watch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.value.Equality;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,19 +266,21 @@ public final class Router {
 
   private void byValue(Relay.ByValue relay, int vertex, long mask, Snapshot graph) {
     Name property = relay.property();
-    Object now = graph.at(after).vertexProperty(vertex, property);
-    Object old =
+    Set<Object> now = relay.terms().of(graph.at(after).vertexProperty(vertex, property));
+    Set<Object> old =
         (mask & graph.mask(property)) == 0
             ? now
-            : graph.at(before).vertexProperty(vertex, property);
-    boolean stays = Objects.equals(Equality.groupKey(old), Equality.groupKey(now));
-    long aspects = stays ? mask : mask | Keys.EXISTENCE;
-    if (now != null) {
-      long key = Keys.indexValue(relay.label(), property, now);
-      add(key, aspects, vertex, vertex, stays ? 0 : Events.ARRIVES);
+            : relay.terms().of(graph.at(before).vertexProperty(vertex, property));
+    for (Object term : now) {
+      boolean stays = old.contains(term);
+      long key = Keys.indexValue(relay.label(), property, term);
+      add(key, stays ? mask : mask | Keys.EXISTENCE, vertex, vertex, stays ? 0 : Events.ARRIVES);
     }
-    if (old != null && !stays) {
-      add(Keys.indexValue(relay.label(), property, old), aspects, vertex, vertex, Events.LEAVES);
+    for (Object term : old) {
+      if (!now.contains(term)) {
+        long key = Keys.indexValue(relay.label(), property, term);
+        add(key, mask | Keys.EXISTENCE, vertex, vertex, Events.LEAVES);
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.abreast.view.operator.lookup.SeekStep.Mode;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Load;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -166,8 +167,8 @@ final class Seek extends Lookup {
       case VISIT -> name(run, vertex, vertex, suspects);
       case ID -> name(run, run.graph().id(vertex), vertex, suspects);
       case PROPERTY -> {
-        name(run, sourceOf(vertex, run.before), vertex, suspects);
-        name(run, sourceOf(vertex, run.graph()), vertex, suspects);
+        sourcesOf(vertex, run.before).forEach(old -> name(run, old, vertex, suspects));
+        sourcesOf(vertex, run.graph()).forEach(now -> name(run, now, vertex, suspects));
       }
     }
   }
@@ -190,11 +191,11 @@ final class Seek extends Lookup {
   }
 
   private boolean leadsTo(Object source, int vertex, Snapshot graph) {
-    return source.equals(SeekStep.EVERY) || source.equals(sourceOf(vertex, graph));
+    return source.equals(SeekStep.EVERY) || sourcesOf(vertex, graph).contains(source);
   }
 
-  private @Nullable Object sourceOf(int vertex, Snapshot graph) {
-    return SeekStep.sourceFor(graph.vertexProperty(vertex, property()));
+  private Set<Object> sourcesOf(int vertex, Snapshot graph) {
+    return step.indexOfValues().terms().of(graph.vertexProperty(vertex, property()));
   }
 
   private boolean scans(Object source) {

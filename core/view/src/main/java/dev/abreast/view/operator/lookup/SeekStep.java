@@ -10,6 +10,7 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.Terms;
 import dev.abreast.model.CompoundType;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
@@ -17,8 +18,10 @@ import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +55,17 @@ public final class SeekStep extends LookupStep {
   private boolean keepsUnmatched;
 
   private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
+    this(source, mode, label, property, Terms.VALUE);
+  }
+
+  private SeekStep(
+      Code source, Mode mode, @Nullable Name label, @Nullable Name property, Terms terms) {
     super(source, label);
     this.mode = mode;
     this.property = property;
     ofValues =
         mode == Mode.PROPERTY && label != null && property != null
-            ? IndexDefinition.ofValues(label, property)
+            ? IndexDefinition.ofValues(label, property, terms)
             : null;
   }
 
@@ -74,6 +82,31 @@ public final class SeekStep extends LookupStep {
     SeekStep step = visit(handle, null);
     step.keepsUnmatched = true;
     return step;
+  }
+
+  /** Finds the vertices that have a term, which is one of {@link #termsToSeek}. */
+  public static SeekStep withTerm(Name label, String property, Terms terms, Code term) {
+    return new SeekStep(term, Mode.PROPERTY, label, Name.of(property), terms);
+  }
+
+  /** The list of terms that stand for those {@link #valuesToSeek}, with the odd one. */
+  public static Code termsToSeek(Code values, Terms terms) {
+    Scalar all =
+        frame -> {
+          Set<Object> sought = new LinkedHashSet<>();
+          for (Object value : Lists.unwind(values.scalar().eval(frame))) {
+            if (EVERY.equals(value) || (terms.areStarts() && "".equals(value))) {
+              return EVERY;
+            }
+            sought.add(
+                terms.areStarts() && value instanceof String start
+                    ? Terms.ofStart(start)
+                    : requireNonNull(value));
+          }
+          sought.add(Terms.ODD);
+          return List.copyOf(sought);
+        };
+    return Code.over(all, values);
   }
 
   /** Finds the vertices whose id or property equals a value, which is not tracked. */
@@ -111,7 +144,9 @@ public final class SeekStep extends LookupStep {
 
   @Override
   List<Relay> relays() {
-    return List.of(new Relay.ByValue(requireNonNull(label), requireNonNull(property)));
+    return List.of(
+        new Relay.ByValue(
+            requireNonNull(label), requireNonNull(property), indexOfValues().terms()));
   }
 
   /** The list of distinct values to seek for {@code = value}, or for {@code IN value}. */
@@ -204,7 +239,8 @@ public final class SeekStep extends LookupStep {
 
   @Override
   @Nullable Route route() {
-    return label == null || watchesFound() ? null : Route.from(label, property);
+    boolean hasManyKeys = ofValues != null && ofValues.terms() != Terms.VALUE;
+    return label == null || watchesFound() || hasManyKeys ? null : Route.from(label, property);
   }
 
   @Override

@@ -56,9 +56,12 @@ final class ValueTable extends IndexTable {
 
   @Override
   void enter(Snapshot graph, int vertex) {
-    Object value = SeekStep.sourceFor(graph.vertexProperty(vertex, property));
-    if (value != null) {
-      entries.add(entry(value, vertex));
+    int first = entries.size();
+    for (Object term : index.terms().of(graph.vertexProperty(vertex, property))) {
+      long entry = entry(term, vertex);
+      if (!entries.subList(first, entries.size()).contains(entry)) {
+        entries.add(entry);
+      }
     }
   }
 

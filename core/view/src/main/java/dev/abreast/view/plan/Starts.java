@@ -1,0 +1,315 @@
+package dev.abreast.view.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.graph.Terms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The ways in which a pattern's conditions can find its vertices without a hop or a scan. */
+final class Starts {
+  /** A guess at the length of a list after IN. */
+  private static final double LIST_LENGTH = 4;
+
+  /** Guesses: the share of a label that is beyond one bound, and between two. */
+  private static final double OPEN_RANGE_SHARE = 0.3;
+
+  private static final double CLOSED_RANGE_SHARE = 0.01;
+
+  /** A term is taken to keep as much as a closed range, and this many more, so that an id wins. */
+  private static final double FEW_WITH_TERM = 4;
+
+  /** A guess at the rows that a ranking keeps, with its spares. */
+  private static final double RANKED_ROWS = 50;
+
+  final List<Anchor> anchors = new ArrayList<>();
+  final List<Bound> bounds = new ArrayList<>();
+  final List<Move.Same> aliases = new ArrayList<>();
+  final List<Candidates> candidates = new ArrayList<>();
+
+  /** The least share of its label that a seek keeps, for each variable. */
+  final Map<Variable, Double> soughtShares = new HashMap<>();
+
+  private final Clause.Match match;
+  private final Permission permission;
+  private final Draft draft;
+  private final Statistics statistics;
+  private final Map<Variable, PatternVertex> nodes = new HashMap<>();
+
+  /** A condition that limits a property from below, from above or both. */
+  record Bound(
+      Expr.Property side,
+      PatternVertex node,
+      boolean isLower,
+      boolean isUpper,
+      Set<Variable> needs) {}
+
+  /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
+  record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
+
+  Starts(Clause.Match match, Permission permission, Draft draft) {
+    this.match = match;
+    this.permission = permission;
+    this.draft = draft;
+    this.statistics = draft.statistics;
+    match.nodes().forEach(node -> nodes.put(node.variable(), node));
+    match.conditions().forEach(this::add);
+  }
+
+  /** Whether it has a vertex that is bound already, or is named by its id. */
+  boolean hasOwnAnchor() {
+    return match.nodes().stream().anyMatch(PatternVertex::bound)
+        || anchors.stream().anyMatch(anchor -> anchor.seek.property().equals(Entities.ID));
+  }
+
+  PatternVertex node(Variable variable) {
+    return requireNonNull(nodes.get(variable));
+  }
+
+  private void add(Expr condition) {
+    addCandidates(condition);
+    if (condition instanceof Expr.Quantified loop && loop.quantifier() == Quantifier.ANY) {
+      addSharedElement(loop);
+    }
+    if (condition instanceof Expr.Or(var operands)) {
+      addAlternatives(condition, operands);
+    }
+    if (condition instanceof Expr.Binary(var operator, var left, var right)) {
+      if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
+        addAnchor(condition, left, right, operator == BinaryOperator.IN);
+      }
+      if (operator == BinaryOperator.EQUAL) {
+        addAnchor(condition, right, left, false);
+      }
+      if (operator == BinaryOperator.IN) {
+        addSeek(condition, right, Terms.ELEMENTS, left, false);
+      }
+      boolean isLess = operator == BinaryOperator.LESS || operator == BinaryOperator.LESS_OR_EQUAL;
+      if (isLess
+          || operator == BinaryOperator.GREATER
+          || operator == BinaryOperator.GREATER_OR_EQUAL) {
+        addBound(left, List.of(right), !isLess, isLess);
+        addBound(right, List.of(left), isLess, !isLess);
+        if ((isLess ? left : right) instanceof Expr.Call(var function, var ends)
+            && function == ScalarFunction.DISTANCE) {
+          addArea(ends.getFirst(), List.of(ends.getLast(), isLess ? right : left));
+          addArea(ends.getLast(), List.of(ends.getFirst(), isLess ? right : left));
+        }
+      }
+      if (operator == BinaryOperator.STARTS_WITH) {
+        addBound(left, List.of(right), true, true);
+        addSeek(
+            condition, argumentOf(ScalarFunction.TO_LOWER, left), Terms.LOWER_STARTS, right, false);
+        addSeek(
+            condition, argumentOf(ScalarFunction.TO_UPPER, left), Terms.UPPER_STARTS, right, false);
+      }
+    }
+    if (condition instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.WITHIN_BOX) {
+      addArea(arguments.getFirst(), arguments.subList(1, arguments.size()));
+    }
+  }
+
+  private void addCandidates(Expr condition) {
+    if (draft.within(condition).noneMatch(Expr.Subquery.class::isInstance)) {
+      return;
+    }
+    Set<Variable> reads = Parts.freeVariables(condition);
+    for (PatternVertex node : match.nodes()) {
+      if (!node.bound() && reads.contains(node.variable()) && mayGoFirst(condition, node)) {
+        Stream.ofNullable(Candidates.of(condition, node, match, draft))
+            .filter(this::beatsRanking)
+            .forEach(candidates::add);
+      }
+    }
+  }
+
+  /**
+   * A ranking takes its vertices best first, and stops once enough have passed. The more that a
+   * condition accepts, the sooner that is. A permission has to see them all.
+   */
+  private boolean beatsRanking(Candidates found) {
+    return permission.isNeeded()
+        || !draft.lateReads.ranks(found.node().variable())
+        || found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
+  }
+
+  /**
+   * Whether a condition may see a node's vertices before any other does. One that a caller's
+   * parameters steer must be the whole permission. Any other need not wait for flags.
+   */
+  private boolean mayGoFirst(Expr condition, PatternVertex node) {
+    if (!permission.isNeeded()) {
+      return true;
+    }
+    boolean isSteered =
+        draft
+            .within(condition)
+            .anyMatch(part ->
+                part instanceof Expr.Parameter
+                    && !match.trusted().contains(part)
+                    && !match.constants().contains(part));
+    List<Expr> others =
+        permission.ordered().stream().filter(each -> !each.equals(condition)).toList();
+    if (isSteered
+        && (match.nodes().stream().anyMatch(each -> match.trusted().contains(each.variable()))
+            || others.stream().flatMap(draft::within).anyMatch(match.trusted()::contains))) {
+      return false;
+    }
+    return permission.ordered().stream()
+        .filter(each -> variablesOf(each).contains(node.variable()))
+        .filter(each -> isSteered || !Permission.isFlag(each))
+        .findFirst()
+        .filter(condition::equals)
+        .isPresent();
+  }
+
+  private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
+    if (side instanceof Variable own
+        && value instanceof Variable other
+        && !anyOf
+        && nodes.containsKey(own)) {
+      aliases.add(new Move.Same(node(own), other));
+    }
+    if (side instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.ELEMENT_ID) {
+      // The condition itself is still tested, and rules out the same id under another label.
+      Expr id = new Expr.Property(arguments.getFirst(), Entities.ID);
+      addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
+    }
+    addSeek(condition, side, Terms.VALUE, value, anyOf);
+    addSeek(condition, argumentOf(ScalarFunction.TO_LOWER, side), Terms.LOWER, value, anyOf);
+    addSeek(condition, argumentOf(ScalarFunction.TO_UPPER, side), Terms.UPPER, value, anyOf);
+  }
+
+  private static @Nullable Expr argumentOf(ScalarFunction function, Expr expr) {
+    return expr instanceof Expr.Call call && call.function() == function
+        ? call.arguments().getFirst()
+        : null;
+  }
+
+  private void addSeek(
+      Expr condition, @Nullable Expr side, Terms terms, Expr value, boolean anyOf) {
+    if (side instanceof Expr.Property(Variable owner, String property)
+        && nodes.containsKey(owner)
+        && !node(owner).bound()
+        && (property.equals(Entities.ID) ? terms == Terms.VALUE : node(owner).label() != null)
+        && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
+      Move.Seek seek = new Move.Seek(node(owner), condition, property, terms, value, anyOf);
+      anchors.add(new Anchor(seek, visits(seek), variablesOf(value)));
+      soughtShares.merge(owner, visits(seek) / statistics.vertices(seek.node().label()), Math::min);
+    }
+  }
+
+  /**
+   * {@code any(t IN n.tags WHERE t = $tag)}, or the same with IN and the lists either way round.
+   */
+  private void addSharedElement(Expr.Quantified any) {
+    if (!(any.test() instanceof Expr.Binary(var operator, var left, var right))) {
+      return;
+    }
+    Expr other = left.equals(any.element()) ? right : right.equals(any.element()) ? left : null;
+    if (other == null || variablesOf(other).contains(any.element())) {
+      return;
+    }
+    if (operator == BinaryOperator.EQUAL) {
+      addSeek(any, any.list(), Terms.ELEMENTS, other, false);
+      addAnchor(any, other, any.list(), true);
+    } else if (operator == BinaryOperator.IN
+        && left.equals(any.element())
+        && !permission.isNeeded()) {
+      // Each vertex's list is read at once, to keep it from coming twice.
+      for (List<Expr> pair : List.of(List.of(any.list(), other), List.of(other, any.list()))) {
+        if (isArguments(pair.getLast())) {
+          addSeek(any, pair.getFirst(), Terms.ELEMENTS, pair.getLast(), true);
+        }
+      }
+    }
+  }
+
+  private static boolean isArguments(Expr list) {
+    return list instanceof Expr.Parameter
+        || (list instanceof Expr.ListOf(var elements)
+            && elements.stream().allMatch(Expr.Parameter.class::isInstance));
+  }
+
+  /** {@code n.p = a OR n.p = b} is sought as {@code n.p IN [a, b]} is. */
+  private void addAlternatives(Expr condition, List<Expr> operands) {
+    Set<Expr> sides = new HashSet<>();
+    List<Expr> values = new ArrayList<>();
+    for (Expr operand : operands) {
+      if (operand instanceof Expr.Binary(var operator, var left, var right)
+          && operator == BinaryOperator.EQUAL) {
+        sides.add(left);
+        values.add(right);
+      }
+    }
+    if (sides.size() == 1 && values.size() == operands.size()) {
+      addAnchor(condition, sides.iterator().next(), new Expr.ListOf(values), true);
+    }
+  }
+
+  /** A point that is made of two properties goes by the first. */
+  private void addArea(Expr point, List<Expr> limits) {
+    Expr property =
+        point instanceof Expr.Call(var function, var arguments)
+                && function == ScalarFunction.POINT
+                && arguments.getFirst() instanceof Expr.MapOf(_, var values)
+                && values.size() == 2
+            ? values.getFirst()
+            : point;
+    addBound(property, limits, true, true);
+  }
+
+  private void addBound(Expr side, List<Expr> limits, boolean isLower, boolean isUpper) {
+    Expr all = new Expr.ListOf(limits);
+    if (side instanceof Expr.Property(Variable owner, _)
+        && nodes.containsKey(owner)
+        && node(owner).label() != null
+        && Syntax.within(all).noneMatch(Expr.Subquery.class::isInstance)) {
+      bounds.add(new Bound((Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
+    }
+  }
+
+  Set<Variable> variablesOf(Expr expr) {
+    return draft
+        .within(expr)
+        .filter(Variable.class::isInstance)
+        .map(Variable.class::cast)
+        .collect(Collectors.toSet());
+  }
+
+  double visits(Move.Range range) {
+    boolean isOpen = !range.hasLower() || !range.hasUpper();
+    return statistics.vertices(range.node().label())
+        * (isOpen ? OPEN_RANGE_SHARE : CLOSED_RANGE_SHARE);
+  }
+
+  private double visits(Move.Seek seek) {
+    draft.charge(Samples.SIZE);
+    double each =
+        seek.property().equals(Entities.ID)
+            ? 1
+            : seek.terms() == Terms.ELEMENTS || seek.terms().areStarts()
+                ? statistics.vertices(seek.node().label()) * CLOSED_RANGE_SHARE + FEW_WITH_TERM
+                : statistics.verticesPerValue(requireNonNull(seek.node().label()), seek.property());
+    return seek.anyOf() ? each * LIST_LENGTH : each;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.abreast.oracle;
+
+/** Queries that find vertices by a list's elements, or by strings in one case. */
+final class TermQueries {
+  private final Dice dice;
+
+  TermQueries(Dice dice) {
+    this.dice = dice;
+  }
+
+  String query() {
+    return dice.pick("MATCH (u:B {id: 1}) MATCH ", "MATCH (u:C) OPTIONAL MATCH ", "MATCH (u:B), ")
+        + "(v:A)"
+        + dice.maybe(20, () -> "-[:R]->()")
+        + " WHERE "
+        + condition()
+        + dice.maybe(30, () -> " AND " + dice.pick("v.n > 0", "v.f < 2", condition()))
+        + dice.pick(
+            " RETURN u.id, v.id, v.n",
+            " RETURN count(*), sum(v.n)",
+            " RETURN v.id, v.n ORDER BY v.n DESC LIMIT 2");
+  }
+
+  private String condition() {
+    String list = dice.pick("v.l", "v.l", "v.l", "v.m");
+    String element = dice.pick("1", "1.0", "2", "0", "u.n", "u.m", "6 / u.n", "null");
+    String elements = dice.pick("[1, 2]", "[0, 1.0, 1]", "[3, null, 2]", "[]", "u.l", "u.m");
+    String text = dice.pick("toLower", "toUpper") + dice.pick("(v.s)", "(v.s)", "(v.s)", "(v.m)");
+    String sought =
+        dice.pick("'a'", "'ba'", "'B'", "'AB'", "''", "u.s", "toLower(u.s)", "u.m", "toUpper(u.m)");
+    return switch (dice.below(10)) {
+      case 0, 1 -> element + " IN " + list;
+      case 2 -> "any(x IN %s WHERE x = %s)".formatted(list, element);
+      case 3 -> "any(x IN %s WHERE x IN %s)".formatted(list, elements);
+      case 4 -> "any(x IN %s WHERE x IN %s)".formatted(elements, list);
+      case 5 -> "any(x IN %s WHERE %s = x)".formatted(elements, dice.pick("v.n", "v.id", text));
+      case 6 -> text + " = " + sought;
+      case 7 -> text + " IN " + dice.pick("['a', 'BA', 'ba']", "[u.s, 'b']", "u.m");
+      default -> text + " STARTS WITH " + sought;
+    };
+  }
+}
