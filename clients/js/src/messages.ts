@@ -52,7 +52,7 @@ export type Message =
   | ({ op: "committed"; id: number } & CommitResult)
   | ({ op: "result"; id: number; members: Record<string, MemberResult> } & Committed)
   | { op: "explained"; id: number; plans: Record<string, string> }
-  | { op: "lagging"; id: number; ms: number }
+  | { op: "lagging"; id: number; ms: number; member?: string }
   | { op: "changed"; id: number; revisions: Changed[]; more?: boolean }
   | { op: "node_lag"; id?: never; ms: number }
   | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }

@@ -103,7 +103,8 @@ export class Watch {
     } else if (message.op === "snapshot" || message.op === "delta") {
       this.#onPush(message);
     } else if (message.op === "lagging") {
-      const reason = `the group is ${message.ms} ms behind the cluster`;
+      const cause = message.member === undefined ? "" : `, and waits for "${message.member}"`;
+      const reason = `the group is ${message.ms} ms behind the cluster${cause}`;
       this.#lag = { reason, heardAt: performance.now() };
       this.#mark(reason);
     } else if (message.op === "error") {

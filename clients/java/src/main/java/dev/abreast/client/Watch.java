@@ -279,7 +279,10 @@ final class Watch extends Subscription {
   private @Nullable String staleReason() {
     return lag == null
         ? session.delay.reason()
-        : "the group is " + lag.millis() + " ms behind the cluster";
+        : "the group is "
+            + lag.millis()
+            + " ms behind the cluster"
+            + (lag.member() == null ? "" : ", and waits for \"" + lag.member() + "\"");
   }
 
   @Override

@@ -42,7 +42,9 @@ final class IsolationTest {
       node.commit(truck(1, 7), load(100, 100, 1));
       assertThat(light.rows(1, "fuel")).containsExactly(List.of(7L));
       node.pass(1500);
-      assertThat(heavy.read()).hasExactlyElementsOfTypes(Response.Lagging.class);
+      assertThat(heavy.read())
+          .singleElement()
+          .matches(notice -> "pairs".equals(((Response.Lagging) notice).member()));
       assertThat(light.read()).hasExactlyElementsOfTypes(Delta.class);
 
       node.workers.paused = false;

@@ -9,6 +9,7 @@ import dev.abreast.live.console.Console;
 import dev.abreast.live.console.Outlet;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.ViewCost;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.Test;
  * Definitions, claims, data and members all change while the engine's threads run in random order.
  */
 class NamesTest {
+  private static final long NANOS_A_READING = 1000;
+
   @Test
   void everyPushIsByTheDefinitionOfItsRevisionAndTheNewestClaims() {
     for (int seed = 0; seed < 60; seed++) {
@@ -70,6 +73,31 @@ class NamesTest {
     }
   }
 
+  @Test
+  void theTimeOfAViewsAdvancesIsEstimatedForItsName() {
+    try (Graph graph = new Graph()) {
+      var run = new Run(new Random(1), graph);
+      run.count();
+      run.define();
+      run.renew();
+      run.console.handle(
+          new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
+      for (int i = 0; i <= 160; i++) {
+        run.threads.runUntilIdle();
+        run.count();
+      }
+      run.threads.runUntilIdle();
+
+      List<ViewCost> names = new ArrayList<>();
+      run.engine.mostExpensive(1, ranking -> names.addAll(ranking.names()));
+      run.threads.runUntilIdle();
+
+      assertThat(names).extracting(ViewCost::name).containsExactly("q");
+      assertThat(names.getFirst().cpuNanos())
+          .isBetween(150 * NANOS_A_READING, 180 * NANOS_A_READING);
+    }
+  }
+
   /** The query gives its definition's mark, the console's claim and a counter in the graph. */
   private static final class Run implements Outlet {
     private final Random random;
@@ -82,6 +110,7 @@ class NamesTest {
     private final TreeMap<Long, Long> counters = new TreeMap<>();
     private final Map<String, MemberResult> shown = new HashMap<>();
     private final List<Long> versions = new ArrayList<>();
+    private long cpuNanos;
     private long claim;
     private long revision;
     private long modifies;
@@ -97,10 +126,12 @@ class NamesTest {
               threads.pool(1),
               threads.pool(3),
               3,
+              threads.pool(1),
               threads.pool(2),
               2,
               () -> 0,
-              () -> TestNode.START_MILLIS);
+              () -> TestNode.START_MILLIS,
+              () -> cpuNanos += NANOS_A_READING);
       engine = new LiveEngine(graph, TestNode.OPTIONS, host, cluster);
       console = engine.lane(threads.pool(1)).open(this);
     }

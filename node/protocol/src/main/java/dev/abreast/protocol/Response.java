@@ -129,8 +129,16 @@ public sealed interface Response {
       Map<String, MemberUpdate> members)
       implements Push {}
 
-  /** A group is this far behind the cluster. */
-  record Lagging(long id, long millis) implements Response {}
+  /**
+   * A group is this far behind the cluster.
+   *
+   * @param member one that the group has long been waiting for, if that is why
+   */
+  record Lagging(long id, long millis, @Nullable String member) implements Response {
+    public Lagging(long id, long millis) {
+      this(id, millis, null);
+    }
+  }
 
   /** The whole node is this far behind the cluster, or has recovered if that is 0. */
   record NodeLag(long millis) implements Response {}

@@ -148,6 +148,9 @@ public final class ResponseJson {
       out.writeNumberProperty("revision", started.revision());
     } else if (response instanceof Response.Lagging lagging) {
       out.writeNumberProperty("ms", lagging.millis());
+      if (lagging.member() != null) {
+        out.writeStringProperty("member", lagging.member());
+      }
     } else if (response instanceof Response.NodeLag lag) {
       out.writeNumberProperty("ms", lag.millis());
     } else if (response instanceof Response.Changed changed) {

@@ -60,6 +60,7 @@ final class ResponseReader {
   private Map<String, @Nullable Object> plans = Map.of();
   private @Nullable String code;
   private @Nullable String request;
+  private @Nullable String member;
   private String message = "";
   private int index = Failure.NONE;
 
@@ -109,6 +110,7 @@ final class ResponseReader {
       case "do" -> CommitReader.changes(in, changes::add);
       case "plans" -> plans = in.<@Nullable Object>map(ValueJson::readResult);
       case "code" -> code = in.string();
+      case "member" -> member = in.string();
       case "request" -> request = in.string();
       case "message" -> message = in.string();
       case "index" -> index = MemberJson.position(in);
@@ -163,7 +165,7 @@ final class ResponseReader {
               version,
               fingerprint,
               members == null ? Map.of() : members);
-      case "lagging" -> new Response.Lagging(id, millis);
+      case "lagging" -> new Response.Lagging(id, millis, member);
       case "node_lag" -> new Response.NodeLag(millis);
       case "unsubscribed" -> new Response.Unsubscribed(id);
       case "changed" -> new Response.Changed(id, revisions, more);

@@ -36,6 +36,7 @@ class ResponseJsonTest {
       {"op":"delta","id":{"$int":"9007199254740993"},"revision":7,"base":5,"first":6,"time":2,"version":1,"fingerprint":"g","members":{"a":{"remove":[0],"add":[[0,[9]]],"count":1},"\\"":{"columns":[],"rows":[]}}}
       {"op":"delta","id":3,"revision":8,"base":7,"time":2,"members":{}}
       {"op":"lagging","id":3,"ms":1200}
+      {"op":"lagging","id":3,"ms":1200,"member":"routes"}
       {"op":"unsubscribed","id":3}
       {"op":"changed","id":4,"revisions":[{"revision":1,"time":2,"do":[{"delete":["T",1]}]}]}
       {"op":"changed","id":4,"revisions":[{"revision":1,"time":2,"do":[{"put":["",1],"set":{"":0}},{"link":[["",1],"",["",1]]}]}]}

@@ -190,21 +190,43 @@ final class Endpoints {
                         "views",
                         ranking.views().stream().map(Endpoints::describe).toList(),
                         "shapes",
-                        ranking.shapes().stream().map(Endpoints::describe).toList()))),
+                        ranking.shapes().stream().map(Endpoints::describe).toList(),
+                        "names",
+                        ranking.names().stream().map(Endpoints::describeName).toList()))),
         backend.background());
+  }
+
+  private static Map<String, Object> describeName(ViewCost views) {
+    return Map.of(
+        "name", Objects.requireNonNull(views.name()),
+        "cpu_ms", views.cpuNanos() / 1_000_000,
+        "views", (long) views.views(),
+        "advances", views.advances(),
+        "memory_bytes", views.memoryBytes());
   }
 
   private static Map<String, Object> describe(ViewCost view) {
     return Map.of(
-        "query", view.member().query(),
-        "params", view.member().params(),
-        "part", view.isPart(),
-        "views", (long) view.views(),
-        "groups", (long) view.groups(),
-        "work", view.work(),
-        "advances", view.advances(),
-        "wasted_advances", view.wastedAdvances(),
-        "memory_bytes", view.memoryBytes());
+        "query",
+        view.member().query(),
+        "params",
+        view.member().params(),
+        "part",
+        view.isPart(),
+        "views",
+        (long) view.views(),
+        "groups",
+        (long) view.groups(),
+        "cpu_ms",
+        view.cpuNanos() / 1_000_000,
+        "work",
+        view.work(),
+        "advances",
+        view.advances(),
+        "wasted_advances",
+        view.wastedAdvances(),
+        "memory_bytes",
+        view.memoryBytes());
   }
 
   private CompletableFuture<Reply> changeVoters(

@@ -3,6 +3,7 @@ package dev.abreast.server;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.terms.Host;
 import dev.abreast.server.port.Background;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -54,7 +55,8 @@ final class Threads {
         pool("slow-lane", slowLaneThreads()),
         Math.min(half(), slowLaneThreads()),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        wallMillis);
+        wallMillis,
+        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
   }
 
   Executor guardThread() {

@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -154,6 +155,25 @@ class TenantsTest extends WithTenants {
     answer = write(ann, "'if':" + guards + ",'do':[]");
     assertThat(code(answer)).isEqualTo("guard_failed");
     assertThat(answer.findPath("index").asInt()).isEqualTo(20);
+  }
+
+  @Test
+  void anOperatorSeesWhatEachNameCostsTheWholeCluster() throws Exception {
+    start(1);
+    try (Wire ann = connect(port, token("console", "ann", "carrier=bolt"));
+        Wire bob = connect(port + 3, token("console", "bob", "carrier=dash"))) {
+      for (Wire console : List.of(ann, bob)) {
+        send(console, "{'op':'subscribe','id':1," + MINE + "}").expect("subscribed");
+        console.expect("snapshot");
+      }
+
+      Callable<String> views = () -> shell.abreast("views", url, "--token", admin).result();
+      Shell.await(() -> views.call().contains("Names, on 2 of 2 nodes"));
+      assertThat(views.call()).containsPattern(" 2 +mine");
+      JsonNode costs = Wire.json(shell.abreast("views", url, "--token", admin, "--json").result());
+      assertThat(costs.at("/names/0/views").asInt()).isEqualTo(1);
+      assertThat(costs.at("/cluster/names/0/views").asInt()).isEqualTo(2);
+    }
   }
 
   @Test

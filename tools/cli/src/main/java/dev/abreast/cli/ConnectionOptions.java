@@ -122,7 +122,14 @@ final class ConnectionOptions implements Http {
     return readAll(download(path));
   }
 
-  /** The same, for a body that is too long to hold. */
+  /** The same from one node, which need not be among those given. */
+  byte[] getFrom(String url, String path) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
+    return readAll(exchange(request, List.of(url), path));
+  }
+
+  /** As {@link #get}, for a body that is too long to hold. */
   InputStream download(String path) throws IOException, InterruptedException {
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
     HttpRequest.Builder request = HttpRequest.newBuilder().timeout(timeout);

@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import dev.abreast.server.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -7,10 +8,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "views",
-    description = "Lists the query shapes and the views that have cost one node the most work.",
+    description =
+        "Lists the names that cost the cluster most CPU time, and one node's dearest shapes and views.",
     footer = "  abreast views --url http://127.0.0.1:7403 --top 5")
 final class ViewsCommand implements Callable<Integer> {
   @Option(
@@ -29,12 +32,13 @@ final class ViewsCommand implements Callable<Integer> {
     if (top < 0) {
       throw new IllegalArgumentException("--top must be 0 or more, not " + top);
     }
-    byte[] body = connection.get("/v1/views");
-    JsonNode costs = Json.MAPPER.readTree(body);
+    ObjectNode costs = Json.MAPPER.readTree(connection.get("/v1/views")).asObject();
+    NameCosts cluster = NameCosts.ask(connection);
     format.print(
-        () -> body,
+        () -> Json.MAPPER.writeValueAsBytes(costs.set("cluster", Status.JSON.valueToTree(cluster))),
         () ->
-            "Shapes\n"
+            (cluster.names().isEmpty() ? "" : cluster.describe(top) + "\n")
+                + "Shapes\n"
                 + table(costs.path("shapes"), "views")
                 + "\nViews\n"
                 + table(costs.path("views"), "params"));
@@ -43,12 +47,14 @@ final class ViewsCommand implements Callable<Integer> {
 
   private Table table(JsonNode costs, String detail) {
     Table table =
-        new Table(List.of("work", "advances", "wasted", "bytes", "groups", detail, "query"));
+        new Table(
+            List.of("cpu ms", "work", "advances", "wasted", "bytes", "groups", detail, "query"));
     costs
         .valueStream()
         .limit(top)
         .forEach(cost ->
             table.add(
+                cost.path("cpu_ms").asLong(0),
                 cost.path("work"),
                 cost.path("advances"),
                 cost.path("wasted_advances"),

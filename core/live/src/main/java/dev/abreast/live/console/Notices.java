@@ -19,7 +19,7 @@ final class Notices {
 
   private static final long GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
 
-  private final long id;
+  private final Subscription group;
   private final Console console;
   private final Lane lane;
   private long toldMillis;
@@ -27,9 +27,9 @@ final class Notices {
   /** Whether the console has had a notice, and nothing since that could make the group live. */
   private boolean knowsOfLag;
 
-  Notices(long id, Console console, Lane lane) {
-    this.id = id;
-    this.console = console;
+  Notices(Subscription group, Lane lane) {
+    this.group = group;
+    console = group.console;
     this.lane = lane;
     toldMillis = lane.nowMillis() - GAP_MILLIS;
   }
@@ -46,7 +46,7 @@ final class Notices {
     knowsOfLag = true;
     console.onNotice();
     lane.services.context.counters.laggingNotices.increment();
-    console.send(new Response.Lagging(id, lagMillis));
+    console.send(new Response.Lagging(group.id, lagMillis, group.slowMember()));
   }
 
   /** The group has had a push or has caught up, so its console may take it for live. */

@@ -462,8 +462,17 @@ final class Subscription {
     }
   }
 
+  /** The name of the member that the group waits for, if that is a large part of its lag. */
+  @Nullable String slowMember() {
+    return cursor == null
+            || mailbox == null
+            || mailbox.behindMillis(lane.nowMillis()) < LAGGING_MILLIS / 2
+        ? null
+        : cursor.roster().nameOf(mailbox.awaited);
+  }
+
   private Notices notices() {
-    notices = notices == null ? new Notices(id, console, lane) : notices;
+    notices = notices == null ? new Notices(this, lane) : notices;
     return notices;
   }
 

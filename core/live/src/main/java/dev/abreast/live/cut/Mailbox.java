@@ -2,6 +2,7 @@ package dev.abreast.live.cut;
 
 import dev.abreast.live.context.Counters;
 import dev.abreast.model.Failure;
+import dev.abreast.view.terms.ViewKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ public final class Mailbox<R> {
   private long takenSinceMillis;
   private volatile @Nullable Failure failure;
   private volatile long behindSinceMillis;
+
+  /** The view of a member that the group waits for, while it is behind. It is only a hint. */
+  public @Nullable ViewKey awaited;
 
   public Mailbox(Post<R> post, R recipient, long behindSinceMillis) {
     this.post = post;
@@ -90,6 +94,7 @@ public final class Mailbox<R> {
 
   public void caughtUp() {
     if (behindSinceMillis != NOT_BEHIND) {
+      awaited = null;
       behindSinceMillis = NOT_BEHIND;
     }
   }

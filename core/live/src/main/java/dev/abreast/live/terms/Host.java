@@ -18,6 +18,7 @@ import java.util.function.LongSupplier;
  * @param slowLaneThreads the size of that pool
  * @param monotonicMillis a clock that never jumps
  * @param wallMillis Unix time, which only decides when to ask the cluster for an empty commit
+ * @param threadNanos the CPU time of the calling thread, which is only reported
  */
 public record Host(
     Executor coordinator,
@@ -27,11 +28,13 @@ public record Host(
     Executor slowLane,
     int slowLaneThreads,
     LongSupplier monotonicMillis,
-    LongSupplier wallMillis) {
+    LongSupplier wallMillis,
+    LongSupplier threadNanos) {
+
   /** How often the engine must be told that time has passed. */
   public static final long TIMER_MILLIS = 100;
 
-  /** A host whose workers do the bulk too. */
+  /** A host whose workers do the bulk too, and which measures no CPU time. */
   public Host(
       Executor coordinator,
       Executor workers,
@@ -48,6 +51,7 @@ public record Host(
         slowLane,
         slowLaneThreads,
         monotonicMillis,
-        wallMillis);
+        wallMillis,
+        () -> 0);
   }
 }

@@ -7,6 +7,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.view.Planner;
+import dev.abreast.view.terms.ViewKey;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.AbstractList;
@@ -91,6 +92,15 @@ public record Roster(List<Panel> panels) {
 
   public byte[][] namesAsJson() {
     return panels.stream().map(panel -> ValueJson.encode(panel.name())).toArray(byte[][]::new);
+  }
+
+  /** The name of a member that this view serves, if there is one. */
+  public @Nullable String nameOf(@Nullable ViewKey view) {
+    return panels.stream()
+        .filter(panel -> panel.key().equals(view))
+        .map(Panel::name)
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean readsClock() {

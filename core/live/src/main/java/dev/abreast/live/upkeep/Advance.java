@@ -31,6 +31,13 @@ final class Advance extends Latecomer {
   /** A view whose parts keep changing faster than they can be evaluated does without them. */
   static final int MOST_UNWHOLE = 8;
 
+  /**
+   * Reading a thread's CPU time is a system call, so only one brief advance in this many is timed.
+   */
+  private static final int TIMED_EVERY = 16;
+
+  private static final int BRIEF_WORK = 500;
+
   private enum Step {
     NEW,
     DATA_ALONE,
@@ -62,6 +69,9 @@ final class Advance extends Latecomer {
   /** Set when it is lent to another thread. */
   @Nullable Urgency urgency;
 
+  /** For how many advances the time of its next slice counts. */
+  private int timeWeight;
+
   private Step step = Step.NEW;
   private boolean sameData;
 
@@ -77,6 +87,7 @@ final class Advance extends Latecomer {
   long thresholdMillis;
   long work;
   long memoryBytes;
+  long cpuNanos;
 
   /** What the {@link Overlap} has counted for it. */
   long overlapBytes;
@@ -106,6 +117,10 @@ final class Advance extends Latecomer {
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
     earlierWork = from == null ? 0 : shared.workSinceStart;
+    timeWeight =
+        from == null || shared.lastWork > BRIEF_WORK
+            ? 1
+            : (shared.id + shared.advances) % TIMED_EVERY == 0 ? TIMED_EVERY : 0;
     growth = shared.growth;
     savesRouting = shared.savesRouting;
     shared.savesRouting &= shared.inbox != null;
@@ -166,6 +181,7 @@ final class Advance extends Latecomer {
     if (shared.dropped) {
       return true;
     }
+    long startNanos = timeWeight == 0 ? 0 : runner.threadNanos();
     try {
       View view = runner.view(to);
       long workBefore = view.work();
@@ -186,6 +202,8 @@ final class Advance extends Latecomer {
       return true;
     } finally {
       runner.indexNewWatches();
+      cpuNanos += timeWeight == 0 ? 0 : timeWeight * (runner.threadNanos() - startNanos);
+      timeWeight = 1;
     }
   }
 

@@ -219,7 +219,7 @@ public final class Coordinator {
   private void start(Roster roster, Account client, Mailbox<?> mailbox) {
     var slots = new ArrayList<SharedView>();
     for (Panel panel : roster.panels()) {
-      slots.add(views.acquire(panel.key(), panel.member(), client));
+      slots.add(views.acquire(panel.key(), panel.member(), panel.asked().name(), client));
     }
     var group = new Group(groupsOpened++, roster, client, mailbox, slots);
     groups.put(mailbox, group);

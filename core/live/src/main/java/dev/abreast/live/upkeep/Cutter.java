@@ -120,7 +120,11 @@ final class Cutter {
    */
   void putOff(SharedView view) {
     for (int i = 0; i < view.groups.size(); i++) {
-      keepWaiting(view.groups.get(i));
+      Group group = view.groups.get(i);
+      if (!group.hasOpenCut()) {
+        group.mailbox.awaited = view.key;
+        keepWaiting(group);
+      }
     }
   }
 
@@ -138,6 +142,7 @@ final class Cutter {
 
   private static boolean completes(SharedView view, Group group) {
     view.awaited |= !group.fill(view);
+    group.noteAwaited();
     return group.isComplete();
   }
 

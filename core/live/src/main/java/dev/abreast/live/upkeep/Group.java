@@ -227,6 +227,17 @@ final class Group {
       }
     }
     open = slots;
+    noteAwaited();
+  }
+
+  /** Leaves word of a member that the open cut lacks. In the end, that is the slowest. */
+  void noteAwaited() {
+    for (int slot = 0; emptySlots > 0 && open != null && slot < members; slot++) {
+      if (open[slot] == null) {
+        mailbox.awaited = views[slot].key;
+        return;
+      }
+    }
   }
 
   boolean awaits(SharedView view) {

@@ -54,6 +54,7 @@ final class Publisher {
     SharedView view = advance.shared;
     view.lastWork = advance.from == null ? 0 : advance.work;
     view.totalWork += advance.work;
+    view.cpuNanos += advance.cpuNanos;
     view.workSinceStart = advance.workSinceStart();
     if (advance.from == null) {
       view.growth = advance.growth;
@@ -205,7 +206,8 @@ final class Publisher {
     }
     view.partKeys = keys;
     List<SharedView> old = view.parts;
-    view.parts = keys.stream().map(key -> views.acquire(key, view.member, view.client)).toList();
+    view.parts =
+        keys.stream().map(key -> views.acquire(key, view.member, view.name, view.client)).toList();
     Set<SharedView> gone = new ObjectLinkedOpenHashSet<>(old);
     boolean hasMore = false;
     for (SharedView part : view.parts) {

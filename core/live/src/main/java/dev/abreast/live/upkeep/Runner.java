@@ -192,6 +192,10 @@ final class Runner implements Watches {
     }
   }
 
+  long threadNanos() {
+    return context.host.threadNanos().getAsLong();
+  }
+
   Version firstVersion(Result result) {
     return new Version(result, context.encoded);
   }

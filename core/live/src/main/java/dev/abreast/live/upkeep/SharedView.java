@@ -28,6 +28,10 @@ final class SharedView extends Standing {
   final int id;
   final ViewKey key;
   final Member member;
+
+  /** The definition by which it was first asked for, if any. */
+  @Nullable String name;
+
   final Runner runner;
   final Account client;
 
@@ -101,6 +105,7 @@ final class SharedView extends Standing {
 
   long lastWork;
   long totalWork;
+  long cpuNanos;
   long advances;
   long wastedAdvances;
   long memoryBytes;
@@ -236,7 +241,16 @@ final class SharedView extends Standing {
 
   ViewCost cost() {
     return new ViewCost(
-        member, isPart(), 1, groups.size(), totalWork, advances, wastedAdvances, memoryBytes);
+        member,
+        name,
+        isPart(),
+        1,
+        groups.size(),
+        cpuNanos,
+        totalWork,
+        advances,
+        wastedAdvances,
+        memoryBytes);
   }
 
   /** How many groups and views wait while it is behind. */

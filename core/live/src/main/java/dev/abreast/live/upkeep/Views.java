@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,15 +58,17 @@ public final class Views {
   }
 
   /** The view for a key, made if need be. The caller must become its user. */
-  SharedView acquire(ViewKey key, Member member, Account client) {
+  SharedView acquire(ViewKey key, Member member, @Nullable String name, Account client) {
     SharedView view = byKey.get(key);
     if (view != null) {
       unused.remove(view);
+      view.name = view.name == null ? name : view.name;
       return view;
     }
 
     int id = freeIds.isEmpty() ? nextId++ : freeIds.popInt();
     view = new SharedView(context, id, key, member, client);
+    view.name = name;
     if (id == byId.length) {
       byId = Arrays.copyOf(byId, id * 2);
     }
@@ -108,8 +111,18 @@ public final class Views {
   ViewCost.Ranking mostExpensive(int count) {
     Map<Object, ViewCost> byShape = new HashMap<>();
     all().forEach(view -> byShape.merge(view.key.shape(), view.cost(), ViewCost::plus));
+    Map<String, ViewCost> byName = new TreeMap<>();
+    for (SharedView view : byKey.values()) {
+      if (view.name != null) {
+        byName.merge(view.name, view.cost(), ViewCost::plus);
+      }
+    }
     return new ViewCost.Ranking(
-        top(all().map(SharedView::cost), count), top(byShape.values().stream(), count));
+        top(all().map(SharedView::cost), count),
+        top(byShape.values().stream(), count),
+        byName.values().stream()
+            .sorted(Comparator.comparingLong(ViewCost::cpuNanos).reversed())
+            .toList());
   }
 
   private static List<ViewCost> top(Stream<ViewCost> costs, int count) {
