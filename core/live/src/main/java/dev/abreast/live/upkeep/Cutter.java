@@ -86,7 +86,7 @@ final class Cutter {
   private void keepWaiting(Group group) {
     if (!group.hasOpenCut() && group.sentRevision() >= 0) {
       group.becomeLate(frontier);
-      group.mailbox.behindSince(group.behindSinceMillis);
+      group.mailbox.behindSince(group.dueSinceMillis);
     }
   }
 
@@ -122,6 +122,7 @@ final class Cutter {
     for (int i = 0; i < view.groups.size(); i++) {
       Group group = view.groups.get(i);
       if (!group.hasOpenCut()) {
+        group.awaitsReturn = true;
         group.mailbox.awaited = view.key;
         keepWaiting(group);
       }
@@ -129,14 +130,18 @@ final class Cutter {
   }
 
   /**
-   * Gives a view's new standing to the cuts that await it.
-   *
-   * @param isNews whether its other groups must look at it too
+   * Gives a view's new standing to the cuts that await it, and to its other groups if it has
+   * changed or they were told that it is behind.
    */
-  void advanced(SharedView view, boolean isNews) {
-    if (isNews || view.awaited) {
+  void advanced(SharedView view, boolean changed, boolean wasLate) {
+    if (changed || wasLate || view.awaited) {
       view.awaited = false;
-      enqueueGroups(view, group -> group.hasOpenCut() ? completes(view, group) : isNews);
+      enqueueGroups(
+          view,
+          group ->
+              group.hasOpenCut()
+                  ? completes(view, group)
+                  : wasLate || (changed && !group.awaitsReturn));
     }
   }
 
@@ -291,7 +296,8 @@ final class Cutter {
   private void review(Group group) {
     Cut cut = null;
     boolean wasOpen = group.hasOpenCut();
-    long sinceMillis = group.behindSinceMillis;
+    long sinceMillis = group.dueSinceMillis;
+    long behindMillis = wasOpen ? group.openedMillis : sinceMillis;
     if (!wasOpen) {
       group.noteSameSince(frontier);
     } else if (group.isComplete()) {
@@ -304,7 +310,7 @@ final class Cutter {
       group.mailbox.caughtUp();
       cut = close(group, cut);
     } else if (wasOpen || group.sentRevision() >= 0) {
-      group.mailbox.behindSince(sinceMillis);
+      group.mailbox.behindSince(behindMillis);
     }
     if (cut != null && group.mailbox.put(cut, sinceMillis, context.counters)) {
       post(group.mailbox);

@@ -67,8 +67,17 @@ final class Group {
   /** One past the last revision before the newest cut at which the group was known. */
   private long first;
 
-  /** When it became late, or its open cut took its revision, on the monotonic clock. */
-  long behindSinceMillis;
+  /**
+   * When the node learnt of the oldest revision that its next cut will bring, on the monotonic
+   * clock.
+   */
+  long dueSinceMillis;
+
+  /** When the open cut took its revision. */
+  long openedMillis;
+
+  /** Whether it is late for a view that was put off, and will be looked at when that is back. */
+  boolean awaitsReturn;
 
   /** While it is late: a revision at which all its views were current. Otherwise {@link #NEVER}. */
   private long currentAt = NEVER;
@@ -184,7 +193,7 @@ final class Group {
     if (open == null && currentAt == NEVER) {
       currentAt = frontier.previous.revision();
       currentTimeMillis = frontier.previous.timeMillis();
-      behindSinceMillis = frontier.turnMillis;
+      dueSinceMillis = frontier.turnMillis;
     }
   }
 
@@ -212,8 +221,10 @@ final class Group {
     openRevision = frontier.revision();
     openTimeMillis = frontier.newest.timeMillis();
     openMark = frontier.newest.mark();
-    behindSinceMillis = frontier.turnMillis;
+    openedMillis = frontier.turnMillis;
+    dueSinceMillis = open == null && currentAt == NEVER ? openedMillis : dueSinceMillis;
     currentAt = NEVER;
+    awaitsReturn = false;
     isFixed = false;
     @Nullable Version[] slots = new Version[views.length];
     emptySlots = 0;

@@ -14,7 +14,6 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /**
  * Sends advances to a pool of threads, a chunk at a time, and hands them back as they end. An
@@ -33,7 +32,7 @@ final class Offloader {
   private final IndexBuilder indexes;
   private final Overlap overlap;
   private final Executor pool;
-  private final Consumer<List<Advance>> handBack;
+  private final Returns returns;
   private final AtomicInteger chunksOut = new AtomicInteger();
   private final Queue<Chunk> waiting =
       new PriorityBlockingQueue<>(
@@ -42,21 +41,15 @@ final class Offloader {
   private long rank;
   private Queue<Advance> chunk = new ArrayDeque<>();
 
-  /**
-   * Makes an offloader that calls {@code handBack} from any thread, at least once for each chunk.
-   */
+  /** Makes an offloader that adds to {@code returns} at least once for each chunk. */
   Offloader(
-      Context context,
-      IndexBuilder indexes,
-      Overlap overlap,
-      Executor pool,
-      Consumer<List<Advance>> handBack) {
+      Context context, IndexBuilder indexes, Overlap overlap, Executor pool, Returns returns) {
     this.context = context;
     this.indexes = indexes;
     this.pacing = context.options.pacing();
     this.overlap = overlap;
     this.pool = pool;
-    this.handBack = handBack;
+    this.returns = returns;
   }
 
   void add(Advance advance, Urgency urgency) {
@@ -110,6 +103,7 @@ final class Offloader {
       } else {
         context.counters.slowAdvances.increment();
         overlap.count(advance);
+        returns.addOverdue(advance.shared);
         grind(advance);
       }
     }
@@ -150,6 +144,6 @@ final class Offloader {
 
   private void finish(List<Advance> ended) {
     ended.forEach(Advance::encodeAhead);
-    handBack.accept(ended);
+    returns.add(ended);
   }
 }

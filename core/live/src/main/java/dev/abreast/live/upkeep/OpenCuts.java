@@ -48,9 +48,9 @@ final class OpenCuts {
         .all()
         .filter(view -> view.awaited)
         .flatMap(view -> view.groups.stream())
-        .filter(group -> group.hasOpenCut() && group.behindSinceMillis <= millis)
+        .filter(group -> group.hasOpenCut() && group.openedMillis <= millis)
         .distinct()
-        .sorted(Comparator.comparingLong(group -> group.behindSinceMillis))
+        .sorted(Comparator.comparingLong(group -> group.openedMillis))
         .map(this::keptBy)
         .filter(Objects::nonNull)
         .toList();

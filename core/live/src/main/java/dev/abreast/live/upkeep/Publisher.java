@@ -170,7 +170,7 @@ final class Publisher {
     takeMissed(advance);
     view.take(advance, version, frontier.previous.revision());
     alarms.advanced(view, advance.thresholdMillis, !changed && version != before);
-    cutter.advanced(view, wasLate || (changed && !view.isPart()));
+    cutter.advanced(view, changed && !view.isPart(), wasLate);
     if (!view.isCurrent() || view.awaited) {
       backlog.putBehind(view, frontier.revision());
     }

@@ -5,10 +5,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The advances that other threads have ended, on their way back to the coordinator. */
 final class Returns {
   private final Queue<List<Advance>> chunks = new ConcurrentLinkedQueue<>();
+  private final Queue<SharedView> overdue = new ConcurrentLinkedQueue<>();
   private final AtomicInteger count = new AtomicInteger();
   private final Runnable askForTurn;
 
@@ -21,6 +23,16 @@ final class Returns {
     chunks.add(advances);
     count.incrementAndGet();
     askForTurn.run();
+  }
+
+  /** Tells that a view will not be back as soon as was hoped. Any thread may call it. */
+  void addOverdue(SharedView view) {
+    overdue.add(view);
+    askForTurn.run();
+  }
+
+  @Nullable SharedView nextOverdue() {
+    return overdue.poll();
   }
 
   /** Takes those that have come by now. Busy workers could otherwise keep the caller for ever. */

@@ -115,9 +115,9 @@ final class Scheduler {
     touches = new Touches(views, backlog, frontier);
     dispatcher = new Dispatcher(context, reconciler.recent, touches);
     var overlap = new Overlap(context);
-    toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns::add);
-    toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns::add);
-    toSlowLane = new Offloader(context, indexes, overlap, context.slowLane, returns::add);
+    toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns);
+    toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns);
+    toSlowLane = new Offloader(context, indexes, overlap, context.slowLane, returns);
     cutter = new Cutter(context, frontier, bursts, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
@@ -272,6 +272,11 @@ final class Scheduler {
   /** Takes back the views that other threads have advanced. */
   void takeBack() {
     returns.take(this::takeBack);
+    for (SharedView view; (view = returns.nextOverdue()) != null; ) {
+      if (view.away) {
+        cutter.fellBehind(view);
+      }
+    }
   }
 
   private void takeBack(List<Advance> chunk) {
