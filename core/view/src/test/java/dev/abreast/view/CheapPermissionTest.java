@@ -12,15 +12,18 @@ import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Checking the permission first leaves a cheap query cheap. */
 final class CheapPermissionTest {
+  private static final ViewLimits LIMITS = new ViewLimits(1000, 1 << 30, 1 << 28);
   private static final int DEPOTS = 100;
   private static final int EACH = 1000;
 
@@ -120,7 +123,7 @@ final class CheapPermissionTest {
   }
 
   private static Planner planner() {
-    return new Planner(new ViewLimits(1000, 1 << 30, 1 << 28), Tuning.DEFAULT, new Interest());
+    return new Planner(LIMITS, Tuning.DEFAULT, new Interest());
   }
 
   @Test
@@ -156,7 +159,9 @@ final class CheapPermissionTest {
 
   private static long workWithoutClaims(String match, Graph graph, long count) {
     String text = query(match).query().replace("$auth.sub", "$sub");
-    return workOf(new Member(text, Map.of("sub", "bolt")), graph, count);
+    // A clause with a permission is not rewritten, so neither is the one to compare it with.
+    var asWritten = new Planner(LIMITS, Tuning.DEFAULT, new Interest(), new Rewriter(Set.of()));
+    return workOf(asWritten, new Member(text, Map.of("sub", "bolt")), graph, count);
   }
 
   private static Member query(String match) {
@@ -164,7 +169,10 @@ final class CheapPermissionTest {
   }
 
   private static long workOf(Member query, Graph graph, long count) {
-    Planner planner = planner();
+    return workOf(planner(), query, graph, count);
+  }
+
+  private static long workOf(Planner planner, Member query, Graph graph, long count) {
     View view = planner.read(planner.key(query), graph.pinNewest());
     view.begin(null, graph.pinNewest(), 0, Map.of());
     while (!view.proceed(1000)) {}

@@ -150,7 +150,7 @@ final class CheapQueriesTest {
       commit(warehouse, 200, id -> put(new VertexId("User", 2 + id), Map.of()));
       commit(warehouse, 200, id -> link(new VertexId("User", 2 + id), "ADMIN", SITE));
       String query =
-          "MATCH (u:User {id: 1})-[:MEMBER]->(s) WITH u, collect(s) AS sites UNWIND sites AS t"
+          "MATCH (u:User {id: 1})-[:MEMBER]->(s) WITH u, collect(s) AS sites UNWIND tail([0] + sites) AS t"
               + " MATCH (u)-[:ADMIN]->(t)-[:HAS]->(i:Item)"
               + " RETURN t.name, i.price ORDER BY i.price DESC LIMIT 3";
       Watched watched = warehouse.watch(query);

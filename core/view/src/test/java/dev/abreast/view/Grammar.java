@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -37,21 +38,26 @@ final class Grammar {
   }
 
   String draw(String section, Random random) {
-    return expand(pick(requireNonNull(sections.get(section), section), random), random);
+    return draw(section, _ -> random);
   }
 
-  String expand(String form, Random random) {
-    String text = form;
+  /** The same, with a source of choices for each section. */
+  String draw(String section, Function<String, Random> choices) {
+    return draw(section, "", choices);
+  }
+
+  private String draw(String section, String subject, Function<String, Random> choices) {
+    Random random = choices.apply(section);
+    String text =
+        pick(requireNonNull(sections.get(section), section), random).replace("#", subject);
     for (Matcher found = CHOICE.matcher(text); found.find(); found = CHOICE.matcher(text)) {
       String choice = pick(List.of(found.group(1).split(";", -1)), random);
       text = text.substring(0, found.start()) + choice + text.substring(found.end());
     }
     return REFERENCE
         .matcher(text)
-        .replaceAll(found -> {
-          String inner = pick(requireNonNull(sections.get(found.group(1)), found.group()), random);
-          return Matcher.quoteReplacement(expand(inner.replace("#", found.group(2)), random));
-        });
+        .replaceAll(
+            found -> Matcher.quoteReplacement(draw(found.group(1), found.group(2), choices)));
   }
 
   static <T> T pick(List<T> options, Random random) {

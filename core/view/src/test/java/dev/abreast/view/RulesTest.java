@@ -1,6 +1,7 @@
 package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Graph;
@@ -92,7 +93,9 @@ final class RulesTest {
       while (members.size() < QUERIES_A_SEED) {
         members.add(draw(rule, random));
         ViewKey key = planner.key(members.getLast());
-        views.add(new Watched(planner, key, graph));
+        assertThatCode(() -> views.add(new Watched(planner, key, graph)))
+            .as("%s", members.getLast())
+            .doesNotThrowAnyException();
         rewritten += planner.plans(key, snapshot).rules().contains(rule) ? 1 : 0;
       }
       for (int i = 0; i < members.size(); i++) {

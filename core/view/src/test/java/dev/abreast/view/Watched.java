@@ -144,6 +144,10 @@ final class Watched implements Watches {
     return watches;
   }
 
+  long bytesWithParts() {
+    return view.memoryBytes() + parts.values().stream().mapToLong(Watched::bytesWithParts).sum();
+  }
+
   long workWithParts() {
     return view.work() + parts.values().stream().mapToLong(Watched::workWithParts).sum();
   }

@@ -268,7 +268,8 @@ final class Clauses {
         int position = layout.listing(argument).position();
         int slot = flow.newSlot();
         Code value =
-            Code.pure(frame -> ((List<?>) requireNonNull(frame.get(row))).get(position), row);
+            Code.pure(
+                frame -> frame.get(row) instanceof List<?> keys ? keys.get(position) : null, row);
         assignments.add(new Assignment(slot, value));
         flow.draft.showAs(each.result(), Text.of(each));
         flow.bind(each.result(), new Binding.Stored(slot, flow.binding(argument).kind()));

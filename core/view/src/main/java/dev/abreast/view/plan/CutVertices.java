@@ -35,6 +35,9 @@ final class CutVertices {
   /** A vertex that fewer anchors than this lead to is one console's own. */
   private static final double POPULAR = 3;
 
+  /** A guess at the length of a list of ids. */
+  private static final double LISTED = 4;
+
   /**
    * A query's clauses, cut at a vertex.
    *
@@ -52,6 +55,10 @@ final class CutVertices {
   private final Statistics statistics;
   private final Map<Variable, Reach> reached = new HashMap<>();
   private final Map<Variable, String> labels = new HashMap<>();
+
+  /** The elements of the arguments that are unwound. */
+  private final Set<Expr> listed = new HashSet<>();
+
   private final List<Cut> cuts = new ArrayList<>();
 
   private CutVertices(List<Clause> clauses, Statistics statistics) {
@@ -134,6 +141,7 @@ final class CutVertices {
           }
         }
       }
+      case Clause.Unwind(_, Expr.Parameter _, var element, _) -> listed.add(element);
       default -> {}
     }
   }
@@ -147,6 +155,10 @@ final class CutVertices {
       Expr id = new Expr.Property(node.variable(), Entities.ID);
       if (!node.bound() && match.conditions().stream().anyMatch(each -> isAnchor(each, id))) {
         reached.put(node.variable(), new Reach(1, 1, true));
+      } else if (!node.bound()
+          && match.conditions().stream().anyMatch(each -> isListed(each, id))) {
+        // Each view has a list of its own, and the lists overlap.
+        reached.put(node.variable(), new Reach(POPULAR, LISTED, false));
       }
     }
     for (int round = 0; round < Math.min(match.hops().size(), Edges.FEW_TYPES); round++) {
@@ -169,6 +181,15 @@ final class CutVertices {
         && operator == BinaryOperator.EQUAL
         && ((left.equals(id) && right instanceof Expr.Parameter)
             || (right.equals(id) && left instanceof Expr.Parameter));
+  }
+
+  /** Whether a condition takes an id from a list that is an argument. */
+  private boolean isListed(Expr condition, Expr id) {
+    return condition instanceof Expr.Binary(var operator, var left, var right)
+        && left.equals(id)
+        && (operator == BinaryOperator.IN
+            ? right instanceof Expr.Parameter
+            : (operator == BinaryOperator.EQUAL && listed.contains(right)));
   }
 
   private boolean isWorthSharing(Variable vertex, Hop hop, Clause.Match match) {

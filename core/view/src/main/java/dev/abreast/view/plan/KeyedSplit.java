@@ -1,11 +1,11 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.view.rewrite.Halves;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -175,23 +175,14 @@ public final class KeyedSplit {
     columns.removeIf(key -> unshared.contains(key) || key.equals(cut.vertex()));
     // With the vertex as a key, a part that matches nothing has no row.
     List<Variable> keys = Stream.concat(Stream.of(cut.vertex()), columns.stream()).toList();
-    List<Aggregation> partial = new ArrayList<>();
-    List<Aggregation> whole = new ArrayList<>();
-    for (Aggregation each : total.aggregations()) {
-      Aggregation.Kind adding = adding(each);
-      if (adding == null) {
-        return null;
-      }
-      boolean isSum = each.kind() == Aggregation.Kind.SUM || each.kind() == Aggregation.Kind.AVG;
-      var result = new Variable(FIRST_SLOT - madeUp++, Text.of(each));
-      partial.add(
-          new Aggregation(
-              result, isSum ? Aggregation.Kind.PART_OF_SUM : each.kind(), each.argument(), false));
-      whole.add(new Aggregation(each.result(), adding, result, false));
-      columns.add(result);
+    Halves halves =
+        Halves.of(total.aggregations(), each -> new Variable(FIRST_SLOT - madeUp++, Text.of(each)));
+    if (halves == null) {
+      return null;
     }
-    shared.add(new Clause.Aggregate(total.stage(), keys, partial, List.of()));
-    rest.add(new Clause.Aggregate(total.stage(), total.keys(), whole, List.of()));
+    columns.addAll(halves.results());
+    shared.add(new Clause.Aggregate(total.stage(), keys, halves.partial(), List.of()));
+    rest.add(new Clause.Aggregate(total.stage(), total.keys(), halves.whole(), List.of()));
     rest.addAll(tail.subList(end + 1, tail.size()));
     return !pays || Syntax.within(shared).anyMatch(unshared::contains)
         ? null
@@ -220,19 +211,6 @@ public final class KeyedSplit {
     return Syntax.within(binding.value())
         .anyMatch(
             each -> each instanceof Expr.Property(_, String name) && !name.equals(Entities.ID));
-  }
-
-  /** The aggregate that gives one's value from its values for each vertex, if there is one. */
-  private static Aggregation.@Nullable Kind adding(Aggregation aggregation) {
-    return aggregation.distinct()
-        ? null
-        : switch (aggregation.kind()) {
-          case COUNT -> Aggregation.Kind.SUM;
-          case SUM -> Aggregation.Kind.SUM_OF_PARTS;
-          case AVG -> Aggregation.Kind.AVG_OF_PARTS;
-          case MIN, MAX -> aggregation.kind();
-          default -> null;
-        };
   }
 
   /** Whether each view can compute it from its own row. */

@@ -72,6 +72,7 @@ public final class Rewriter {
   private static void askForTuning(Expr part, Context context) {
     if (part instanceof Expr.Binary || part instanceof Expr.Call) {
       var _ = context.facts().failsByItself(part);
+      var _ = Portion.of(part, context);
     }
   }
 

@@ -4,7 +4,20 @@ import dev.abreast.cypher.ast.Block;
 
 /** The rules, in the order in which they are tried. The class of each gives examples. */
 public enum Rule {
-  FOLDING(false);
+  FOLDING(false),
+  IDIOMS(false),
+  UNWINDING(false),
+  LIST_USES(false),
+  ANCHORING(false),
+  CALLS(false),
+  EARLY_CONDITIONS(false),
+  UNUSED(false),
+  MERGING(true),
+  ALTERNATIVES(true),
+  RANKINGS(true),
+  SEPARATE_COUNTS(true),
+  LATE_TOTALS(true),
+  LATE_KEYS(true);
 
   private final boolean needsEstimates;
 
@@ -24,6 +37,19 @@ public enum Rule {
   Block apply(Block block, Context context) {
     return switch (this) {
       case FOLDING -> Folding.apply(block, context);
+      case IDIOMS -> Idioms.apply(block, context);
+      case UNWINDING -> Unwinding.apply(block, context);
+      case LIST_USES -> ListUses.apply(block, context);
+      case ANCHORING -> Anchoring.apply(block, context);
+      case CALLS -> Calls.apply(block, context);
+      case EARLY_CONDITIONS -> EarlyConditions.apply(block, context);
+      case UNUSED -> Unused.apply(block, context);
+      case MERGING -> Merging.apply(block, context);
+      case ALTERNATIVES -> Alternatives.apply(block, context);
+      case RANKINGS -> Rankings.apply(block, context);
+      case SEPARATE_COUNTS -> SeparateCounts.apply(block, context);
+      case LATE_TOTALS -> LateTotals.apply(block, context);
+      case LATE_KEYS -> LateKeys.apply(block, context);
     };
   }
 }

@@ -11,6 +11,7 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a query's tree apart, and puts it together again. */
 final class Trees {
@@ -253,6 +255,13 @@ final class Trees {
         || clause instanceof Clause.Union;
   }
 
+  /** Whether a clause matches rows, and neither ranks nor groups them. */
+  static boolean addsRows(Clause clause) {
+    return clause instanceof Clause.Match
+        || (clause instanceof Clause.Apply apply
+            && apply.body().clauses().stream().noneMatch(Trees::isBarrier));
+  }
+
   /** The index after the last barrier before this one, or 0. */
   static int startOfRun(List<Clause> clauses, int index) {
     int start = index;
@@ -269,6 +278,48 @@ final class Trees {
       end++;
     }
     return end;
+  }
+
+  /** The clauses between an index and the last barrier before it. */
+  static List<Clause> runBefore(Block block, int index) {
+    return block.clauses().subList(startOfRun(block.clauses(), index), index);
+  }
+
+  /** The index of the first aggregation after this one, or that after the last clause. */
+  static int endOfScope(List<Clause> clauses, int index) {
+    int end = index + 1;
+    while (end < clauses.size() && !(clauses.get(end) instanceof Clause.Aggregate)) {
+      end++;
+    }
+    return end;
+  }
+
+  static List<Clause.Binding> bindings(List<Clause> clauses) {
+    return clauses.stream()
+        .flatMap(each -> each instanceof Clause.Let let ? let.bindings().stream() : Stream.empty())
+        .toList();
+  }
+
+  static List<Clause> withoutBindings(List<Clause> clauses, List<Clause.Binding> some) {
+    return clauses.stream()
+        .map(c ->
+            c instanceof Clause.Let(int at, var all) ? new Clause.Let(at, without(all, some)) : c)
+        .filter(c -> !(c instanceof Clause.Let let && let.bindings().isEmpty()))
+        .toList();
+  }
+
+  static List<Expr> conditions(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match -> match.conditions();
+      case Clause.Filter filter -> filter.conditions();
+      default -> List.of();
+    };
+  }
+
+  static Clause mapConditions(Clause clause, Function<Expr, Expr> change) {
+    return clause instanceof Clause.Match match
+        ? withConditions(match, map(match.conditions(), change))
+        : mapExpressions(clause, change);
   }
 
   /** Whether an aggregate is the same however often a row comes. */
@@ -339,6 +390,34 @@ final class Trees {
 
   static Expr equal(Expr left, Expr right) {
     return new Expr.Binary(BinaryOperator.EQUAL, left, right);
+  }
+
+  static Expr anyOf(List<Expr> tests) {
+    return tests.size() == 1 ? tests.getFirst() : new Expr.Or(tests);
+  }
+
+  static List<Expr> conjuncts(Expr test) {
+    return test instanceof Expr.And(var operands) ? operands : List.of(test);
+  }
+
+  static List<Expr> disjuncts(Expr test) {
+    return test instanceof Expr.Or(var operands) ? operands : List.of(test);
+  }
+
+  static boolean isId(Expr expr) {
+    return expr instanceof Expr.Property(Variable _, String name) && name.equals(Entities.ID);
+  }
+
+  /** The comparison that says the same of its operands the other way round, if it is one. */
+  static @Nullable BinaryOperator mirrored(BinaryOperator operator) {
+    return switch (operator) {
+      case EQUAL, NOT_EQUAL -> operator;
+      case LESS -> BinaryOperator.GREATER;
+      case LESS_OR_EQUAL -> BinaryOperator.GREATER_OR_EQUAL;
+      case GREATER -> BinaryOperator.LESS;
+      case GREATER_OR_EQUAL -> BinaryOperator.LESS_OR_EQUAL;
+      default -> null;
+    };
   }
 
   static <T> List<T> map(List<T> all, Function<T, T> change) {

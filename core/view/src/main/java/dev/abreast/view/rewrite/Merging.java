@@ -1,0 +1,99 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.PatternVertex;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one pattern of two matches, so that a plan can start from the second.
+ *
+ * <pre>{@code
+ * MATCH (p:Post) MATCH (p)<-[:WROTE]-(:User {id: $me})    MATCH (p:Post)<-[:WROTE]-(:User {id: $me})
+ * }</pre>
+ */
+final class Merging {
+  private static final int LEAST_GAIN = 2;
+
+  private Merging() {}
+
+  static Block apply(Block block, Context context) {
+    List<Clause> clauses = block.clauses();
+    for (int i = 0; i < clauses.size(); i++) {
+      if (clauses.get(i) instanceof Clause.Match first) {
+        Block next = from(block, i, first, context);
+        if (next != null) {
+          return next;
+        }
+      }
+    }
+    return block;
+  }
+
+  /** It takes in later matches until that pays, and leaves the clauses between for afterwards. */
+  private static @Nullable Block from(Block block, int index, Clause.Match first, Context context) {
+    Estimates estimates = context.estimates();
+    Clause.Match merged = first;
+    List<Clause> between = new ArrayList<>();
+    for (int i = index + 1; i < block.clauses().size(); i++) {
+      Clause passed = block.clauses().get(i - 1);
+      Clause clause = block.clauses().get(i);
+      if (Trees.isBarrier(clause)
+          || Trees.isGuarded(List.of(passed, clause))
+          || context.facts().canFail(passed)) {
+        return null;
+      }
+      if (!(clause instanceof Clause.Match match)) {
+        between.add(clause);
+      } else if (fits(merged, match, between, context.facts())) {
+        merged = merge(merged, match);
+        if (LEAST_GAIN * estimates.visits(merged) < estimates.visits(first)) {
+          return Trees.replace(block, index, i + 1, Trees.concat(List.of(merged), between));
+        }
+      } else {
+        return null;
+      }
+    }
+    return null;
+  }
+
+  /** One match uses no edge twice, and two may. */
+  private static boolean fits(
+      Clause.Match first, Clause.Match second, List<Clause> between, Facts facts) {
+    List<Variable> bound = Trees.binds(first);
+    return !Trees.mayShareEdge(first.hops(), second.hops())
+        && !Trees.searches(first)
+        && !Trees.searches(second)
+        && second.hops().stream().noneMatch(Hop::bound)
+        && second.nodes().stream()
+            .allMatch(n -> !bound.contains(n.variable()) || facts.nodeOf(n.variable()) != null)
+        && Collections.disjoint(Trees.reads(second), Trees.binds(between))
+        && (between.stream().allMatch(Clause.Let.class::isInstance) || !facts.canFail(second));
+  }
+
+  private static Clause.Match merge(Clause.Match first, Clause.Match second) {
+    Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
+    List<Expr> conditions = new ArrayList<>(Trees.concat(first.conditions(), second.conditions()));
+    for (PatternVertex node : Trees.concat(first.nodes(), second.nodes())) {
+      PatternVertex known = nodes.putIfAbsent(node.variable(), node);
+      if (known != null && node.label() != null && known.label() == null) {
+        nodes.put(node.variable(), new PatternVertex(node.variable(), known.bound(), node.label()));
+      } else if (known != null && node.label() != null && !node.label().equals(known.label())) {
+        conditions.add(new Expr.HasLabel(node.variable(), node.label()));
+      }
+    }
+    return new Clause.Match(
+        second.stage(),
+        List.copyOf(nodes.values()),
+        Trees.concat(first.hops(), second.hops()),
+        List.copyOf(conditions));
+  }
+}

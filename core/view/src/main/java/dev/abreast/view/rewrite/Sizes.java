@@ -1,0 +1,102 @@
+package dev.abreast.view.rewrite;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.value.BinaryOperator;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Guesses how many rows some clauses give for one value of some of their variables. */
+final class Sizes {
+  /** A guess at the length of a list that is unwound, and at that of a chain of edges. */
+  private static final int FEW = 3;
+
+  private final Facts facts;
+  private final Estimates estimates;
+
+  Sizes(Context context) {
+    this.facts = context.facts();
+    this.estimates = context.estimates();
+  }
+
+  boolean areMany(List<Clause> clauses, Collection<Variable> given) {
+    return rows(clauses, given) >= estimates.manyRows();
+  }
+
+  double rows(List<Clause> clauses, Collection<Variable> given) {
+    double rows = 1;
+    for (Clause clause : clauses) {
+      rows *=
+          switch (clause) {
+            case Clause.Match match -> rows(match, given);
+            case Clause.Unwind _ -> FEW;
+            case Clause.Apply(_, var body, _)
+                when body.clauses().stream().noneMatch(Trees::isBarrier) ->
+                rows(body.clauses(), given);
+            default -> 1;
+          };
+    }
+    return rows;
+  }
+
+  /** It spreads from the vertices that are known, or else from the rarest. */
+  private double rows(Clause.Match match, Collection<Variable> given) {
+    Set<Variable> unknown = new LinkedHashSet<>();
+    match.nodes().stream().filter(node -> !node.bound()).forEach(n -> unknown.add(n.variable()));
+    unknown.removeAll(Set.copyOf(given));
+    List<Hop> hops = new ArrayList<>(match.hops());
+    double rows = 1;
+    while (!hops.isEmpty() || !unknown.isEmpty()) {
+      Hop hop =
+          hops.stream()
+              .filter(each -> !unknown.contains(each.left()) || !unknown.contains(each.right()))
+              .findFirst()
+              .orElse(null);
+      if (hop == null) {
+        Variable start =
+            Collections.min(unknown, (a, b) -> Double.compare(found(a, match), found(b, match)));
+        rows *= found(start, match);
+        unknown.remove(start);
+      } else {
+        boolean fromLeft = !unknown.contains(hop.left());
+        Variable far = fromLeft ? hop.right() : hop.left();
+        double degree = estimates.degree(label(fromLeft ? hop.left() : hop.right()), hop, fromLeft);
+        rows *= Math.pow(degree, hop.length() == null ? 1 : Math.min(FEW, hop.length().max()));
+        rows *= (unknown.remove(far) ? found(far, match) : 1) / estimates.vertices(label(far));
+        hops.remove(hop);
+      }
+    }
+    return rows;
+  }
+
+  /** How many vertices have the label and the values that a match asks of one. */
+  private double found(Variable vertex, Clause.Match match) {
+    String label = label(vertex);
+    double found = estimates.vertices(label);
+    for (Expr condition : match.conditions()) {
+      if (condition instanceof Expr.Binary(var operator, Expr.Property property, _)
+          && (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN)
+          && property.subject().equals(vertex)) {
+        double each =
+            Trees.isId(property)
+                ? 1
+                : label == null ? found : estimates.verticesPerValue(label, property.name());
+        found = Math.min(found, operator == BinaryOperator.IN ? FEW * each : each);
+      }
+    }
+    return found;
+  }
+
+  private @Nullable String label(Variable vertex) {
+    PatternVertex node = facts.nodeOf(vertex);
+    return node == null ? null : node.label();
+  }
+}
