@@ -1,19 +1,15 @@
 package dev.abreast.view.row;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.eval.Tag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one length in one array, behind a header that gives each column's <b>form</b>: its tag,
  * its width of 0 to 8 bytes, and where it ends in a row. A column whose values differ in their tags
- * keeps one more byte in each row. Objects lie in an array for each column that has any.
+ * keeps one more byte in each row.
  *
  * <p>A number is read as the high bytes of the long that ends where it does. The header is long
  * enough for that to be within the array.
@@ -37,7 +33,6 @@ abstract class Cells {
   final int columns;
 
   private byte[] data = NO_DATA;
-  private @Nullable Object @Nullable [] @Nullable [] objects;
   private int rowBytes;
   private int capacity;
 
@@ -101,27 +96,9 @@ abstract class Cells {
     return turned(tag, number(row, column));
   }
 
-  final Object objectAt(int row, int column) {
-    return requireNonNull(requireNonNull(requireNonNull(objects)[column])[row]);
-  }
-
   /** Takes a value that fits. */
   final void setCell(int row, int column, byte tag, long bits) {
     writeCell(data, start(row), form(column), tag, turned(tag, bits));
-  }
-
-  final void setObject(int row, int column, @Nullable Object value) {
-    objects = objects == null ? new Object[columns][] : objects;
-    @Nullable Object[] own = objects[column];
-    if (own == null) {
-      own = new Object[capacity];
-      objects[column] = own;
-    }
-    own[row] = value;
-  }
-
-  final boolean hasObjects() {
-    return objects != null;
   }
 
   /** One of the numbers after the last row, which are as wide as the first column. */
@@ -163,10 +140,6 @@ abstract class Cells {
     if (newCapacity == capacity) {
       System.arraycopy(data, start(capacity), fresh, fresh.length - extraBytes, extraBytes);
     }
-    for (int column = 0; objects != null && newCapacity != capacity && column < columns; column++) {
-      @Nullable Object[] own = objects[column];
-      objects[column] = own == null ? null : Arrays.copyOf(own, newCapacity);
-    }
     data = fresh;
     rowBytes = newRowBytes;
     capacity = newCapacity;
@@ -175,21 +148,13 @@ abstract class Cells {
   /** Lets go of all rows and forms. */
   final void drop() {
     data = NO_DATA;
-    objects = null;
     rowBytes = 0;
     capacity = 0;
   }
 
-  /** The heap that its arrays take, without the objects in them. */
+  /** The heap that its array takes. */
   final long arrayBytes() {
-    long bytes = capacity == 0 ? 0 : ARRAY_BYTES + Sizes.ofBytes(data.length);
-    if (objects != null) {
-      bytes += Sizes.ofReferences(columns);
-      for (Object[] own : objects) {
-        bytes += own == null ? 0 : Sizes.ofReferences(capacity);
-      }
-    }
-    return bytes;
+    return ARRAY_BYTES + Sizes.ofBytes(data.length);
   }
 
   private void copyRow(int row, byte[] target, int at, int[] forms) {

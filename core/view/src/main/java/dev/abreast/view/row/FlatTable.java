@@ -1,8 +1,9 @@
 package dev.abreast.view.row;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.eval.Registers;
-import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.eval.Tag;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ public class FlatTable extends Cells {
   private int limit;
 
   private int lastRemoved = NONE;
-  private long objectBytes;
+  private @Nullable ObjectStore objects;
   private long reportedBytes;
   private long reportedSpareBytes;
 
@@ -83,7 +84,7 @@ public class FlatTable extends Cells {
       }
       return NONE;
     }
-    int number = extra(bucket(key, row.hash(slots))) - 1;
+    int number = extra(bucket(key, hash(row, slots))) - 1;
     while (number != NONE && !matches(number, key, row, slots)) {
       number = (int) number(number, LINK) - 1;
     }
@@ -167,7 +168,7 @@ public class FlatTable extends Cells {
         : Registers.box(tag, bitsAt(number, column, tag));
   }
 
-  /** The bits of one of a row's values. */
+  /** The bits of one of a row's values, which is no object. */
   public final long bits(int number, int index) {
     return bitsAt(number, firstValue + index, tagAt(number, firstValue + index));
   }
@@ -180,9 +181,10 @@ public class FlatTable extends Cells {
     for (int i = 0; i < slots.length; i++) {
       int column = firstValue + i;
       byte tag = row.tag(slots[i]);
-      if (bitsAt(number, column, tag) != row.bits(slots[i])
-          || tagAt(number, column) != tag
-          || (tag == Tag.OBJECT && !row.object(slots[i]).equals(objectAt(number, column)))) {
+      if (tagAt(number, column) != tag
+          || (tag == Tag.OBJECT
+              ? !objects().holds(place(number, column), row.object(slots[i]))
+              : bitsAt(number, column, tag) != row.bits(slots[i]))) {
         return false;
       }
     }
@@ -208,7 +210,7 @@ public class FlatTable extends Cells {
     size = 0;
     limit = 0;
     lastRemoved = NONE;
-    objectBytes = 0;
+    objects = null;
   }
 
   public final long word(int number, int word) {
@@ -245,14 +247,15 @@ public class FlatTable extends Cells {
   /** By how much the heap that its rows take has changed since the last call. */
   public final long takeGrowth() {
     long before = reportedBytes;
-    reportedBytes = usedArrayBytes() + objectBytes;
+    reportedBytes = usedArrayBytes() + (objects == null ? 0 : objects.valueBytes());
     return reportedBytes - before;
   }
 
   /** The same for the rest of its arrays: room for more rows, and what the collector adds. */
   public final long takeSpareGrowth() {
     long before = reportedSpareBytes;
-    reportedSpareBytes = size == 0 ? 0 : arrayBytes() + otherBytes() - usedArrayBytes();
+    long ofObjects = objects == null ? 0 : objects.spareBytes();
+    reportedSpareBytes = size == 0 ? 0 : arrayBytes() + otherBytes() + ofObjects - usedArrayBytes();
     return reportedSpareBytes - before;
   }
 
@@ -265,30 +268,62 @@ public class FlatTable extends Cells {
     return (long) size * rowBytes();
   }
 
+  private ObjectStore objects() {
+    return requireNonNull(objects);
+  }
+
+  private int place(int number, int column) {
+    return (int) number(number, column);
+  }
+
+  private Object objectAt(int number, int column) {
+    return objects().get(place(number, column));
+  }
+
   private void store(int number, Registers row, int[] slots) {
     for (int i = 0; i < slots.length; i++) {
       byte tag = row.tag(slots[i]);
-      setCell(number, firstValue + i, tag, row.bits(slots[i]));
+      long bits = row.bits(slots[i]);
       if (tag == Tag.OBJECT) {
-        setObject(number, firstValue + i, row.object(slots[i]));
-        objectBytes += Sizes.of(row.object(slots[i]));
+        objects = objects == null ? new ObjectStore() : objects;
+        bits = objects.add(row.object(slots[i]));
+      }
+      setCell(number, firstValue + i, tag, bits);
+    }
+    if (objects != null && objects.isWasteful((long) limit * (columns - firstValue))) {
+      moveObjects(objects);
+    }
+  }
+
+  private void moveObjects(ObjectStore old) {
+    var fresh = new ObjectStore();
+    for (int number = after(NONE); number != NONE; number = after(number)) {
+      for (int column = firstValue; column < columns; column++) {
+        if (tagAt(number, column) == Tag.OBJECT) {
+          setCell(number, column, Tag.OBJECT, fresh.takeOver(old, place(number, column)));
+        }
+      }
+    }
+    objects = fresh;
+  }
+
+  private void dropObjects(int number) {
+    for (int column = firstValue; objects != null && column < columns; column++) {
+      if (tagAt(number, column) == Tag.OBJECT) {
+        objects.remove(place(number, column));
       }
     }
   }
 
-  private void dropObjects(int number) {
-    for (int column = firstValue; hasObjects() && column < columns; column++) {
-      if (tagAt(number, column) == Tag.OBJECT) {
-        objectBytes -= Sizes.of(objectAt(number, column));
-        setObject(number, column, null);
-      }
-    }
+  /** Bits that are as wide as those that a value's cell will have. */
+  private static long widest(Registers row, int slot) {
+    return row.tag(slot) == Tag.OBJECT ? Integer.MAX_VALUE : row.bits(slot);
   }
 
   private boolean fits(long key, Registers row, int[] slots) {
     boolean fits = fits(KEY, Tag.INTEGER, key);
     for (int i = 0; fits && i < slots.length; i++) {
-      fits = fits(firstValue + i, row.tag(slots[i]), row.bits(slots[i]));
+      fits = fits(firstValue + i, row.tag(slots[i]), widest(row, slots[i]));
     }
     return fits;
   }
@@ -299,7 +334,7 @@ public class FlatTable extends Cells {
     for (int column = 0; column < columns; column++) {
       int form =
           column >= firstValue
-              ? formOf(row.tag(slots[column - firstValue]), row.bits(slots[column - firstValue]))
+              ? formOf(row.tag(slots[column - firstValue]), widest(row, slots[column - firstValue]))
               : formOf(Tag.INTEGER, column == LINK ? wanted : column == KEY ? key : 1);
       forms[column] = size == 0 ? form : widerForm(forms[column], form);
     }
@@ -326,14 +361,21 @@ public class FlatTable extends Cells {
     return (int) (((hash >>> Integer.SIZE) * capacity()) >>> Integer.SIZE);
   }
 
+  private static long hash(Registers row, int[] slots) {
+    long hash = 0;
+    for (int slot : slots) {
+      boolean isObject = row.tag(slot) == Tag.OBJECT;
+      hash = Registers.fold(hash, isObject ? ObjectStore.hashOf(row.object(slot)) : row.bits(slot));
+    }
+    return hash;
+  }
+
   private int bucketOf(int number) {
     long hash = 0;
     for (int column = firstValue; column < firstCarried; column++) {
       byte tag = tagAt(number, column);
       long word =
-          tag == Tag.OBJECT
-              ? Registers.wordOf(objectAt(number, column))
-              : bitsAt(number, column, tag);
+          tag == Tag.OBJECT ? objects().hash(place(number, column)) : bitsAt(number, column, tag);
       hash = Registers.fold(hash, word);
     }
     return bucket(key(number), hash);

@@ -6,7 +6,6 @@ import dev.abreast.view.eval.ShortText;
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.eval.Tag;
 import dev.abreast.view.eval.VertexRef;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -28,7 +27,6 @@ final class Packer {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   // The header is one of these, perhaps with WEIGHTED. That of a packed row adds its width.
-  static final int NO_ROW = 0;
   static final int BOXED = 1;
   static final int PACKED = 2;
   static final int WEIGHTED = 0x80;
@@ -56,13 +54,11 @@ final class Packer {
 
   private Packer() {}
 
-  /** This thread's packer, which holds the row's record until the thread packs another. */
-  static Packer of(@Nullable Object[] values, long weight, int maxBytes) {
+  /** This thread's packer with one object and no header, or null if that can't be packed. */
+  static @Nullable Packer ofValue(Object value) {
     Packer packer = OWN.get();
-    if (!packer.pack(values, weight) || packer.length > maxBytes) {
-      packer.start(BOXED, weight);
-    }
-    return packer;
+    packer.length = 0;
+    return packer.longValue(value) ? packer : null;
   }
 
   /** This thread's packer, which holds the row's record until the thread packs another. */
@@ -91,26 +87,8 @@ final class Packer {
     return next + bodyBytes;
   }
 
-  /** This thread's packer, with a copy of a record. */
-  static Packer copyOf(byte[] data, int at, int length) {
-    Packer packer = OWN.get();
-    System.arraycopy(data, at, packer.bytes, 0, length);
-    packer.length = length;
-    return packer;
-  }
-
   boolean isBoxed() {
     return Records.isBoxed(bytes, 0);
-  }
-
-  /** Zeros after a record make no difference to its hash. */
-  int hash() {
-    LONGS.set(bytes, length, 0L);
-    long hash = 0;
-    for (int at = 0; at < length; at += Long.BYTES) {
-      hash += HashCommon.mix((long) LONGS.get(bytes, at)) * (at + 1);
-    }
-    return (int) (HashCommon.mix(hash) >> Integer.SIZE);
   }
 
   private void integer(long value) {
@@ -150,16 +128,6 @@ final class Packer {
     bytes[length] = DOUBLE;
     LONGS.set(bytes, length + 1, bits);
     length += 1 + Long.BYTES;
-  }
-
-  private boolean pack(@Nullable Object[] values, long weight) {
-    start(PACKED + values.length, weight);
-    for (Object value : values) {
-      if (!value(value)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void start(int header, long weight) {
