@@ -15,6 +15,7 @@ import { OWN_LAUNCHER, start } from "./local-cluster.mjs";
 const [oldLauncher, port = "17400", newLauncher = OWN_LAUNCHER] = process.argv.slice(2);
 const WRITERS = 16;
 const TIMEOUT_MS = 90_000;
+const COUNT = "MERGE (t:Total {id: $writer}) SET t.n = coalesce(t.n, 0) + 1";
 
 /** @typedef {{ ready: boolean, role: string, revision: number, feature_level?: number }} Status */
 
@@ -123,7 +124,7 @@ class Load {
       const text = String(number).padEnd(4000, "é");
       const changes = [
         { put: commit },
-        { put: total, add: { n: 1 } },
+        number % 2 === 0 ? { put: total, add: { n: 1 } } : { cypher: COUNT, params: { writer } },
         { link: [commit, "IN", total, `key${number % 3}`], set: { number } },
         { put: ["Note", number % 500], set: { text } },
         { link: [["Note", number % 500], "ABOUT", commit] },
