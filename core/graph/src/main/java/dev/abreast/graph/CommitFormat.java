@@ -116,6 +116,18 @@ public final class CommitFormat {
     return out.data;
   }
 
+  /** What {@link #withOrigin} gave an encoded commit, or 0. */
+  public static long originOf(byte[] commit) {
+    int flags = commit[Envelope.commitStart(commit) + 1];
+    if ((flags & HAS_ORIGIN) == 0) {
+      return 0;
+    }
+    Bytes in = new Bytes(0).wrap(commit);
+    int end =
+        (flags & HAS_VERDICTS) == 0 ? commit.length : (int) in.longAt(commit.length - Long.BYTES);
+    return in.longAt(end - 2 * Long.BYTES);
+  }
+
   /**
    * A copy of a commit from {@link CommitCodec#defining} that is safe to send again. Every level
    * that has definitions reads the key as it does any commit's.

@@ -25,6 +25,7 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   long limitBytes = Stamp.NO_LIMIT;
 
   private final SplittableRandom random;
+  private long submitted;
 
   PlayedLeader(long seed, FeatureLevel level) {
     random = new SplittableRandom(seed);
@@ -38,8 +39,13 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
 
   /** The list gets the outcome once there is one. */
   List<Outcome> submit(Commit commit) {
+    return submit(commit, 0);
+  }
+
+  List<Outcome> submit(Commit commit, long origin) {
     List<Outcome> answer = new ArrayList<>();
-    sequencer.submit(List.of(CommitCodec.encode(commit)), answer::addAll);
+    byte[] bytes = CommitFormat.withOrigin(CommitCodec.encode(commit), origin, ++submitted);
+    sequencer.submit(List.of(bytes), answer::addAll);
     return answer;
   }
 

@@ -46,6 +46,10 @@ final class RacingCommits {
           "MATCH (v:B {id: $i}) SET v.t = timestamp() RETURN v.t",
           "MATCH (v:B {id: $i}) SET v.n = 6 / v.n");
 
+  /** It is too long for a worker's first run. */
+  private static final String LONG =
+      "UNWIND range(1, 20000) AS n WITH count(n) AS n MATCH (v:A {id: $i}) SET v.m = v.n RETURN v.m, timestamp() * ($j / 2)";
+
   private static final List<String> GUARDS =
       List.of(
           "MATCH (v:A {id: $i})-[:R]->(w) RETURN w",
@@ -78,6 +82,10 @@ final class RacingCommits {
     int kind = random.nextInt(100);
     if (kind < 2) {
       return population(timeMillis);
+    }
+    if (kind == 2 && random.nextBoolean()) {
+      String text = random.nextBoolean() ? LONG : LONG.substring(0, LONG.indexOf(", timestamp"));
+      return Commit.of(new Change.Cypher(member(List.of(text))));
     }
     if (kind < 30) {
       return nextPlain(timeMillis);

@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.PlayedLeader.Logged;
+import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.graph.decide.PlannedEntry;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
@@ -15,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 final class RacingLeadersTest {
   private static final int SEEDS = Integer.getInteger("seeds", 60);
   private static final int STEPS = 2500;
+  private static final int LANES = 3;
   private static final Failure UNKNOWN = new Failure(ErrorCode.UNKNOWN_OUTCOME, "it was lost");
 
   @Test
@@ -61,6 +64,10 @@ final class RacingLeadersTest {
       this.leader = leader;
       this.number = number;
     }
+
+    int origin() {
+      return leader * LANES + (int) (number % LANES);
+    }
   }
 
   private static final class Race implements AutoCloseable {
@@ -71,7 +78,7 @@ final class RacingLeadersTest {
     final List<Logged> log = new ArrayList<>();
     final List<List<Outcome>> outcomes = new ArrayList<>();
     final int[] appliedEntries = new int[2];
-    final long[] lastApplied = new long[2];
+    final long[] lastApplied = new long[2 * LANES];
     final long[] seqs = new long[3];
     final List<Sent> sent = new ArrayList<>();
     final IdentityHashMap<byte[], Sent> byBytes = new IdentityHashMap<>();
@@ -181,7 +188,7 @@ final class RacingLeadersTest {
     private void send(Commit commit) {
       Sent one = new Sent(commit, current, sent.size() + 1L);
       sent.add(one);
-      byte[] bytes = CommitFormat.withOrigin(CommitCodec.encode(commit), current, one.number);
+      byte[] bytes = CommitFormat.withOrigin(CommitCodec.encode(commit), one.origin(), one.number);
       byBytes.put(bytes, one);
       leaders.get(current).sequencer.submit(List.of(bytes), said -> hear(one, said.getFirst()));
     }
@@ -242,12 +249,18 @@ final class RacingLeadersTest {
         one.logged.add(outcome);
         long before = alone.revision();
         byte[] commit = CommitCodec.encode(one.commit);
+        // Nor does it pay off the share of long queries, which the leader has seen to.
+        FieldSupport.extraction()
+            .fieldValue("writer.queryShare", QueryShare.class, alone)
+            .pass(1000);
         assertThat(outcome)
             .as("seed %d: %s", seed, one.commit)
             .isEqualTo(alone.apply(old, List.of(commit), () -> {}).outcomes().getFirst());
         if (alone.revision() > before) {
-          assertThat(one.number).as("seed %d: order", seed).isGreaterThan(lastApplied[one.leader]);
-          lastApplied[one.leader] = one.number;
+          assertThat(one.number)
+              .as("seed %d: order", seed)
+              .isGreaterThan(lastApplied[one.origin()]);
+          lastApplied[one.origin()] = one.number;
         }
       }
       if (log.size() % 10 == 0) {

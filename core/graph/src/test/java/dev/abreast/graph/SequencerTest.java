@@ -180,6 +180,53 @@ final class SequencerTest {
     assertThat(answers.get(2)).isInstanceOf(Committed.class);
   }
 
+  @Test
+  void aLongStatementHoldsUpOnlyItsOwnOrigin() {
+    List<Outcome> slow = leader.submit(cypher("UNWIND range(1, 30000) AS a RETURN count(a)"), 1);
+    List<Outcome> behind = leader.submit(cypher(COUNT), 1);
+    leader.tasks.removeFirst().run();
+    leader.tasks.removeFirst().run();
+    Runnable longRun = leader.tasks.removeFirst();
+    List<Outcome> other = leader.submit(cypher(COUNT), 2);
+    leader.finish();
+    assertThat(returned(other)).isEqualTo(1L);
+    assertThat(behind).isEmpty();
+
+    longRun.run();
+    leader.finish();
+    assertThat(((Committed) slow.getFirst()).revision()).isEqualTo(3);
+    assertThat(returned(behind)).isEqualTo(2L);
+  }
+
+  @Test
+  void statementsOfMiddlingLengthPassAtAnyRateAmongEnoughShortOnes() {
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < 20_000; i++) {
+      int last = i % 50 == 49 ? 3000 : 300;
+      answers.add(leader.submit(cypher("UNWIND range(1, " + last + ") AS a RETURN count(a)")));
+      leader.finish();
+    }
+    assertThat(answers).allMatch(answer -> answer.getFirst() instanceof Committed);
+  }
+
+  @Test
+  void overloadIsRefusedAtOnceWithAllThatFollowsItAndThenTheWriterGoesOn() {
+    IntFunction<Commit> keyed = seq -> cypher(COUNT).withRetryKey(new RetryKey("w", seq, seq - 1));
+    int refused = 5001;
+    IntStream.range(1, refused).forEach(seq -> leader.submit(keyed.apply(seq)));
+    leader.nowMillis += 500;
+    assertThat(((Failure) leader.submit(keyed.apply(refused)).getFirst()).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    leader.finish();
+    assertThat(((Failure) leader.submit(keyed.apply(refused + 1)).getFirst()).code())
+        .isEqualTo(ErrorCode.OVERLOADED);
+
+    leader.submit(keyed.apply(refused));
+    List<Outcome> next = leader.submit(keyed.apply(refused + 1));
+    leader.finish();
+    assertThat(returned(next)).isEqualTo(refused + 1L);
+  }
+
   private static Object returned(List<Outcome> answer) {
     return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
   }

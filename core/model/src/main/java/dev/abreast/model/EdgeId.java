@@ -1,6 +1,7 @@
 package dev.abreast.model;
 
 import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names an edge.
@@ -23,5 +24,19 @@ public record EdgeId(VertexId from, String type, VertexId to, String key)
   @Override
   public int compareTo(EdgeId other) {
     return ORDER.compare(this, other);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof EdgeId that
+        && from.equals(that.from)
+        && to.equals(that.to)
+        && type.equals(that.type)
+        && key.equals(that.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * from.hashCode() + type.hashCode()) + to.hashCode()) + key.hashCode();
   }
 }

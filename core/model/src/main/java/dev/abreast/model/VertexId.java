@@ -1,5 +1,7 @@
 package dev.abreast.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Names a vertex.
  *
@@ -32,5 +34,21 @@ public record VertexId(String label, Object id) implements Target, Comparable<Ve
       return other.id instanceof Long second ? number.compareTo(second) : -1;
     }
     return other.id instanceof String second ? ((String) id).compareTo(second) : 1;
+  }
+
+  // These two are hot, and the generated ones go through method handles that often stay calls.
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof VertexId that
+            && (id instanceof Long number ? number.equals(that.id) : ((String) id).equals(that.id))
+            && label.equals(that.label));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * label.hashCode()
+        + (id instanceof Long number ? number.hashCode() : ((String) id).hashCode());
   }
 }

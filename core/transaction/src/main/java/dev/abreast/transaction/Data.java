@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * elements} take more memory than the budget has left.
  */
 public interface Data {
+  Object MAY_BE_LONG = new Object();
+
   /** The handle is this node's own, and only the graph looks at it. */
   record Vertex(int handle, VertexId id) implements VertexHandle {}
 
@@ -60,6 +62,13 @@ public interface Data {
   @Nullable Edge find(Vertex from, String type, Vertex to, String key);
 
   @Nullable Object property(Entity entity, String name);
+
+  /**
+   * The same, or {@link #MAY_BE_LONG}, unless its properties surely take no more bytes than this.
+   */
+  default @Nullable Object shortProperty(Entity entity, String name, long mostBytes) {
+    return MAY_BE_LONG;
+  }
 
   /** The same, but a text or a list is given as an empty one, and is not read. */
   @Nullable Object outline(Entity entity, String name);

@@ -256,8 +256,14 @@ final class Reader implements GraphReader {
   }
 
   private @Nullable Object weighed(Entity entity, String name) {
-    requireAffordable(entity, name);
-    return budget.weighNew(data.property(entity, name));
+    // No element takes less than a byte.
+    long mostElements = Math.min(budget.ticksLeft(), budget.bytesLeft() / HeapBytes.OBJECT);
+    Object value = data.shortProperty(entity, name, mostElements);
+    if (Data.MAY_BE_LONG.equals(value)) {
+      requireAffordable(entity, name);
+      value = data.property(entity, name);
+    }
+    return value instanceof Long || value instanceof Double ? value : budget.weighNew(value);
   }
 
   /** Spares decoding a list or a text that could not be paid for, which no budget would count. */

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * process.
  */
 public interface Replication extends AutoCloseable {
+  /** The log remembers each lane of each node, so they are few. */
+  int LANES = 64;
+
   /** Hears of the graph's progress, possibly before {@link #start} has returned. */
   interface Listener {
     /**
@@ -59,14 +62,20 @@ public interface Replication extends AutoCloseable {
   }
 
   /**
-   * Sends a commit to the leader. One thread's commits apply in the order of its calls, except any
-   * that ends in a transient failure. The answer comes within 15 s, or 50 s if commits are slow to
-   * apply: {@code overloaded} and {@code unavailable} mean that nothing was applied, and {@code
-   * unknown_outcome} that it may be.
+   * Sends a commit to the leader. One thread's commits in one lane apply in the order of its calls,
+   * except any that ends in a transient failure. The answer comes within 15 s, or 50 s if commits
+   * are slow to apply: {@code overloaded} and {@code unavailable} mean that nothing was applied,
+   * and {@code unknown_outcome} that it may be.
    *
    * @param commit from {@link dev.abreast.graph.CommitCodec#encode}
+   * @param lane below {@link #LANES}. Other lanes need not wait for a long statement in this one
    */
-  void commit(byte[] commit, Consumer<Outcome> answer);
+  void commit(byte[] commit, int lane, Consumer<Outcome> answer);
+
+  /** The same, in the first lane. */
+  default void commit(byte[] commit, Consumer<Outcome> answer) {
+    commit(commit, 0, answer);
+  }
 
   /**
    * The revision that a fresh read must reach: at least every one acknowledged anywhere before this

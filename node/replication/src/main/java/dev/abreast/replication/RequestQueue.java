@@ -44,7 +44,7 @@ final class RequestQueue {
       new Failure(ErrorCode.BEHIND, "this node did not reach the leader's newest revision in time");
 
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
-  private record Letter(byte[] commit, Consumer<Outcome> answer) {
+  private record Letter(byte[] commit, int lane, Consumer<Outcome> answer) {
     void finish(Outcome outcome) {
       answer.accept(OutcomeCodec.explain(commit, outcome));
     }
@@ -59,7 +59,9 @@ final class RequestQueue {
   /** Each is shared by the reads of one timeout that have come since the feed's thread asked. */
   private final Map<Long, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
 
-  /** Names this process to the log, which keeps its commits in the order of their numbers. */
+  /**
+   * With a lane, names an origin to the log, which keeps its commits in the order of their numbers.
+   */
   private final long origin = new SecureRandom().nextLong();
 
   private long lastNumber;
@@ -70,13 +72,13 @@ final class RequestQueue {
     this.feedThread = feedThread;
   }
 
-  void commit(byte[] commit, Consumer<Outcome> answer) {
+  void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
     if (bytes.get() > MAX_BYTES) {
       answer.accept(FULL);
       return;
     }
     bytes.addAndGet(commit.length);
-    letters.add(new Letter(commit, answer));
+    letters.add(new Letter(commit, lane, answer));
     wake();
   }
 
@@ -115,7 +117,7 @@ final class RequestQueue {
     List<Consumer<Outcome>> answers = new ArrayList<>();
     long size = 0;
     for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
-      commits.add(CommitFormat.withOrigin(letter.commit(), origin, ++lastNumber));
+      commits.add(CommitFormat.withOrigin(letter.commit(), origin + letter.lane(), ++lastNumber));
       answers.add(letter::finish);
       size += letter.commit().length;
     }

@@ -122,8 +122,8 @@ final class RunningNode implements Replication {
   }
 
   @Override
-  public void commit(byte[] commit, Consumer<Outcome> answer) {
-    inbox.commit(commit, answer);
+  public void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
+    inbox.commit(commit, lane, answer);
   }
 
   @Override

@@ -110,6 +110,14 @@ final class Metrics {
             "Log entries not yet applied",
             log.lastIndex() - log.appliedIndex()),
         gauge("queued_commits", "Commits that wait for a place in the log", voter.queuedCommits()),
+        counter(
+            "serial_query_runs",
+            "Commits whose queries the leader ran one at a time, as after a conflict",
+            voter.counts().secondRuns.sum()),
+        counter(
+            "void_commits",
+            "Commits that the leader had to send to the log again",
+            voter.counts().voids.sum()),
         counter("checkpoints", "Checkpoints written", log.checkpoints()));
   }
 

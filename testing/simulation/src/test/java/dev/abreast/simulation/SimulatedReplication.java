@@ -34,7 +34,7 @@ final class SimulatedReplication implements Replication, FeedHost {
   }
 
   @Override
-  public void commit(byte[] commit, Consumer<Outcome> answer) {
+  public void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
     node.feedThread.execute(
         () -> node.feed.submit(List.of(commit), outcomes -> answer.accept(outcomes.getFirst())));
   }

@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
@@ -7,6 +9,7 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
+import dev.abreast.model.RetryKey;
 import dev.abreast.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +25,11 @@ public final class CommitParts {
     return this;
   }
 
+  /** Lets go of a large commit. */
+  public void release() {
+    commit.in.release();
+  }
+
   /** Whether it needs a later release, so that nothing else is known of it. */
   public boolean awaitsLevel() {
     return commit.awaitsLevel;
@@ -29,6 +37,15 @@ public final class CommitParts {
 
   public long subject() {
     return commit.subject;
+  }
+
+  public @Nullable RetryKey retryKey() {
+    if (!commit.hasRetryKey) {
+      return null;
+    }
+    String writer =
+        new String(commit.in.data, commit.writerFrom, commit.writerTo - commit.writerFrom, UTF_8);
+    return new RetryKey(writer, commit.seq, commit.follows);
   }
 
   public long deadlineMillis() {

@@ -98,7 +98,7 @@ final class LoggedQueries {
             commit,
             QueryRun.stepsFor(commit),
             isLevelThree ? QueryRun.bytesFor(limit.heapBytes()) : Stamp.NO_LIMIT,
-            share.isHeldBack(commit.subject));
+            share.isHeldBack(commit.subject, false));
     run = started;
     budget = started.budget;
     started.takeVerdicts(newest, isLevelThree && clockMillis != store.history.head().timeMillis());

@@ -4,9 +4,9 @@ import dev.abreast.graph.memory.Bytes;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 
 /**
- * Keeps in order the commits that entered the cluster at one process, their <b>origin</b>, which
- * numbers them. A commit that was given up on its way to the leader may still arrive. It is refused
- * if a later one has got here first.
+ * Keeps in order the commits that entered the cluster by one lane of one process, their
+ * <b>origin</b>, which numbers them. A commit that was given up on its way to the leader may still
+ * arrive. It is refused if a later one has got here first.
  */
 final class Origins {
   /** An origin is forgotten once this many others have been heard from since. */

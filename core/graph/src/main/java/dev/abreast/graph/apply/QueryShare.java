@@ -1,27 +1,44 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.model.Failure;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The share of the cluster's time that the long queries of commits get, and each subject's part of
- * it. Any thread may call it.
+ * it. On a leader, the free steps that commits take earn as many for those that are a little
+ * longer. So these may take half of the time at any load, and are held back only when they would
+ * take more. Any thread may call it.
  */
 public final class QueryShare {
   /** What any commit may take. */
   public static final long FREE_STEPS = LogShare.FREE_STEPS;
 
+  /** What a worker gives a commit. One that needs more is long, and those run one at a time. */
+  public static final int SHORT_STEPS = QueryRun.STEPS_FOR_GUARDS;
+
   static final long MOST_DEBT = 200_000;
 
+  private static final long MOST_EARNED = 2_000_000;
+
+  private final long mostEarned;
+  private final AtomicLong earned = new AtomicLong();
   private final LogShare share;
   private final SubjectDebts subjects;
 
   /** A leader's own, which no other node knows of. */
   public QueryShare() {
-    this(new LogShare(new byte[0], MOST_DEBT), new SubjectDebts());
+    this(new LogShare(new byte[0], MOST_DEBT), new SubjectDebts(), MOST_EARNED);
   }
 
+  /** The one that all voters count alike. */
   QueryShare(LogShare share, SubjectDebts subjects) {
+    this(share, subjects, 0);
+  }
+
+  private QueryShare(LogShare share, SubjectDebts subjects, long mostEarned) {
+    this.mostEarned = mostEarned;
     this.share = share;
     this.subjects = subjects;
   }
@@ -32,17 +49,35 @@ public final class QueryShare {
     subjects.pay(millis);
   }
 
-  /** Whether a commit of this subject gets only the free steps now. */
-  public synchronized boolean isHeldBack(long subject) {
-    return share.isUsedUp() || subjects.waitMillis(subject, MOST_DEBT) > 0;
+  /**
+   * Whether a commit of this subject gets only the free steps now.
+   *
+   * @param isShort whether it would get no more than {@link #SHORT_STEPS}
+   */
+  public boolean isHeldBack(long subject, boolean isShort) {
+    boolean isEarned = isShort && earned.get() >= SHORT_STEPS;
+    if (isEarned && subject == Envelope.NO_SUBJECT) {
+      return false;
+    }
+    synchronized (this) {
+      return (!isEarned && share.isUsedUp()) || subjects.waitMillis(subject, MOST_DEBT) > 0;
+    }
   }
 
   public void spend(long subject, long steps) {
-    if (steps >= FREE_STEPS) {
-      synchronized (this) {
-        share.spend(steps);
-        subjects.spend(subject, steps);
+    if (steps < FREE_STEPS) {
+      if (earned.get() < mostEarned) {
+        earned.addAndGet(steps);
       }
+      return;
+    }
+    synchronized (this) {
+      if (steps <= SHORT_STEPS && earned.get() >= SHORT_STEPS) {
+        earned.addAndGet(FREE_STEPS - steps);
+      } else {
+        share.spend(steps);
+      }
+      subjects.spend(subject, steps);
     }
   }
 

@@ -17,7 +17,11 @@ final class Attempt {
   /** Whether its queries are the leader's to run. */
   boolean isDecidedHere;
 
-  long timeMillis;
+  /** Whether it has stepped out of line for a long run. */
+  boolean wasAside;
+
+  /** A worker may read it while it is given a later one. */
+  volatile long timeMillis;
 
   /** What a worker made of it, and the number of the first commit that its snapshot lacked. */
   @Nullable Ruling ruling;
@@ -35,6 +39,11 @@ final class Attempt {
     this.sent = sent;
     this.voids = voids;
     logged = sent;
+  }
+
+  /** Whether a worker has found that it needs a long run, which it has not had. */
+  boolean isLong() {
+    return isDecidedHere && !isRunning && ruling == null && snapshotEnd >= 0 && !wasAside;
   }
 
   /** A fresh attempt at the same commit. */

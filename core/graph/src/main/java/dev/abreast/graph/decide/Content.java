@@ -49,6 +49,9 @@ record Content(
     List<Change> changes = stage == null ? parts.changes() : List.of();
     Footprint writes = new Footprint();
     changes.forEach(change -> writes.write(change, true));
+    if (writes.isFull()) {
+      return OPAQUE;
+    }
     return new Content(
         changes, writes.keys, parts.plainGuards(), parts.deadlineMillis(), false, false);
   }

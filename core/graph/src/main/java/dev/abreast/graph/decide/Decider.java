@@ -26,6 +26,7 @@ import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of one commit after another, and encodes what they come to. For one thread. */
 public final class Decider {
-  /** What a worker gives a commit. One that needs more is long, and few of those run at once. */
-  private static final int SHORT_STEPS = QueryRun.STEPS_FOR_GUARDS;
-
   private static final int SHORT_SHARE_OF_MEMORY = 8;
 
   /** An unlink is charged a step for each edge that it looks at, and keeps this much for it. */
@@ -86,10 +84,18 @@ public final class Decider {
    * @return null if the data have left history, or if it {@code isShort} and needs more
    */
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
-    EncodedCommit commit = parts.open(sent).commit;
-    boolean isHeldBack = shared.share().isHeldBack(parts.subject());
+    try {
+      return decide(parts.open(sent).commit, footing, timeMillis, isShort);
+    } finally {
+      parts.release();
+    }
+  }
+
+  private @Nullable Ruling decide(
+      EncodedCommit commit, Footing footing, long timeMillis, boolean isShort) {
+    boolean isHeldBack = shared.share().isHeldBack(parts.subject(), isShort);
     long bytes = QueryRun.bytesFor(footing.heapBytes()) / (isShort ? SHORT_SHARE_OF_MEMORY : 1);
-    long steps = isShort ? SHORT_STEPS : QueryRun.stepsFor(commit);
+    long steps = isShort ? QueryShare.SHORT_STEPS : QueryRun.stepsFor(commit);
     QueryRun run = new QueryRun(commit, steps, bytes, isHeldBack);
     Budget plain = new Budget(plainSteps(bytes, isShort, isHeldBack), bytes);
     Draft draft = new Draft(footing.data(), body, run.budget, plain);
@@ -116,26 +122,42 @@ public final class Decider {
         plain.isExhausted()
             || run.budget.lacksMemory()
             || (run.budget.isExhausted() && !run.isAtGuards());
+    long spent = run.budget.spent() + COST_OF_PLAIN_STEP * plain.spent();
     if (isShort && (plain.lacksMemory() || (needsMore && !isHeldBack))) {
+      // If it goes on to run in full, that run pays.
+      if (shared.share().isHeldBack(parts.subject(), false)) {
+        shared.share().spend(parts.subject(), Math.min(spent, QueryShare.SHORT_STEPS));
+      }
       return null;
     }
-    shared.share().spend(parts.subject(), run.budget.spent() + COST_OF_PLAIN_STEP * plain.spent());
+    shared.share().spend(parts.subject(), spent);
     if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
       refusal = shared.share().waiting(refusal, parts.subject());
     }
 
     byte[] logged = encode(run, footing, timeMillis, refusal, results, hasStatements);
-    boolean readsAll = verdicts != null && verdicts.revision() != Verdicts.ANY_REVISION;
+    LongArrayList reads = draft.reads.keys;
+    if (refusal != null && run.budget.isExhausted()) {
+      // It was too long on data that are new enough. Finding out again would only take as long.
+      reads.clear();
+    } else if (draft.reads.isFull()
+        || (verdicts != null && verdicts.revision() != Verdicts.ANY_REVISION)) {
+      reads = null;
+    }
     return new Ruling(
         logged,
         refusal != null ? Content.REFUSED : contentOf(logged, draft, hasStatements),
-        readsAll ? null : draft.reads.keys,
-        readClock);
+        reads,
+        neededTime(timeMillis));
+  }
+
+  private OptionalLong neededTime(long timeMillis) {
+    return readClock ? OptionalLong.of(timeMillis) : OptionalLong.empty();
   }
 
   private static long plainSteps(long bytes, boolean isShort, boolean isHeldBack) {
     if (isHeldBack || isShort) {
-      return (isHeldBack ? QueryShare.FREE_STEPS : SHORT_STEPS) / COST_OF_PLAIN_STEP;
+      return (isHeldBack ? QueryShare.FREE_STEPS : QueryShare.SHORT_STEPS) / COST_OF_PLAIN_STEP;
     }
     return Math.min(bytes / BYTES_PER_PLAIN_STEP, Limits.CHANGES_IN_COMMIT);
   }
@@ -193,7 +215,7 @@ public final class Decider {
     var decision =
         new Decision(
             footing.trail(),
-            readClock ? OptionalLong.of(timeMillis) : OptionalLong.empty(),
+            neededTime(timeMillis),
             refusal,
             results,
             wanted,
@@ -205,7 +227,11 @@ public final class Decider {
   private Content contentOf(byte[] logged, Draft draft, boolean hasStatements) {
     List<Change> changes = draft.changes();
     boolean hasPlainParts = !parts.hasNoChanges() || guards.length > parts.guardCount();
-    if (!hasStatements || hasPlainParts || changes == null || Content.isTooLong(logged)) {
+    if (!hasStatements
+        || hasPlainParts
+        || changes == null
+        || draft.writes.isFull()
+        || Content.isTooLong(logged)) {
       return Content.of(logged, parts);
     }
     return new Content(changes, draft.writes.keys, List.of(), parts.deadlineMillis(), true, false);

@@ -235,14 +235,19 @@ final class Draft implements Data {
 
   @Override
   public @Nullable Object property(Entity entity, String name) {
+    return shortProperty(entity, name, Long.MAX_VALUE);
+  }
+
+  @Override
+  public @Nullable Object shortProperty(Entity entity, String name, long mostBytes) {
     reads.readProperty(entity, name);
-    return layer.property(entity, name, false);
+    return layer.property(entity, name, mostBytes);
   }
 
   @Override
   public @Nullable Object outline(Entity entity, String name) {
     reads.readProperty(entity, name);
-    return layer.property(entity, name, true);
+    return layer.outline(entity, name);
   }
 
   @Override
@@ -251,7 +256,7 @@ final class Draft implements Data {
     return layer.properties(entity);
   }
 
-  /** If it has, the budget runs out. What a worker decides then never stands. */
+  /** If it has, the budget runs out, and that rests on no key. */
   @Override
   public boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes) {
     return layer.hasMoreElements(entity, name, most, textBytes);

@@ -35,6 +35,10 @@ final class EdgeEdits {
   private final Map<VertexId, Map<String, Set<Edit>>> byTo = new HashMap<>();
   private final List<Edit> unfiled = new ArrayList<>();
 
+  boolean isEmpty() {
+    return byId.isEmpty();
+  }
+
   @Nullable Edit get(EdgeId id) {
     return byId.isEmpty() ? null : byId.get(id);
   }

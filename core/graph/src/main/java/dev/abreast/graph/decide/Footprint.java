@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
@@ -49,7 +50,15 @@ final class Footprint {
 
   private static final long ANY = 0x5BD1E9955BD1E995L;
 
-  final LongArrayList keys = new LongArrayList(32);
+  /** Past this, it takes no more keys. */
+  private static final int MOST_KEYS = Scale.of(1 << 18, 1 << 12);
+
+  final LongArrayList keys = new LongArrayList(64);
+
+  /** Whether it may lack some keys. */
+  boolean isFull() {
+    return keys.size() == MOST_KEYS;
+  }
 
   void readVertex(VertexId id, boolean exists) {
     add(exists ? Kind.GONE : Kind.CAME, hash(id), 0);
@@ -148,7 +157,9 @@ final class Footprint {
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
   private void add(Kind kind, long first, long second) {
-    keys.add(Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second));
+    if (!isFull()) {
+      keys.add(Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second));
+    }
   }
 
   private static long hash(VertexId id) {

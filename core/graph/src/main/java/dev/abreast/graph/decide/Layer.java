@@ -143,8 +143,8 @@ final class Layer implements Source {
     update.set().forEach(edit::set);
     update
         .add()
-        .forEach((name, addend) ->
-            edit.set(name, Sums.of(property(entity.get(), name, false), addend, name)));
+        .forEach(
+            (name, addend) -> edit.set(name, Sums.of(property(entity.get(), name), addend, name)));
   }
 
   private void delete(VertexId id) {
@@ -337,8 +337,9 @@ final class Layer implements Source {
       boolean outgoing,
       @Nullable Vertex far,
       Predicate<Edge> visitor) {
-    if (!wasDeleted(near.id())
-        && !base.edges(near, type, outgoing, far, edge -> visitBelow(edge, visitor))) {
+    boolean mayHide = hasDeleted || !edges.isEmpty();
+    Predicate<Edge> below = mayHide ? edge -> visitBelow(edge, outgoing, visitor) : visitor;
+    if (!wasDeleted(near.id()) && !base.edges(near, type, outgoing, far, below)) {
       return false;
     }
     Collection<Set<EdgeEdits.Edit>> own = edges.at(near.id(), type, outgoing);
@@ -358,8 +359,9 @@ final class Layer implements Source {
     return true;
   }
 
-  private boolean visitBelow(Edge edge, Predicate<Edge> visitor) {
-    boolean isHidden = edges.get(edge.id()) != null || hasLostAnEnd(edge.id());
+  private boolean visitBelow(Edge edge, boolean outgoing, Predicate<Edge> visitor) {
+    boolean isHidden =
+        edges.get(edge.id()) != null || wasDeleted((outgoing ? edge.to() : edge.from()).id());
     return isHidden ? pass() : visitor.test(edge);
   }
 
@@ -410,15 +412,18 @@ final class Layer implements Source {
   }
 
   @Override
-  public @Nullable Object property(Entity entity, String name, boolean isOutline) {
+  public @Nullable Object property(Entity entity, String name, long mostBytes) {
+    Object own = own(entity, name);
+    return isUntouched(own) ? base.property(entity, name, mostBytes) : own;
+  }
+
+  @Override
+  public @Nullable Object outline(Entity entity, String name) {
     Object own = own(entity, name);
     if (isUntouched(own)) {
-      return base.property(entity, name, isOutline);
+      return base.outline(entity, name);
     }
-    if (isOutline && own instanceof String) {
-      return "";
-    }
-    return isOutline && own instanceof List ? List.of() : own;
+    return own instanceof String ? "" : own instanceof List ? List.of() : own;
   }
 
   @Override

@@ -123,7 +123,7 @@ final class Overlay {
       if (layer.hasMoreElements(entity, wanted.getKey(), MOST_STEPS, Long.BYTES)) {
         layer.charge(MOST_STEPS + 1);
       }
-      Object stored = layer.property(entity, wanted.getKey(), false);
+      Object stored = layer.property(entity, wanted.getKey());
       stored = stored == null && wanted.getKey().equals("id") ? id : stored;
       if (stored == null ? wanted.getValue() != null : !Values.equal(stored, wanted.getValue())) {
         return false;

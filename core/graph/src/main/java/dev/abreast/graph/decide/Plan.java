@@ -1,5 +1,7 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
@@ -9,7 +11,10 @@ import dev.abreast.graph.Verdicts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +26,14 @@ final class Plan {
   /** A commit may be given the time of the one before it, if that is no older than this. */
   private static final long SHARED_TIME_MILLIS = 20;
 
+  /** So that the first of many commits need not wait for the last. */
+  private static final int SETTLED_AT_ONCE = 64;
+
   /** Null below feature level 7, where the log runs queries itself. */
   final @Nullable Settler settler;
 
   /** Those that have yet to be settled, in order. */
-  final ArrayDeque<Attempt> line = new ArrayDeque<>();
+  private final ArrayDeque<Attempt> line = new ArrayDeque<>();
 
   /** Those that wait for an entry. */
   final ArrayDeque<Attempt> settled = new ArrayDeque<>();
@@ -37,7 +45,7 @@ final class Plan {
 
   long settledBytes;
 
-  /** How many in the line the leader decides. */
+  /** How many of the unsettled ones the leader decides. */
   int undecided;
 
   /** How many commits it has that lack an outcome. */
@@ -51,6 +59,7 @@ final class Plan {
   /** Those that are in no entry yet, and may need their time. */
   private final ArrayDeque<Attempt> timed = new ArrayDeque<>();
 
+  private final SequencedMap<Long, Aside> asides = new LinkedHashMap<>();
   private Turn next;
   private long timeMillis;
   private boolean mayMoveTime = true;
@@ -71,35 +80,92 @@ final class Plan {
         && (settler == null || standing.position() != next.after());
   }
 
-  /**
-   * Puts a commit in line, and gives it a time before it runs. An entry has one time, so the time
-   * moves about once for each entry: otherwise commits that read the clock could need more entries
-   * than the log can take.
-   */
   void add(Attempt attempt, long nowMillis) {
     open++;
-    line.add(attempt);
-    attempt.timeMillis = timeMillis;
-    if (!CommitFormat.hasQueries(attempt.sent)) {
-      return;
+    if (CommitFormat.hasQueries(attempt.sent)) {
+      attempt.needsItsTime = Verdicts.readClockIn(attempt.sent);
+      attempt.isDecidedHere =
+          settler != null && Envelope.levelNeeded(attempt.sent) <= FeatureLevel.NEWEST.number();
+      attempt.isRunning = attempt.isDecidedHere;
+      undecided += attempt.isDecidedHere ? 1 : 0;
     }
+    enterLine(attempt, nowMillis);
+  }
+
+  /**
+   * A commit gets its time before it runs. An entry has one time, so the time moves about once for
+   * each entry: otherwise commits that read the clock could need more entries than the log takes.
+   */
+  private void enterLine(Attempt attempt, long nowMillis) {
     // Verdicts that read the clock were given at the last entry's time.
-    attempt.needsItsTime = Verdicts.readClockIn(attempt.sent);
-    attempt.isDecidedHere =
-        settler != null && Envelope.levelNeeded(attempt.sent) <= FeatureLevel.NEWEST.number();
-    if (!attempt.needsItsTime && !attempt.isDecidedHere) {
-      return;
-    }
-    if (!attempt.needsItsTime
+    if (attempt.isDecidedHere
+        && !attempt.needsItsTime
         && nowMillis > timeMillis
         && (mayMoveTime || timed.isEmpty() || nowMillis - timeMillis > SHARED_TIME_MILLIS)) {
       timeMillis = nowMillis;
       mayMoveTime = false;
     }
     attempt.timeMillis = timeMillis;
-    attempt.isRunning = attempt.isDecidedHere;
-    undecided += attempt.isDecidedHere ? 1 : 0;
-    timed.add(attempt);
+    line.add(attempt);
+    if (attempt.isDecidedHere || attempt.needsItsTime) {
+      timed.add(attempt);
+    }
+  }
+
+  /** The first commits in line that can be settled now. No others may be under way. */
+  List<Attempt> finished() {
+    while (!line.isEmpty() && mustStepAside(line.element())) {
+      stepAside(line.remove());
+    }
+    List<Attempt> finished = new ArrayList<>();
+    for (Attempt attempt : line) {
+      boolean isEnough = attempt.isDecidedHere && finished.size() >= SETTLED_AT_ONCE;
+      if (attempt.isRunning || isEnough || mustStepAside(attempt)) {
+        break;
+      }
+      finished.add(attempt);
+    }
+    return finished;
+  }
+
+  private boolean mustStepAside(Attempt attempt) {
+    return attempt.isLong()
+        || (!asides.isEmpty() && asides.containsKey(CommitFormat.originOf(attempt.sent)));
+  }
+
+  private void stepAside(Attempt attempt) {
+    long after = requireNonNull(settler).end();
+    asides
+        .computeIfAbsent(CommitFormat.originOf(attempt.sent), origin -> new Aside(origin, after))
+        .attempts
+        .add(attempt);
+    if (attempt.isDecidedHere || attempt.needsItsTime) {
+      timed.remove(attempt);
+    }
+  }
+
+  /** The long commit that is to run now, if any. They run one at a time. */
+  @Nullable Aside startAside() {
+    Aside first = asides.isEmpty() ? null : asides.firstEntry().getValue();
+    if (first == null || first.hasStarted || !requireNonNull(settler).hasApplied(first.after)) {
+      return null;
+    }
+    first.hasStarted = true;
+    first.attempts.getFirst().wasAside = true;
+    return first;
+  }
+
+  /** Puts a long commit that has run at the end of the line, and all of its origin behind it. */
+  void endAside(Aside aside, long nowMillis) {
+    for (Iterator<Attempt> rest = line.iterator(); rest.hasNext(); ) {
+      Attempt attempt = rest.next();
+      if (CommitFormat.originOf(attempt.sent) == aside.origin) {
+        rest.remove();
+        stepAside(attempt);
+      }
+    }
+    asides.remove(aside.origin);
+    aside.attempts.forEach(attempt -> enterLine(attempt, nowMillis));
   }
 
   /** Notes that the first in line has been settled. */
@@ -144,6 +210,8 @@ final class Plan {
   List<Attempt> end() {
     isOver = true;
     List<Attempt> unlogged = new ArrayList<>(settled);
+    asides.values().forEach(aside -> unlogged.addAll(aside.attempts));
+    asides.clear();
     unlogged.addAll(line);
     settled.clear();
     line.clear();

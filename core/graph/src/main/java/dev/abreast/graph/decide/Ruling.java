@@ -1,6 +1,7 @@
 package dev.abreast.graph.decide;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logged the commit as the log is to hold it
  * @param reads the keys that it rests on, or null if it rests on all the data
- * @param readClock whether it holds only at the time that the run was given
+ * @param timeMillis the only time at which it holds, if the run read the clock
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-record Ruling(byte[] logged, Content content, @Nullable LongArrayList reads, boolean readClock) {}
+record Ruling(
+    byte[] logged, Content content, @Nullable LongArrayList reads, OptionalLong timeMillis) {}

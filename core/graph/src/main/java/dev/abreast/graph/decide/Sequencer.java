@@ -14,7 +14,6 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,9 +21,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a leader's commits, has their queries run, and hands them out as log entries, all in their
- * order of arrival. It answers a commit only with what the log has made of it, and sends a void one
- * round again. Any thread may call it, and it answers without its lock.
+ * Takes a leader's commits, has their queries run, and hands them out as log entries, in their
+ * order of arrival. Only a long commit lets those of other origins pass. It answers a commit only
+ * with what the log has made of it, and sends a void one round again. Any thread may call it, and
+ * it answers without its lock.
  */
 public final class Sequencer {
   /** Past this many waiting commits, more are refused as {@code overloaded}. */
@@ -35,6 +35,9 @@ public final class Sequencer {
    * log, the more of their work conflicts, and is done again by one thread.
    */
   private static final int MOST_LEAD = Scale.of(2048, 24);
+
+  /** More commits are refused once as many again are waiting, and the first for this long. */
+  private static final long MOST_WAIT_MILLIS = 400;
 
   /** Nothing more is settled while this much waits for an entry. */
   private static final int MOST_SETTLED_BYTES = 8 << 20;
@@ -79,6 +82,7 @@ public final class Sequencer {
 
   private final Host host;
   private final long mostBytes;
+  private final Shedding shedding = new Shedding();
   private final QueryShare share = new QueryShare();
   private final AtomicLong stems;
 
@@ -108,32 +112,37 @@ public final class Sequencer {
    * perhaps before this returns.
    */
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
-    if (!enqueue(commits, done)) {
-      counts.overloaded.add(commits.size());
-      done.accept(Collections.nCopies(commits.size(), OVERLOADED));
-    } else if (commits.isEmpty()) {
-      done.accept(List.of());
+    Submission submission = new Submission(commits.size(), host.steadyMillis(), done);
+    if (!enqueue(commits, submission)) {
+      submission.finish();
     }
     proceed(false);
   }
 
-  private synchronized boolean enqueue(List<byte[]> commits, Consumer<List<Outcome>> done) {
-    if (commits.isEmpty()) {
-      wantsEntry = true;
-      return true;
-    }
-    if (unloggedCommits >= MOST_WAITING || unloggedBytes >= mostBytes) {
-      return false;
-    }
-    Submission submission = new Submission(commits.size(), done);
-    submissions++;
+  /** Returns whether any of them is left to be answered. */
+  private synchronized boolean enqueue(List<byte[]> commits, Submission submission) {
+    wantsEntry |= commits.isEmpty();
+    long nowMillis = submission.arrivedMillis;
+    boolean isOverloaded =
+        unloggedCommits >= MOST_WAITING
+            || unloggedBytes >= mostBytes
+            || (waiting.size() > MOST_LEAD
+                && nowMillis - waiting.element().submission.arrivedMillis > MOST_WAIT_MILLIS);
+    boolean hasAny = false;
     int index = 0;
     for (byte[] commit : commits) {
-      Attempt attempt = new Attempt(submission, index++, commit, 0);
-      waiting.add(attempt);
-      countUnlogged(attempt, 1);
+      if (shedding.refuses(commit, isOverloaded, nowMillis)) {
+        counts.overloaded.increment();
+        submission.answer(index++, OVERLOADED);
+      } else {
+        Attempt attempt = new Attempt(submission, index++, commit, 0);
+        waiting.add(attempt);
+        countUnlogged(attempt, 1);
+        hasAny = true;
+      }
     }
-    return true;
+    submissions += hasAny ? 1 : 0;
+    return hasAny;
   }
 
   private void countUnlogged(Attempt attempt, int sign) {
@@ -276,6 +285,7 @@ public final class Sequencer {
       }
       admit(current, started);
       finished = claim(current);
+      startAside(current);
     }
     for (int from = 0; from < started.size(); from += COMMITS_FOR_A_WORKER) {
       List<Attempt> some =
@@ -349,21 +359,27 @@ public final class Sequencer {
     if (current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES) {
       return List.of();
     }
-    List<Attempt> finished = new ArrayList<>();
-    for (Attempt attempt : current.line) {
-      if (attempt.isRunning || (!finished.isEmpty() && isSlowToSettle(attempt, finished))) {
-        break;
-      }
-      finished.add(attempt);
-    }
+    List<Attempt> finished = current.finished();
     current.isSettling = !finished.isEmpty();
     return finished;
   }
 
-  /** Whether those before it should go to the log first. */
-  private static boolean isSlowToSettle(Attempt attempt, List<Attempt> before) {
-    return attempt.isDecidedHere
-        && (attempt.ruling == null || before.size() >= 8 * COMMITS_FOR_A_WORKER);
+  private void startAside(Plan current) {
+    Aside aside = current.startAside();
+    if (aside != null) {
+      Attempt attempt = aside.attempts.getFirst();
+      host.execute(() -> workAside(current, aside, attempt));
+    }
+  }
+
+  private void workAside(Plan of, Aside aside, Attempt attempt) {
+    requireNonNull(of.settler).runLong(attempt);
+    synchronized (this) {
+      if (!of.isOver) {
+        of.endAside(aside, host.clockMillis());
+      }
+    }
+    proceed(true);
   }
 
   private void work(Plan of, List<Attempt> attempts) {
@@ -397,6 +413,7 @@ public final class Sequencer {
         of.isSettling = false;
         of.awaitsQuiet = count < attempts.size();
         attempts = claim(of);
+        startAside(of);
       }
       host.onSettled();
       if (!isWorker && !attempts.isEmpty()) {

@@ -52,8 +52,11 @@ final class Settler {
   private final Turn opening;
   private final Decider.Shared shared;
   private final Counts counts;
+  private final Decider decider;
   private final CommitParts parts = new CommitParts();
   private final RecentWrites writes = new RecentWrites();
+
+  private Place oldest;
 
   // The first place that is empty, unapplied, unknown to the table of writes, and not overlaid.
   private volatile long end;
@@ -63,13 +66,18 @@ final class Settler {
   private Place uncovered;
   private @Nullable Overlay overlay;
 
+  /** The first commit that the snapshot of a long run lacks, until that has been settled. */
+  private volatile long longSnapshotEnd = Long.MAX_VALUE;
+
   Settler(Graph graph, Turn opening, Decider.Shared shared, Counts counts) {
     this.graph = graph;
     this.opening = opening;
     this.shared = shared;
     this.counts = counts;
+    decider = new Decider(shared);
     end = opening.first();
     empty = new Place(end);
+    oldest = empty;
     unapplied = empty;
     unnoted = empty;
     uncovered = empty;
@@ -86,21 +94,53 @@ final class Settler {
 
   /** For a worker: runs the queries of these commits, each on the newest snapshot. */
   void run(List<Attempt> attempts) {
-    Decider decider = new Decider(shared);
+    Decider own = new Decider(shared);
+    Standing standing = null;
+    Footing footing = null;
     for (Attempt attempt : attempts) {
-      Standing standing = graph.standing();
-      attempt.snapshotEnd = numberAt(standing);
+      Standing newest = graph.standing();
+      if (footing == null || !newest.equals(standing)) {
+        standing = newest;
+        footing = Footing.on(newest, shared.indexes());
+      }
+      attempt.snapshotEnd = numberAt(newest);
       if (attempt.snapshotEnd >= 0) {
-        Footing footing = Footing.on(standing, shared.indexes());
-        attempt.ruling = decider.decide(attempt.sent, footing, attempt.timeMillis, true);
+        attempt.ruling = own.decide(attempt.sent, footing, attempt.timeMillis, true);
       }
     }
   }
 
+  /** For a worker: the same for a commit that needs its whole budget. */
+  void runLong(Attempt attempt) {
+    Standing standing = graph.standing();
+    attempt.snapshotEnd = numberAt(standing);
+    if (attempt.snapshotEnd >= 0) {
+      longSnapshotEnd = attempt.snapshotEnd;
+      attempt.ruling = decideLong(attempt, Footing.on(standing, shared.indexes()));
+    }
+  }
+
+  /** Each may take a good part of the heap, so they take turns, and keep no buffers. */
+  private @Nullable Ruling decideLong(Attempt attempt, Footing footing) {
+    synchronized (shared) {
+      return new Decider(shared).decide(attempt.sent, footing, attempt.timeMillis, false);
+    }
+  }
+
+  /** The number that the next commit gets. Any thread may ask. */
+  long end() {
+    return end;
+  }
+
+  /** Whether the graph has applied the commits below a number, or never will. */
+  boolean hasApplied(long upTo) {
+    long number = numberAt(graph.standing());
+    return number < 0 || number >= upTo;
+  }
+
   /** Whether the graph has applied all that has been settled, or never will. Any thread may ask. */
   boolean isQuiet() {
-    long number = numberAt(graph.standing());
-    return number < 0 || number == end;
+    return hasApplied(end);
   }
 
   /**
@@ -113,6 +153,12 @@ final class Settler {
     if (!isRunningAny && unnoted.number < unapplied.number) {
       unnoted = unapplied;
       writes.forgetBelow(unnoted.number);
+    }
+    // A dead place that has grown old would keep all later ones from the young collector.
+    while (oldest.number < Math.min(unnoted.number, unapplied.number)) {
+      Place next = oldest.next();
+      oldest.next = null;
+      oldest = next;
     }
   }
 
@@ -129,8 +175,7 @@ final class Settler {
   /** Settles the next commit, or returns false if it must wait until {@link #isQuiet}. */
   boolean settle(Attempt attempt) {
     Ruling ruling = attempt.ruling;
-    attempt.ruling = null;
-    if (attempt.isDecidedHere && (ruling == null || hasConflict(ruling, attempt.snapshotEnd))) {
+    if (attempt.isDecidedHere && (ruling == null || !stands(ruling, attempt))) {
       Standing standing = graph.standing();
       long number = numberAt(standing);
       ruling = number < 0 ? null : runAgain(attempt, standing, number);
@@ -140,9 +185,13 @@ final class Settler {
         return false;
       }
     }
+    attempt.ruling = null;
+    if (attempt.wasAside && attempt.snapshotEnd == longSnapshotEnd) {
+      longSnapshotEnd = Long.MAX_VALUE;
+    }
     if (ruling != null) {
       attempt.logged = ruling.logged();
-      attempt.needsItsTime = ruling.readClock();
+      attempt.needsItsTime = ruling.timeMillis().isPresent();
     }
     empty.logged = attempt.logged;
     empty.content =
@@ -154,16 +203,21 @@ final class Settler {
     return true;
   }
 
-  private boolean hasConflict(Ruling ruling, long snapshotEnd) {
+  private boolean stands(Ruling ruling, Attempt attempt) {
+    long snapshotEnd = attempt.snapshotEnd;
     for (; unnoted.next != null; unnoted = unnoted.next()) {
       Content content = contentOf(unnoted);
       if (content.changes() == null) {
         writes.forgetBelow(unnoted.number + 1);
       }
-      writes.add(unnoted.number, content.writes(), snapshotEnd);
+      writes.add(unnoted.number, content.writes(), Math.min(snapshotEnd, longSnapshotEnd));
     }
     LongArrayList reads = ruling.reads();
-    return snapshotEnd < end && (reads == null || writes.touch(reads, snapshotEnd));
+    if (ruling.timeMillis().orElse(attempt.timeMillis) != attempt.timeMillis) {
+      return false;
+    }
+    return snapshotEnd == end
+        || (reads != null && (reads.isEmpty() || !writes.touch(reads, snapshotEnd)));
   }
 
   private Content contentOf(Place place) {
@@ -182,7 +236,11 @@ final class Settler {
     }
     counts.secondRuns.increment();
     Footing footing = pending == null ? Footing.on(standing, shared.indexes()) : pending.footing();
-    return new Decider(shared).decide(attempt.sent, footing, attempt.timeMillis, false);
+    Ruling ruling =
+        attempt.ruling == null || attempt.wasAside
+            ? null
+            : decider.decide(attempt.sent, footing, attempt.timeMillis, true);
+    return ruling != null ? ruling : decideLong(attempt, footing);
   }
 
   /** Brings the overlay up to the last commit, or returns null if one can't be taken in. */

@@ -13,6 +13,7 @@ import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
@@ -28,11 +29,14 @@ final class SnapshotSource implements Source {
 
   private static final int RECORD_BYTES_PER_STEP = 256;
   private static final int LABELS_PER_STEP = 4;
+  private static final int KNOWN_NAMES = 32;
 
   private final StoreSnapshot data;
   private final QueryIndexes indexes;
   private final boolean hasManyTypes;
   private final Cursor cursor = new Cursor();
+  private final @Nullable String[] knownNames = new String[KNOWN_NAMES];
+  private final int[] knownNumbers = new int[KNOWN_NAMES];
   private Budget budget = new Budget(0);
   private @Nullable List<Name> labelsInUse;
 
@@ -160,18 +164,30 @@ final class SnapshotSource implements Source {
   }
 
   @Override
-  public @Nullable Object property(Entity entity, String name, boolean isOutline) {
-    Name property = Name.ofAny(name);
-    if (!visit(entity)) {
+  public @Nullable Object property(Entity entity, String name, long mostBytes) {
+    int number = numberOf(name);
+    if (number < 0 || !visit(entity)) {
       return null;
     }
-    if (entity instanceof Vertex(int vertex, _)) {
-      return isOutline
-          ? data.vertexOutline(vertex, property)
-          : data.vertexProperty(vertex, property);
+    Properties stored = stored(entity);
+    return stored.length() > mostBytes ? Data.MAY_BE_LONG : stored.get(number);
+  }
+
+  @Override
+  public @Nullable Object outline(Entity entity, String name) {
+    int number = numberOf(name);
+    return number < 0 || !visit(entity) ? null : stored(entity).outline(number);
+  }
+
+  /** A plan asks with the same string each time, so the last few are known by identity. */
+  @SuppressWarnings({"ReferenceEquality", "StringEquality"})
+  private int numberOf(String property) {
+    int slot = property.hashCode() & (KNOWN_NAMES - 1);
+    if (knownNames[slot] != property) {
+      knownNumbers[slot] = data.numberOf(Name.ofAny(property));
+      knownNames[slot] = property;
     }
-    long edge = ((Edge) entity).handle();
-    return isOutline ? data.edgeOutline(edge, property) : data.edgeProperty(edge, property);
+    return knownNumbers[slot];
   }
 
   @Override

@@ -49,7 +49,14 @@ interface Source {
 
   int stepsForOtherLabels(Vertex vertex);
 
-  @Nullable Object property(Entity entity, String name, boolean isOutline);
+  /** As {@link Data#shortProperty}. */
+  @Nullable Object property(Entity entity, String name, long mostBytes);
+
+  default @Nullable Object property(Entity entity, String name) {
+    return property(entity, name, Long.MAX_VALUE);
+  }
+
+  @Nullable Object outline(Entity entity, String name);
 
   Map<String, Object> properties(Entity entity);
 

@@ -11,8 +11,12 @@ final class Submission {
   private final Consumer<List<Outcome>> done;
   private int unanswered;
 
-  Submission(int commits, Consumer<List<Outcome>> done) {
+  /** On the steady clock. */
+  final long arrivedMillis;
+
+  Submission(int commits, long arrivedMillis, Consumer<List<Outcome>> done) {
     this.done = done;
+    this.arrivedMillis = arrivedMillis;
     outcomes = new Outcome[commits];
     unanswered = commits;
   }

@@ -261,7 +261,10 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public VertexId vertexId(int vertex) {
-    return new VertexId(label(vertex).text(), id(vertex));
+    Bytes identity = vertexIdentity(vertex);
+    int label = identity.readVarint() - 1;
+    Object id = Values.read(identity.readByte(), identity);
+    return new VertexId(name(store.labels, label).text(), id);
   }
 
   @Override
@@ -297,6 +300,12 @@ public final class StoreSnapshot implements Snapshot {
       edge = Edges.ofCell(cell);
     }
     return hasEdge(edge) ? edge : -1;
+  }
+
+  /** A property's number among {@link Properties}, or -1 if nothing here has it. */
+  public int numberOf(Name property) {
+    Names.Entry known = find(store.propertyNames, property);
+    return known == null ? -1 : known.number;
   }
 
   /** How many bytes are copied to read a vertex. It has a few for each type of its edges. */

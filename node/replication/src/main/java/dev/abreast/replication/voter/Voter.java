@@ -87,7 +87,7 @@ public final class Voter implements AutoCloseable {
     // Work follows entries, not commits, so a single core does better with fewer and larger ones.
     int cores = Runtime.getRuntime().availableProcessors();
     int entriesInFlight = cores > 1 ? 2 : 1;
-    deciders = new DeepStack("decider", Math.clamp(cores - 1, 1, MOST_DECIDERS));
+    deciders = new DeepStack("decider", Math.clamp(cores - 1, 2, MOST_DECIDERS));
     sequencer = new Sequencer(new OwnHost(), config.room().backlogBytes());
     batcher = new Batcher(raft, rules, sequencer, entriesInFlight, config.room());
     longGuards = new LongGuards(new OwnLog(listener));

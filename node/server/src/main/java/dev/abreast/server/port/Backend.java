@@ -90,6 +90,11 @@ public record Backend(
    * outcome, on any thread.
    */
   public void commit(byte[] commit, Consumer<Outcome> answer) {
+    commit(commit, 0, answer);
+  }
+
+  /** The same, in one of {@link Replication#LANES}. */
+  void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
     long arrivedNanos = System.nanoTime();
     WorkMemory.Charge charge = engine.context.work.newCharge();
     Consumer<Outcome> end =
@@ -104,7 +109,7 @@ public record Backend(
       end.accept(noRoom.failure());
       return;
     }
-    replication.commit(commit, end);
+    replication.commit(commit, lane, end);
   }
 
   /**
@@ -143,7 +148,7 @@ public record Backend(
     } else if (bytes.length == 0) {
       disclose.accept(Definitions.OUTDATED);
     } else if (subject == null) {
-      send(bytes, thread, mayRetry, disclose);
+      send(bytes, finished.lane, thread, mayRetry, disclose);
     } else {
       traffic.commits.send(
           subject,
@@ -153,7 +158,7 @@ public record Backend(
             if (hasExpired.getAsBoolean()) {
               end.accept(Grant.EXPIRED);
             } else {
-              send(bytes, thread, mayRetry, end);
+              send(bytes, finished.lane, thread, mayRetry, end);
             }
           },
           disclose);
@@ -161,11 +166,15 @@ public record Backend(
   }
 
   private void send(
-      byte[] commit, Executor thread, BooleanSupplier mayRetry, Consumer<Outcome> answer) {
+      byte[] commit,
+      int lane,
+      Executor thread,
+      BooleanSupplier mayRetry,
+      Consumer<Outcome> answer) {
     if (CommitFormat.hasQueries(commit)) {
-      new CommitRetry(this, commit, thread, mayRetry, answer).send();
+      new CommitRetry(this, commit, lane, thread, mayRetry, answer).send();
     } else {
-      commit(commit, outcome -> thread.execute(() -> answer.accept(outcome)));
+      commit(commit, lane, outcome -> thread.execute(() -> answer.accept(outcome)));
     }
   }
 

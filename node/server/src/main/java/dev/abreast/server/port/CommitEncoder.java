@@ -48,6 +48,9 @@ public final class CommitEncoder {
 
   private static final long LEVEL_WAIT_MILLIS = 1000;
 
+  /** That of its WebSocket. Commits over HTTP share the first. */
+  int lane;
+
   private final CommitCodec codec;
   private final Grant grant;
   private final Caller caller;

@@ -19,6 +19,7 @@ final class CommitRetry {
 
   private final Backend backend;
   private final byte[] commit;
+  private final int lane;
   private final Executor thread;
   private final BooleanSupplier isInOrder;
   private final Consumer<Outcome> answer;
@@ -33,18 +34,20 @@ final class CommitRetry {
   CommitRetry(
       Backend backend,
       byte[] commit,
+      int lane,
       Executor thread,
       BooleanSupplier isInOrder,
       Consumer<Outcome> answer) {
     this.backend = backend;
     this.commit = commit;
+    this.lane = lane;
     this.thread = thread;
     this.isInOrder = isInOrder;
     this.answer = answer;
   }
 
   void send() {
-    backend.commit(commit, outcome -> thread.execute(() -> onOutcome(outcome)));
+    backend.commit(commit, lane, outcome -> thread.execute(() -> onOutcome(outcome)));
   }
 
   private void onOutcome(Outcome outcome) {

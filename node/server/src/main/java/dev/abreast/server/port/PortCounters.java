@@ -4,6 +4,7 @@ import dev.abreast.live.budget.Account;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.Replication;
 import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.server.access.Grant;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -32,6 +33,7 @@ public final class PortCounters {
   final WriterQuota writers;
   final CommitQuota commits = new CommitQuota(CommitRoom.OF_THIS_PROCESS);
 
+  private final AtomicInteger lanesTaken = new AtomicInteger();
   private final AtomicInteger consoles = new AtomicInteger();
   private final Histogram commitSeconds;
   private final Counter refusedCommits;
@@ -134,5 +136,10 @@ public final class PortCounters {
   /** What a request over HTTP is charged to. */
   public Account accountOf(Grant grant) {
     return counts.accountOf(grant);
+  }
+
+  /** Each of {@link Replication#LANES} but the first, in turn. */
+  int nextLane() {
+    return 1 + Math.floorMod(lanesTaken.getAndIncrement(), Replication.LANES - 1);
   }
 }

@@ -88,6 +88,10 @@ final class Session {
   private long commitRun;
 
   private @Nullable String runWriter;
+
+  /** It takes a lane with its first commit, so that those who write seldom share one. */
+  private int lane;
+
   private int openCommits;
   private long openCommitBytes;
   private boolean leaving;
@@ -174,6 +178,8 @@ final class Session {
   }
 
   private void commit(Request.Commit request, CommitEncoder commit) {
+    lane = lane == 0 ? backend.traffic().nextLane() : lane;
+    commit.lane = lane;
     long id = request.id();
     int bytes = commit.bytes().length;
     openCommits++;

@@ -45,7 +45,7 @@ public final class ScratchCluster implements Replication {
   }
 
   @Override
-  public synchronized void commit(byte[] commit, Consumer<Outcome> answer) {
+  public synchronized void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
     commits.add(commit);
     answers.add(answer);
     if (commits.size() == 1) {

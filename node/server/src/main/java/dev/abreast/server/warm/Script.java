@@ -22,6 +22,18 @@ final class Script {
   private static final int VALUES = 1000;
   private static final int CHANGES_IN_LOAD = 200;
 
+  private static final String GUARD =
+      "MATCH (u:User {id: $user})-[:OWNS]->(i:Item) WHERE i.size < $size OR u.score >= 0 RETURN i";
+
+  private static final List<String> STATEMENTS =
+      List.of(
+          "MATCH (u:User {id: $user}), (i:Item {id: $item}) SET u.score = u.score + 1, i.size = $size",
+          "MATCH (:User {id: $user})-[:OWNS]->(i:Item)-[r:IN]->(), (b:Box {id: $box})"
+              + " WITH i, r, b ORDER BY i.price, i.id LIMIT 1 DELETE r CREATE (i)-[:IN {at: $size}]->(b)"
+              + " RETURN i.id AS item",
+          "MATCH (u:User {id: $user}) MERGE (n:Note {id: $item}) SET n += {size: $size} MERGE (n)-[:BY]->(u)",
+          "MATCH (n:Note {id: $item}) DETACH DELETE n");
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> queries;
   private final int users;
@@ -108,7 +120,7 @@ final class Script {
     int number = random.nextInt(items);
     String item = vertex("Item", number);
     String exists = "{'exists':" + item + "}";
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(15)) {
       case 0, 1, 2 -> commit("", put("Box", random.nextInt(boxes), position()));
       case 3, 4, 5 -> commit("", "{'put':" + item + ",'if_exists':true,'set':{" + sizes() + "}}");
       case 6 -> commit("", "{'put':" + any("User", users) + ",'add':{'score':1}}");
@@ -121,6 +133,18 @@ final class Script {
               "{'exists':[null,'OWNS'," + item + "]}",
               unlink("null", "OWNS", item) + "," + link(any("User", users), "OWNS", item, ""));
       case 9 -> commit(exists, "{'delete':" + item + "}");
+      case 10, 11, 12 -> {
+        String params =
+            "','params':{'item':%s,'user':%s,'box':%s,'size':%d}}"
+                .formatted(
+                    id("Item", number),
+                    id("User", random.nextInt(users)),
+                    id("Box", random.nextInt(boxes)),
+                    value());
+        yield commit(
+            "{'some':'" + GUARD + params,
+            "{'cypher':'" + STATEMENTS.get(random.nextInt(STATEMENTS.size())) + params);
+      }
       default -> commit("{'absent':[" + item + ",'IN',null]}", newItem(number));
     };
   }
