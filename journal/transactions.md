@@ -1,5 +1,7 @@
 # Where a commit's queries run
 
+This is the design of feature levels 2 to 6. From level 7, [the leader decides](deciding-on-the-leader.md).
+
 ## The problem
 
 "Book this truck only if no shift overlaps" could not be said. With plain guards, 32 dispatchers made 8 double bookings, and with

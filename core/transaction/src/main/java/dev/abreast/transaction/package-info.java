@@ -1,8 +1,10 @@
 /**
- * Runs the guards by query and the Cypher writes of a commit, at its place in the log.
+ * Runs the guards by query and the Cypher writes of a commit.
  *
- * <p>Every voter runs them, so each must take the very same steps: then they agree on the outcome,
- * on the error that comes first, and on whether the budget lasts. Three rules see to that.
+ * <p>From feature level 7 only the leader runs them, by the newest {@link
+ * dev.abreast.cypher.value.Edition}, which may change freely. The log of an earlier level holds the
+ * queries, so each voter must take the very same steps as that level's release did. Three rules see
+ * to that.
  *
  * <ol>
  *   <li>A {@link dev.abreast.transaction.Program}'s plans follow from its text alone.
@@ -11,8 +13,8 @@
  *       node did to find it.
  * </ol>
  *
- * <p>So a change to a plan, to a charge or to the meaning of a function changes outcomes, and needs
- * a new feature level.
+ * <p>So a change to a plan, to a charge or to the meaning of a function must leave the older
+ * editions as they are.
  */
 @NullMarked
 package dev.abreast.transaction;

@@ -1,9 +1,9 @@
 package dev.abreast.cypher.value;
 
 /**
- * Which meaning Cypher has. A logged commit must replay as it first ran, so the log picks the
- * edition by its feature level, and an edition that has been released never changes, faults
- * included. Reads and views use the newest.
+ * Which meaning Cypher has. Up to feature level 6 the log holds queries, which must replay as they
+ * first ran. So each of those levels has an edition that never changes, faults included. Everything
+ * else uses the newest, and no log depends on that.
  */
 public enum Edition {
   /** That of feature level 2. */
@@ -21,7 +21,7 @@ public enum Edition {
   /** That of feature level 6. */
   FIFTH,
 
-  /** That of feature level 7. */
+  /** Today's. It may change with no new edition or feature level. */
   SIXTH;
 
   public static final Edition NEWEST = SIXTH;
