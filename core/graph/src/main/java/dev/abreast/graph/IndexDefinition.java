@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
  * What an index files the vertices of a label by. One field on {@link Axis#HASH} finds equal
  * values. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
  * last. Two fields find the vertices in a box.
+ *
+ * @param isOfEdges whether it files the edges of a type instead, which it does only by equal values
  */
-public record IndexDefinition(Name label, List<Field> fields) {
+public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges) {
+  public IndexDefinition(Name label, List<Field> fields) {
+    this(label, fields, false);
+  }
+
   /**
    * A property, or the id if that is null.
    *
@@ -30,6 +36,15 @@ public record IndexDefinition(Name label, List<Field> fields) {
 
   public static IndexDefinition ofValues(Name label, Name property, Terms terms) {
     return new IndexDefinition(label, List.of(new Field(property, Axis.HASH, terms)));
+  }
+
+  public static IndexDefinition ofEdges(Name type, Name property) {
+    return new IndexDefinition(type, List.of(new Field(property, Axis.HASH)), true);
+  }
+
+  /** About how many vertices or edges it goes through. */
+  public long sizeIn(Estimates graph) {
+    return isOfEdges ? graph.edges(label) : graph.vertices(label);
   }
 
   public Terms terms() {

@@ -1,9 +1,13 @@
 package dev.abreast.graph;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** The property indexes of a {@link Snapshot}. */
 public interface IndexLookups {
+  /** Ends a walk of edges. */
+  long NO_EDGE = -1;
+
   /**
    * Whether an index can be walked here. Asking counts as a use, which keeps it for some seconds at
    * least. A walk of one that has been dropped since throws {@code compacted}.
@@ -31,4 +35,10 @@ public interface IndexLookups {
    * them, and with those that are {@link Axis#ODD}. Each comes once.
    */
   Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor);
+
+  /**
+   * Gives the edges that have a value in an {@linkplain IndexDefinition#ofEdges index of edges},
+   * with a few others, and then {@link #NO_EDGE}.
+   */
+  LongSupplier edgesWith(IndexDefinition index, Object value);
 }

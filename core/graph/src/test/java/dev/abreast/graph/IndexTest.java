@@ -12,7 +12,9 @@ import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.Update;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +22,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +73,67 @@ class IndexTest {
       checkOrder(at, BY_X, Interval.ALL);
       checkOrder(at, BY_ID, interval(random));
       checkBox(at, new Interval.Box(interval(random), interval(random)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void soDoThoseOfEdgesAndOfElements(int seed) {
+    Random random = new Random(seed);
+    Name tows = Name.of("TOWS");
+    var ofEdges = IndexDefinition.ofEdges(tows, X);
+    var ofElements = IndexDefinition.ofValues(TRUCK, Y, Terms.ELEMENTS);
+    IntFunction<Change> list =
+        i -> put(truck(i), "y", random.longs(random.nextInt(3), 0, 50).boxed().toList());
+    IntFunction<Change> edge =
+        i ->
+            new Change.Link(
+                new EdgeId(
+                    truck(i % 2 * random.nextInt(3000)),
+                    "TOWS",
+                    truck(random.nextInt(3000)),
+                    i % 3 == 0 ? "k" : ""),
+                Update.setting(Map.of("x", random.nextLong(50))));
+    commit(3000, list);
+    commit(12_000, edge);
+    List<Snapshot> snapshots = new ArrayList<>();
+    while (snapshots.size() < 6) {
+      if (Stream.of(ofEdges, ofElements).filter(graph::buildIndex).count() == 2) {
+        snapshots.add(graph.pinNewest());
+      }
+      int gone = 1 + random.nextInt(2999);
+      commit(
+          8,
+          i ->
+              i < 4
+                  ? edge.apply(i)
+                  : i == 4
+                      ? new Change.Delete(truck(gone))
+                      : list.apply(i == 5 ? gone : random.nextInt(3000)));
+    }
+    for (Snapshot at : snapshots) {
+      Long value = random.nextLong(50);
+      List<Long> edges = new ArrayList<>();
+      for (int vertex : all(at)) {
+        for (at.edges(vertex, tows, Direction.OUT, cursor); cursor.next(); ) {
+          edges.add(cursor.edge());
+        }
+      }
+      List<Long> found =
+          LongStream.generate(at.indexes().edgesWith(ofEdges, value))
+              .takeWhile(each -> each != IndexLookups.NO_EDGE)
+              .boxed()
+              .toList();
+      Predicate<Long> hasValue = each -> value.equals(at.edgeProperty(each, X));
+      assertThat(found).allMatch(at::hasEdge);
+      assertThat(found.stream().filter(hasValue).sorted())
+          .containsExactlyElementsOf(edges.stream().filter(hasValue).sorted().toList());
+      List<Integer> holding =
+          all(at).stream()
+              .filter(v -> at.vertexProperty(v, Y) instanceof List<?> y && y.contains(value))
+              .toList();
+      assertThat(vertices(at.indexes().verticesWith(ofElements, value, cursor)))
+          .containsExactlyInAnyOrderElementsOf(holding);
     }
   }
 

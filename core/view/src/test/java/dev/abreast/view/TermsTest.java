@@ -4,14 +4,17 @@ import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A view of a list's element, or of a string in one case, reads and hears only its own rows. */
+/** A view that starts from an index of terms, of edges or of a second label keeps to its rows. */
 final class TermsTest {
   private static final int PHOTOS = 10_000;
 
@@ -41,6 +44,48 @@ final class TermsTest {
       assertThat(album.read("MATCH (p:Photo) WHERE " + condition + " RETURN p.id").rows())
           .containsExactly(List.of(8L));
     }
+  }
+
+  @Test
+  void anEdgeIsFoundByItsProperty() {
+    try (var warehouse = new Warehouse(PHOTOS)) {
+      String query = "MATCH (s)-[:HAS {rank: 7}]->(i:Item) RETURN s.id, i.price";
+      Watched watched = warehouse.watch(query);
+      assertThat(watched.view.result().rows()).containsExactly(List.of(1L, 7L));
+      assertThat(watched.view.work()).isLessThan(PHOTOS / 10);
+
+      warehouse.commit(rank(8, 9));
+      watched.catchUp();
+      assertThat(watched.advances).isEqualTo(1);
+
+      warehouse.commit(rank(8, 7), new Change.Delete(Warehouse.item(7)));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(1L, 8L));
+      assertThat(warehouse.read(query).rows()).containsExactly(List.of(1L, 8L));
+    }
+  }
+
+  @Test
+  void aRankingOfASecondLabelKeepsOnlyItsFirstRows() {
+    try (var album = new Warehouse(0)) {
+      album.commit(IntStream.range(0, PHOTOS).mapToObj(TermsTest::print).toArray(Change[]::new));
+      Watched watched = album.watch("MATCH (p:Print) RETURN p.id ORDER BY p.at DESC LIMIT 1");
+      album.commit(print(PHOTOS));
+
+      assertThat(watched.catchUp().rows()).containsExactly(List.of((long) PHOTOS));
+      assertThat(watched.view.memoryBytes()).isLessThan(PHOTOS);
+    }
+  }
+
+  private static Change print(int id) {
+    return new Change.Put(
+        new VertexId("Photo", id),
+        new Update(Map.of("at", (long) id), Map.of(), false, false, Map.of("Print", true)));
+  }
+
+  private static Change rank(int item, long rank) {
+    return new Change.Link(
+        new EdgeId(Warehouse.SITE, "HAS", Warehouse.item(item)),
+        Update.setting(Map.of("rank", rank)));
   }
 
   private static Change photo(int id, int subject) {

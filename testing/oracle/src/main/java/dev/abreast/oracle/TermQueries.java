@@ -1,6 +1,8 @@
 package dev.abreast.oracle;
 
-/** Queries that find vertices by a list's elements, or by strings in one case. */
+/**
+ * Queries that find vertices by a list's elements or by strings in one case, or edges by a value.
+ */
 final class TermQueries {
   private final Dice dice;
 
@@ -9,6 +11,30 @@ final class TermQueries {
   }
 
   String query() {
+    return dice.chance(35) ? ofEdges() : ofVertices();
+  }
+
+  private String ofEdges() {
+    String value = dice.pick("1", "2.0", "u.n", "u.m", "6 / u.n");
+    return dice.pick("MATCH (u:C) MATCH ", "MATCH (u:C) OPTIONAL MATCH ", "MATCH (u:B), ")
+        + "p = (v"
+        + dice.pick("", ":A")
+        + dice.pick(")-[r:R]->(w", ")<-[r:R]-(w", ")-[r:S]-(w")
+        + dice.pick(")", ":B)", ")-[:R]->()")
+        + " WHERE "
+        + dice.pick("r.n = " + value, "r.m = " + value, "r.n IN [1, " + value + "]", "r.n IN u.l")
+        + dice.maybe(
+            30,
+            () ->
+                dice.pick(
+                    " AND w.n > 0", " AND 6 / r.f > 1", " AND all(x IN nodes(p) WHERE x.n > 0)"))
+        + dice.pick(
+            " RETURN u.id, v.id, r, w.n",
+            " RETURN count(*), sum(r.f)",
+            " RETURN [x IN nodes(p) | x.id], r.f ORDER BY r.f DESC LIMIT 2");
+  }
+
+  private String ofVertices() {
     return dice.pick("MATCH (u:B {id: 1}) MATCH ", "MATCH (u:C) OPTIONAL MATCH ", "MATCH (u:B), ")
         + "(v:A)"
         + dice.maybe(20, () -> "-[:R]->()")

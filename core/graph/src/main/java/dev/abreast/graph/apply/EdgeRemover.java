@@ -157,6 +157,7 @@ final class EdgeRemover {
 
   private void dropProperties(long edge, Properties stored) {
     store.touches.edge(edge, Keys.EXISTENCE | properties.clear(stored));
+    store.indexes.edgeChanged(ends.type, edge, properties.before(), properties.after());
     properties.store(stored, 0);
   }
 

@@ -239,7 +239,7 @@ final class Editor {
     }
     long edge = finder.handle(commit, pattern, from, type.number, to);
     if (edge != NO_EDGE && list.seek(from, type.number, OUT, to, Edges.cell(edge))) {
-      updateEdge(commit, flags, edge, 0);
+      updateEdge(commit, flags, type, edge, 0);
     } else if (onlyIfExists) {
       PropertyEditor.skip(commit.in);
     } else {
@@ -248,16 +248,18 @@ final class Editor {
         list.seek(from, type.number, OUT, to, Edges.cell(edge));
       }
       list.insert();
-      updateEdge(commit, flags, edge, Keys.EXISTENCE);
+      updateEdge(commit, flags, type, edge, Keys.EXISTENCE);
       finishEdge(from, type, to, Edges.cell(edge));
       store.edgesByKey.follow(edge, true);
     }
   }
 
   /** Updates the entry that {@link #list} is at, and saves it. */
-  private void updateEdge(EncodedCommit commit, int flags, long edge, long existence) {
+  private void updateEdge(
+      EncodedCommit commit, int flags, Names.Entry type, long edge, long existence) {
     long mask = properties.apply(commit, (flags & REPLACE) != 0, list.properties(old));
     if (mask != 0) {
+      store.indexes.edgeChanged(type.number, edge, properties.before(), properties.after());
       list.setField(properties.store(old, PropertyStorage.MAX_BYTES_IN_LEAF));
     }
     if ((mask | existence) != 0) {

@@ -9,6 +9,7 @@ import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,10 @@ final class IndexBuild {
    * For the writer: the vertices whose entries commits have made or removed since the start. Any
    * other has the same key in every snapshot since.
    */
-  final BitSet moved = new BitSet();
+  private final BitSet moved = new BitSet();
+
+  private final LongOpenHashSet movedEdges = new LongOpenHashSet(0);
+  private final @Nullable EdgesToFile edges;
 
   private final PropertyIndex index;
   private final IndexEntry entry = new IndexEntry();
@@ -56,6 +60,16 @@ final class IndexBuild {
 
   IndexBuild(PropertyIndex index) {
     this.index = index;
+    edges = index.definition.isOfEdges() ? new EdgesToFile(index.definition.label()) : null;
+  }
+
+  /** For the writer: a commit has made or removed an entry of this vertex or edge. */
+  void noteMoved(long subject) {
+    if (edges == null) {
+      moved.set((int) subject);
+    } else {
+      movedEdges.add(subject);
+    }
   }
 
   /**
@@ -68,6 +82,20 @@ final class IndexBuild {
     if (order != null) {
       return;
     }
+    if (edges == null) {
+      readVertices(graph, most);
+    } else {
+      readEdges(edges, graph, most);
+    }
+    if (endsRun || nextMember == TreeWalk.END || !hasRoom()) {
+      long[] sorted = new long[vertices.size()];
+      Arrays.setAll(sorted, position -> position);
+      sort(sorted, 0, sorted.length, 0);
+      order = sorted;
+    }
+  }
+
+  private void readVertices(StoreSnapshot graph, int most) {
     Names.Entry label = graph.store.labels.find(index.definition.label());
     if (label == null || nextMember == TreeWalk.END) {
       members.close();
@@ -86,12 +114,20 @@ final class IndexBuild {
       index.fileAll(graph, TreeNode.high(members.key()), entry, this::takeEntry);
       nextMember = members.key() + 1;
     }
-    if (endsRun || nextMember == TreeWalk.END || !hasRoom()) {
-      long[] sorted = new long[vertices.size()];
-      Arrays.setAll(sorted, position -> position);
-      sort(sorted, 0, sorted.length, 0);
-      order = sorted;
-    }
+  }
+
+  private void readEdges(EdgesToFile unread, StoreSnapshot graph, int most) {
+    int[] budget = {most};
+    boolean hasEnded =
+        unread.proceed(
+            graph,
+            () -> budget[0]-- > 0 && hasRoom(),
+            edge -> {
+              if (index.fileEdge(edge, index.valueOf(edge, graph), entry)) {
+                takeEntry();
+              }
+            });
+    nextMember = hasEnded ? TreeWalk.END : 0;
   }
 
   /** For the writer: adds some of a sorted run, and returns whether the index is complete. */
@@ -104,10 +140,9 @@ final class IndexBuild {
     gather(run, count);
     for (int i = 0; i < count; i++) {
       int vertex = gathered[GATHERED * i];
-      if (!moved.get(vertex)) {
-        editor.add(
-            index.root,
-            entry.set(keys.data, gathered[GATHERED * i + 1], gathered[GATHERED * i + 2], vertex));
+      entry.set(keys.data, gathered[GATHERED * i + 1], gathered[GATHERED * i + 2], vertex);
+      if (!(edges == null ? moved.get(vertex) : movedEdges.contains(entry.edge()))) {
+        editor.add(index.root, entry);
       }
     }
     added += count;

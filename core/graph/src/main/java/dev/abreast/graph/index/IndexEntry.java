@@ -28,6 +28,20 @@ public final class IndexEntry {
     return this;
   }
 
+  /** Makes an entry of a hash stand for an edge, whose handle follows in the key. */
+  IndexEntry ofEdge(long edge) {
+    while (key.length < Integer.BYTES) {
+      key.writeByte(0);
+    }
+    key.writeLong(Long.reverseBytes(edge));
+    return finish(0);
+  }
+
+  /** The edge that it stands for. */
+  long edge() {
+    return number(key.data, Integer.BYTES, key.length, Long.BYTES);
+  }
+
   /** Call this once the key is written. */
   IndexEntry finish(int ofVertex) {
     while (key.length > 0 && key.data[key.length - 1] == 0) {

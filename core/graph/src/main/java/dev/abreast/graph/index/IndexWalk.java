@@ -2,6 +2,7 @@ package dev.abreast.graph.index;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Interval;
 import dev.abreast.graph.store.StoreSnapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -9,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Walks part of an index as of one snapshot. It holds the vertices of one leaf, and goes down from
- * the root again for the next.
+ * Walks part of an index as of one snapshot. It holds the vertices of one leaf, or the places of
+ * its edges, and goes down from the root again for the next.
  */
 public final class IndexWalk {
   private final Page page = new Page();
@@ -30,7 +31,11 @@ public final class IndexWalk {
   /** Those whose value has the same hash as this one. */
   public void openValue(PropertyIndex of, Object value) {
     of.keyLayout.file(value, null, 0, first);
-    last.set(first).vertex = Integer.MAX_VALUE;
+    last.set(first);
+    if (of.definition.isOfEdges()) {
+      last.ofEdge(-1);
+    }
+    last.vertex = Integer.MAX_VALUE;
     open(of, false, null);
   }
 
@@ -69,6 +74,12 @@ public final class IndexWalk {
     return vertices.getInt(taken++);
   }
 
+  /** The same for an index of edges, or {@link IndexLookups#NO_EDGE}. */
+  public long nextEdge(StoreSnapshot snapshot) {
+    int at = next(snapshot, false);
+    return at == StoreSnapshot.NONE ? IndexLookups.NO_EDGE : page.copy(at, fence).edge();
+  }
+
   /** Passes over the rest of the leaf, and returns how many vertices that was. */
   public int skipLeaf() {
     int skipped = vertices.size() - taken;
@@ -99,13 +110,14 @@ public final class IndexWalk {
   private void collect() {
     vertices.clear();
     taken = 0;
+    boolean isOfEdges = requireNonNull(index).definition.isOfEdges();
     int from = page.countUpTo(first);
     from -= from > 0 && page.compare(first, from - 1) == 0 ? 1 : 0;
     int to = page.countUpTo(last);
     for (int i = from; i < to; i++) {
       int at = descends ? to - 1 - (i - from) : i;
       if (corners == null || ZOrder.holds(corners, page.number(at, ZOrder.KEY_BYTES))) {
-        vertices.add(page.vertex(at));
+        vertices.add(isOfEdges ? at : page.vertex(at));
       }
     }
   }

@@ -74,6 +74,7 @@ public final class Indexes {
   private final Map<IndexDefinition, Boolean> missed = new ConcurrentHashMap<>();
 
   private final List<PropertyIndex> all = new ArrayList<>();
+  private final List<PropertyIndex> ofEdges = new ArrayList<>();
   private final PagedLog moves;
   private final IndexEntry from = new IndexEntry();
   private final IndexEntry to = new IndexEntry();
@@ -158,7 +159,7 @@ public final class Indexes {
         definition.terms() == Terms.ELEMENTS || definition.terms().areStarts()
             ? TERMS_PER_VERTEX
             : 1;
-    if (!hasRoom(newest.estimates().vertices(definition.label()) * entries * BYTES_PER_VERTEX)) {
+    if (!hasRoom(definition.sizeIn(newest.estimates()) * entries * BYTES_PER_VERTEX)) {
       throw noRoom();
     }
     if (count() >= MAX_COUNT
@@ -239,7 +240,8 @@ public final class Indexes {
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
       boolean comesOrGoes =
           (mask & Keys.EXISTENCE) != 0 && index.keyLayout instanceof IndexKeyLayout.InOrder;
-      if (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0) {
+      if (index.definition.isOfEdges()
+          || (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0)) {
         continue;
       }
       Object old = oldValue(first, vertex, before, after);
@@ -257,6 +259,20 @@ public final class Indexes {
         }
       }
       note(index, vertex, 0);
+    }
+  }
+
+  /** The same for an edge, whose type has this number. */
+  public void edgeChanged(int type, long edge, Properties before, Properties after) {
+    for (int i = 0; i < ofEdges.size(); i++) {
+      PropertyIndex index = ofEdges.get(i);
+      Names.Entry property = nameOf(index.definition.fields().getFirst());
+      if (property != null && index.definition.label().equals(store.types.get(type).name)) {
+        Object old = before.get(property.number);
+        if (old != null || after.get(property.number) != null) {
+          note(index, 0, index.fileEdge(edge, old, from) ? HAD_ENTRY : 0);
+        }
+      }
     }
   }
 
@@ -291,6 +307,13 @@ public final class Indexes {
   private void move(PropertyIndex index, int vertex, long details) {
     boolean had = (details & HAD_ENTRY) != 0;
     boolean comesOrGoes = (details & COMES_OR_GOES) != 0;
+    if (index.definition.isOfEdges()) {
+      long edge = from.edge();
+      boolean isFiled =
+          newest.hasEdge(edge) && index.fileEdge(edge, index.valueOf(edge, newest), to);
+      index.move(edge, had ? from : null, isFiled ? to : null);
+      return;
+    }
     if (index.definition.terms() != Terms.VALUE) {
       index.move(vertex, had ? from : null, null);
       if (!had) {
@@ -316,7 +339,7 @@ public final class Indexes {
   }
 
   private boolean hasNamesOf(IndexDefinition definition) {
-    return store.labels.find(definition.label()) != null
+    return (definition.isOfEdges() ? store.types : store.labels).find(definition.label()) != null
         && definition.fields().stream()
             .allMatch(field -> field.property() == null || nameOf(field) != null);
   }
@@ -327,6 +350,9 @@ public final class Indexes {
     byLabel.put(label, Stream.concat(Stream.of(index), of(label).stream()).toList());
     index.position = all.size();
     all.add(index);
+    if (definition.isOfEdges()) {
+      ofEdges.add(index);
+    }
     return index;
   }
 
@@ -345,6 +371,7 @@ public final class Indexes {
     all.getLast().position = index.position;
     all.set(index.position, all.getLast());
     all.removeLast();
+    ofEdges.remove(index);
     unfreed.add(index.root);
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.graph.index;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Snapshot;
@@ -49,7 +51,7 @@ public final class PropertyIndex {
   private final Cells cells;
   private final PageEditor editor;
   private final AtomicReference<Use> use = new AtomicReference<>(Use.USED);
-  private volatile @Nullable IndexBuild build = new IndexBuild(this);
+  private volatile @Nullable IndexBuild build;
   private volatile long builtAtRevision = Long.MAX_VALUE;
 
   PropertyIndex(
@@ -63,6 +65,7 @@ public final class PropertyIndex {
     this.keyLayout = keyLayout;
     this.cells = cells;
     this.editor = editor;
+    build = new IndexBuild(this);
     cells.keepHistory(false);
     root = editor.plant();
     endEdit();
@@ -149,6 +152,18 @@ public final class PropertyIndex {
     return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
   }
 
+  /** Fills in the entry of an edge with a value, or returns false if it has none. */
+  boolean fileEdge(long edge, @Nullable Object value, IndexEntry out) {
+    boolean has = keyLayout.file(value, null, 0, out);
+    out.ofEdge(edge);
+    return has;
+  }
+
+  /** The value by which an index of edges files one. */
+  @Nullable Object valueOf(long edge, Snapshot graph) {
+    return graph.edgeProperty(edge, requireNonNull(definition.fields().getFirst().property()));
+  }
+
   /** Fills in each entry that a vertex has in turn, and has a taker take it. */
   void fileAll(Snapshot graph, int vertex, IndexEntry out, Runnable taker) {
     if (definition.terms() == Terms.VALUE) {
@@ -164,11 +179,11 @@ public final class PropertyIndex {
     }
   }
 
-  /** Replaces the entry of a vertex. The old one need not be there. */
-  void move(int vertex, @Nullable IndexEntry from, @Nullable IndexEntry to) {
+  /** Replaces the entry of a vertex or an edge. The old one need not be there. */
+  void move(long subject, @Nullable IndexEntry from, @Nullable IndexEntry to) {
     IndexBuild own = build;
     if (own != null) {
-      own.moved.set(vertex);
+      own.noteMoved(subject);
     }
     cells.keepHistory(own == null);
     if (from != null) {

@@ -5,10 +5,12 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Interval;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.index.IndexWalk;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Walks the indexes of a store at one revision. */
 record StoreLookups(StoreSnapshot at) implements IndexLookups {
@@ -42,6 +44,16 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
   public Cursor verticesIn(IndexDefinition index, List<Interval.Box> boxes, Cursor cursor) {
     cursor.openIndex(at, null, null).openBoxes(required(index), boxes);
     return cursor;
+  }
+
+  @Override
+  public LongSupplier edgesWith(IndexDefinition index, Object value) {
+    if (hasNoValues(index)) {
+      return () -> NO_EDGE;
+    }
+    var walk = new IndexWalk();
+    walk.openValue(required(index), value);
+    return () -> walk.nextEdge(at);
   }
 
   /** It takes no index to find nothing under a name that the graph lacks. */

@@ -50,4 +50,26 @@ final class Handles {
                 : null,
         value);
   }
+
+  /** The handle of the vertex that an edge comes from, or else of the one that it goes to. */
+  static Code endOf(Code value, boolean isFrom) {
+    return Code.over(
+        frame ->
+            value.scalar().eval(frame) instanceof EdgeRef edge
+                ? (isFrom ? edge.fromVertex() : edge.toVertex())
+                : null,
+        value);
+  }
+
+  /** That of its other end, given the handle of one. */
+  static Code otherEnd(Code value, Code end) {
+    return Code.over(
+        frame ->
+            value.scalar().eval(frame) instanceof EdgeRef edge
+                    && end.scalar().eval(frame) instanceof Integer one
+                ? (one == edge.fromVertex() ? edge.toVertex() : edge.fromVertex())
+                : null,
+        value,
+        end);
+  }
 }

@@ -17,7 +17,7 @@ sealed interface Move {
       case Seek seek -> List.of(seek.node.variable(), seek.property);
       case Range range -> List.of(range.node.variable(), range.property);
       case Follow follow -> List.of(follow.hop.edge(), follow.fromLeft);
-      case Scan _, EndOf _, Same _, Accepted _ -> null;
+      case Scan _, SeekEdges _, EndOf _, Same _, Accepted _ -> null;
     };
   }
 
@@ -27,6 +27,11 @@ sealed interface Move {
   /** The vertices for which one of a property's terms is {@code = value}, or {@code IN value}. */
   record Seek(
       PatternVertex node, Expr condition, String property, Terms terms, Expr value, boolean anyOf)
+      implements Move {}
+
+  /** A hop's edges by the value of a property, as in {@link Seek}, with both of their ends. */
+  record SeekEdges(
+      PatternVertex left, Hop hop, PatternVertex right, String property, Expr value, boolean anyOf)
       implements Move {}
 
   /** The vertices whose property is within some bounds. */

@@ -42,6 +42,9 @@ final class MoveOrder {
 
   private static final double FEW_VERTICES = 16;
 
+  /** The visits for each edge that is found by its value. */
+  private static final double ENDS_AND_EDGE = 3;
+
   /**
    * Guesses, in visits: running a subquery for a row, and keeping one of its {@link Candidates}.
    */
@@ -183,6 +186,14 @@ final class MoveOrder {
                   statistics.atLeastAsMet(anchor.seek(), anchor.visits())));
         }
       }
+      // An index of all the edges of a type is too dear for a pattern that has an id to start from.
+      for (Move.SeekEdges seek : hasOwnAnchor ? List.<Move.SeekEdges>of() : starts.edgeSeeks) {
+        if (unbound.containsAll(List.of(seek.hop().left(), seek.hop().right()))
+            && Collections.disjoint(starts.variablesOf(seek.value()), unbound)) {
+          double found = starts.visits(seek);
+          options.add(new Option(seek, ENDS_AND_EDGE * found, found));
+        }
+      }
       for (Move.Same alias : starts.aliases) {
         if (unbound.contains(alias.node().variable()) && !unbound.contains(alias.other())) {
           options.add(new Option(alias, 1, 1));
@@ -237,6 +248,7 @@ final class MoveOrder {
         case Move.Seek seek -> seek.node().variable();
         case Move.Range range -> range.node().variable();
         case Move.EndOf end -> end.node().variable();
+        case Move.SeekEdges seek -> seek.right().variable();
         case Move.Same alias -> alias.node().variable();
         case Move.Accepted(Candidates found) -> found.node().variable();
         case Move.Follow follow -> follow.far().variable();
@@ -327,6 +339,10 @@ final class MoveOrder {
       if (option.move instanceof Move.Follow follow) {
         hops.remove(follow.hop());
         unbound.remove(follow.hop().edge());
+      }
+      if (option.move instanceof Move.SeekEdges seek) {
+        hops.remove(seek.hop());
+        unbound.removeAll(Set.of(seek.hop().left(), seek.hop().edge()));
       }
       for (Candidates each : starts.candidates) {
         if (each.node().variable().equals(target(option.move))

@@ -12,14 +12,15 @@ import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Terms;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.calculate.UnwindStep;
+import dev.abreast.view.operator.lookup.EdgeSeekStep;
 import dev.abreast.view.operator.lookup.HopStep;
+import dev.abreast.view.operator.lookup.LabelSeekStep;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.operator.lookup.SeekStep;
 import dev.abreast.view.operator.search.SearchStep;
@@ -91,6 +92,7 @@ final class Patterns {
         case Move.Same(PatternVertex node, Variable other) -> visit(node, other);
         case Move.Accepted(Candidates candidates) -> accept(candidates);
         case Move.Seek seek -> seek(seek);
+        case Move.SeekEdges seek -> seek(seek);
         case Move.Range range -> seek(range);
         case Move.EndOf(PatternVertex node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
@@ -239,15 +241,38 @@ final class Patterns {
   }
 
   private void scanSpread(PatternVertex node) {
-    String label = requireNonNull(node.label());
-    findSpread(
-        node,
-        first ->
-            first.equals(label)
-                ? SeekStep.scan(Name.of(label))
-                : SeekStep.equalTo(
-                    Name.of(first), OtherLabels.property(first, label), Code.pure(_ -> true)),
-        "scan " + Text.of(node));
+    var step = new LabelSeekStep(requireNonNull(node.label()), carriers(node));
+    place(step);
+    filters.bind(node.variable(), new Binding.Found(step, Kind.VERTEX, flow));
+    filters.append(step, "scan " + Text.of(node), List.of());
+  }
+
+  /** Finds a hop's edges, and then visits their ends. */
+  private void seek(Move.SeekEdges seek) {
+    Hop hop = seek.hop();
+    Code value =
+        unwind(SeekStep.valuesToSeek(expressions.compile(seek.value()).code(), seek.anyOf()));
+    var step = new EdgeSeekStep(Name.of(hop.types().getFirst()), Name.of(seek.property()), value);
+    place(step);
+    var edge = new Binding.Found(step, Kind.EDGE, flow);
+    filters.bind(hop.edge(), edge);
+    // A path has its parts only once both ends are visited.
+    flow.hops.remove(hop.edge());
+    String text = "seek " + Text.arrow(hop, true) + " by " + seek.property();
+    filters.append(step, text, use(hop, Code.ofSlot(edge.handle())));
+    Code whole = Code.ofSlot(edge.value());
+    Code left =
+        hop.direction() == Hop.Direction.EITHER
+            ? unwind(Handles.endsOf(whole))
+            : Code.ofSlot(
+                flow.store(
+                    match.stage(),
+                    Handles.endOf(whole, hop.direction() == Hop.Direction.LEFT_TO_RIGHT)));
+    Code right = Code.ofSlot(flow.store(match.stage(), Handles.otherEnd(whole, left)));
+    find(seek.left(), SeekStep.visit(left, label(seek.left())), "visit " + Text.of(seek.left()));
+    find(
+        seek.right(), SeekStep.visit(right, label(seek.right())), "visit " + Text.of(seek.right()));
+    flow.hops.put(hop.edge(), hop);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.operator.walk.Walk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,28 +62,55 @@ public final class Samples {
             graph,
             List.of("value", label, property),
             graph.estimates().vertices(label),
+            () ->
+                share(
+                    Arrays.stream(vertices(graph, label))
+                        .<@Nullable Object>mapToObj(
+                            vertex -> digest(graph.vertexProperty(vertex, property)))
+                        .toList()));
+  }
+
+  /** The same for the edges of a type. It takes a few from each of some vertices. */
+  double shareOfEdgeValue(Snapshot graph, Name type, Name property) {
+    return (Double)
+        get(
+            graph,
+            List.of("edge value", type, property),
+            graph.estimates().edges(type),
             () -> {
-              int[] vertices = vertices(graph, label);
-              Map<Object, Integer> seen = new HashMap<>();
-              double pairs = 0;
-              double values = 0;
-              for (int vertex : vertices) {
-                Object value = graph.vertexProperty(vertex, property);
-                values += value == null ? 0 : 1;
-                pairs += value == null ? 0 : seen.merge(digest(value), 1, Integer::sum) - 1;
+              List<@Nullable Object> digests = new ArrayList<>();
+              Cursor edges = new Cursor();
+              for (Name label : largestLabels(graph)) {
+                int[] vertices = vertices(graph, label);
+                for (int vertex : vertices) {
+                  graph.edges(vertex, type, Direction.OUT, edges);
+                  for (int i = 0; i < SIZE / vertices.length && edges.next(); i++) {
+                    digests.add(digest(edges.edgeProperty(property)));
+                  }
+                }
               }
-              double size = Math.max(2, vertices.length);
-              double share = pairs / (size * (size - 1) / 2);
-              double ofRare =
-                  values < FEW_VALUES && size > FEW_VALUES * 2
-                      ? (values + 1) / size * GREATEST_SHARE
-                      : 0;
-              return Math.min(GREATEST_SHARE, Math.max(share, ofRare));
+              return share(digests);
             });
   }
 
+  /** The chance that two of a sample have the same value. */
+  private static double share(List<@Nullable Object> digests) {
+    Map<Object, Integer> seen = new HashMap<>();
+    double pairs = 0;
+    double values = 0;
+    for (Object digest : digests) {
+      values += digest == null ? 0 : 1;
+      pairs += digest == null ? 0 : seen.merge(digest, 1, Integer::sum) - 1;
+    }
+    double size = Math.max(2, digests.size());
+    double share = pairs / (size * (size - 1) / 2);
+    double ofRare =
+        values < FEW_VALUES && size > FEW_VALUES * 2 ? (values + 1) / size * GREATEST_SHARE : 0;
+    return Math.min(GREATEST_SHARE, Math.max(share, ofRare));
+  }
+
   /** Stands for a value in a sample, whose values together may be larger than the heap. */
-  private static Object digest(Object value) {
+  private static @Nullable Object digest(@Nullable Object value) {
     return value instanceof String || value instanceof List ? (Object) value.hashCode() : value;
   }
 

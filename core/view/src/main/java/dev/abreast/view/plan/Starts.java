@@ -6,6 +6,7 @@ import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -40,6 +41,7 @@ final class Starts {
   private static final double RANKED_ROWS = 50;
 
   final List<Anchor> anchors = new ArrayList<>();
+  final List<Move.SeekEdges> edgeSeeks = new ArrayList<>();
   final List<Bound> bounds = new ArrayList<>();
   final List<Move.Same> aliases = new ArrayList<>();
   final List<Candidates> candidates = new ArrayList<>();
@@ -195,8 +197,37 @@ final class Starts {
       addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
     }
     addSeek(condition, side, Terms.VALUE, value, anyOf);
+    addEdgeSeek(side, value, anyOf);
     addSeek(condition, argumentOf(ScalarFunction.TO_LOWER, side), Terms.LOWER, value, anyOf);
     addSeek(condition, argumentOf(ScalarFunction.TO_UPPER, side), Terms.UPPER, value, anyOf);
+  }
+
+  /** Not under a permission, which would have to say when each end may be read. */
+  private void addEdgeSeek(Expr side, Expr value, boolean anyOf) {
+    if (!(side instanceof Expr.Property(Variable edge, String property))
+        || nodes.containsKey(edge)
+        || permission.isNeeded()
+        || Syntax.within(value).anyMatch(Expr.Subquery.class::isInstance)) {
+      return;
+    }
+    draft.charge(match.hops().size());
+    for (Hop hop : match.hops()) {
+      if (hop.edge().equals(edge)
+          && hop.length() == null
+          && !hop.bound()
+          && hop.types().size() == 1
+          && !hop.left().equals(hop.right())
+          && statistics.isRareOnEdges(hop.types().getFirst(), property)) {
+        edgeSeeks.add(
+            new Move.SeekEdges(node(hop.left()), hop, node(hop.right()), property, value, anyOf));
+      }
+    }
+  }
+
+  double visits(Move.SeekEdges seek) {
+    draft.charge(Samples.SIZE);
+    return statistics.edgesPerValue(seek.hop().types().getFirst(), seek.property())
+        * (seek.anyOf() ? LIST_LENGTH : 1);
   }
 
   private static @Nullable Expr argumentOf(ScalarFunction function, Expr expr) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Statistics {
   private static final double FEW = 100;
   private static final double LEAST_PER_VALUE = 4;
+  private static final double RARE_SHARE = 0.01;
 
   /**
    * A query is planned again once a count that it rests on is this many times larger or smaller.
@@ -113,6 +114,17 @@ public final class Statistics {
   double verticesPerValue(String label, String property) {
     double share = samples.shareOfValue(graph, Name.of(label), Name.of(property));
     return Math.max(LEAST_PER_VALUE, vertices(label) * share);
+  }
+
+  /** How many edges of a type share one value of a property. */
+  double edgesPerValue(String type, String property) {
+    double share = samples.shareOfEdgeValue(graph, Name.of(type), Name.of(property));
+    return Math.max(LEAST_PER_VALUE, (FEW + count(type, false)) * share);
+  }
+
+  /** Whether a value is on so few edges that it pays to visit both ends of each. */
+  boolean isRareOnEdges(String type, String property) {
+    return edgesPerValue(type, property) <= FEW + RARE_SHARE * count(type, false);
   }
 
   /** The edges that a hop follows from a vertex that a query is likely to come to. */

@@ -19,6 +19,11 @@ public final class Extent {
     for (Step step : steps) {
       if (step instanceof SeekStep seek && !seek.watchesFound()) {
         labels.add(seek.label);
+      } else if (step instanceof LabelSeekStep seek) {
+        labels.add(seek.sought);
+        seek.carriers.forEach(carrier -> labels.add(carrier.label()));
+      } else if (step instanceof EdgeSeekStep seek) {
+        types.add(seek.type);
       } else if (step instanceof HopStep hop) {
         for (int segment = 0; segment < hop.edges.segments(); segment++) {
           types.add(hop.edges.type(segment));

@@ -1,0 +1,67 @@
+package dev.abreast.graph.index;
+
+import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.Edges;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.tree.TreeNode;
+import dev.abreast.graph.tree.TreeWalk;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * Goes through the edges of one type, a slice at a time. Each slice may be of a newer revision, so
+ * it keeps its place by keys. It comes to every edge that is there all along.
+ */
+final class EdgesToFile {
+  private final Name type;
+  private final TreeWalk members = new TreeWalk();
+  private final Cursor edges = new Cursor();
+  private int nextLabel;
+  private long nextMember;
+  private long nextEdge;
+  private int edgesOf = Snapshot.NONE;
+
+  EdgesToFile(Name type) {
+    this.type = type;
+  }
+
+  /** Goes on while it may, which it asks at each vertex and edge, and says if it has ended. */
+  boolean proceed(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
+    Names.Entry known = graph.store.types.find(type);
+    for (; known != null && nextLabel < graph.store.labels.acceptedSize(); nextLabel++) {
+      Names.Entry label = graph.store.labels.get(nextLabel);
+      members.open(graph.store.parts, label.members, graph.position, nextMember, TreeWalk.END);
+      while (members.next()) {
+        nextMember = members.key();
+        if (!visitEdges(graph, TreeNode.high(nextMember), known, mayGoOn, visitor)) {
+          return false;
+        }
+      }
+      nextMember = 0;
+    }
+    return true;
+  }
+
+  private boolean visitEdges(
+      StoreSnapshot graph,
+      int vertex,
+      Names.Entry known,
+      BooleanSupplier mayGoOn,
+      LongConsumer visitor) {
+    nextEdge = vertex == edgesOf ? nextEdge : 0;
+    edgesOf = vertex;
+    edges.openEdges(graph, vertex, known, Direction.OUT, nextEdge, TreeWalk.END);
+    while (mayGoOn.getAsBoolean()) {
+      if (!edges.next()) {
+        return true;
+      }
+      nextEdge = TreeNode.key(edges.vertex(), Edges.cell(edges.edge())) + 1;
+      visitor.accept(edges.edge());
+    }
+    return false;
+  }
+}
