@@ -89,7 +89,7 @@ class IndexTest {
         i ->
             new Change.Link(
                 new EdgeId(
-                    truck(i % 2 * random.nextInt(3000)),
+                    truck(i % 2 == 0 ? 0 : random.nextInt(3000)),
                     "TOWS",
                     truck(random.nextInt(3000)),
                     i % 3 == 0 ? "k" : ""),

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +53,25 @@ final class SemiJoinTest {
               "MATCH (:Bin {id: 7})<-[:IN]-(i) WHERE (i)<-[:HAS]-(:Site {id: 1}) RETURN count(i)");
 
       assertThat(watched.workWithParts()).isLessThan(ITEMS / 10);
+    }
+  }
+
+  @Test
+  void aRankedHopKeepsItsCutOffUnlessTheCandidatesAreFew() {
+    try (var warehouse = new Warehouse(ITEMS)) {
+      var tag = new VertexId("Tag", 1);
+      warehouse.commit(put(tag, Map.of()));
+      warehouse.commit(
+          IntStream.range(0, ITEMS / 20)
+              .mapToObj(i -> link(item(20 * i), "TAGGED", tag))
+              .toArray(Change[]::new));
+      ViewKey key =
+          warehouse.key(
+              "MATCH (:Site {id: 1})-[:HAS]->(i:Item) WHERE (i)-[:TAGGED]->(:Tag {id: 1})"
+                  + " RETURN i.id ORDER BY i.price LIMIT 5");
+
+      assertThat(warehouse.planner.explain(key, warehouse.graph.pinNewest()))
+          .doesNotContain("accepts");
     }
   }
 

@@ -52,6 +52,13 @@ final class MoveOrder {
 
   private static final double CANDIDATE_VISITS = 2;
 
+  /**
+   * A pattern with an anchor of its own starts from candidates only if that looks this many times
+   * cheaper. The hops from an anchor mostly keep no rows, and its subquery runs once for a vertex
+   * however many rows come to it.
+   */
+  private static final double CANDIDATES_MARGIN = 8;
+
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
@@ -113,7 +120,7 @@ final class MoveOrder {
         .options().stream()
             .limit(FIRST_MOVES_TRIED)
             .map(first -> order.new Attempt().complete(first))
-            .min(Comparator.comparingDouble(attempt -> attempt.cost))
+            .min(Comparator.comparingDouble(Attempt::weighedCost))
             .orElseGet(() -> order.new Attempt())
             .chosen();
   }
@@ -149,6 +156,11 @@ final class MoveOrder {
         pending.add(Set.copyOf(left));
       }
       return new Chosen(moves, pending, visits, rows, hasOwnAnchor);
+    }
+
+    double weighedCost() {
+      boolean turnsRound = hasOwnAnchor && moves.stream().anyMatch(Move.Accepted.class::isInstance);
+      return turnsRound ? CANDIDATES_MARGIN * cost : cost;
     }
 
     Attempt complete(Option first) {
@@ -265,7 +277,9 @@ final class MoveOrder {
 
     private boolean canFind(Candidates found) {
       Variable vertex = found.node().variable();
+      // Later in a pattern that has an anchor, they would be paired with the rows of its hops.
       return unbound.contains(vertex)
+          && (!hasOwnAnchor || moves.isEmpty() || !found.imports().isEmpty())
           && Stream.concat(
                   found.imports().stream(), permission.waitsFor(found.condition()).stream())
               .noneMatch(each -> !each.equals(vertex) && unbound.contains(each));

@@ -73,6 +73,7 @@ final class Starts {
     this.statistics = draft.statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     match.conditions().forEach(this::add);
+    match.conditions().forEach(this::addCandidates);
   }
 
   /** Whether it has a vertex that is bound already, or is named by its id. */
@@ -86,7 +87,6 @@ final class Starts {
   }
 
   private void add(Expr condition) {
-    addCandidates(condition);
     if (condition instanceof Expr.Quantified loop && loop.quantifier() == Quantifier.ANY) {
       addSharedElement(loop);
     }
@@ -145,12 +145,20 @@ final class Starts {
 
   /**
    * A ranking takes its vertices best first, and stops once enough have passed. The more that a
-   * condition accepts, the sooner that is. A permission has to see them all.
+   * condition accepts, the sooner that is. A hop keeps nothing for the others, while each candidate
+   * is kept and watched. A permission has to see them all.
    */
   private boolean beatsRanking(Candidates found) {
-    return permission.isNeeded()
-        || !draft.lateReads.ranks(found.node().variable())
-        || found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
+    Variable vertex = found.node().variable();
+    if (permission.isNeeded() || !draft.lateReads.ranks(vertex)) {
+      return true;
+    }
+    boolean isInHop =
+        match.hops().stream()
+            .anyMatch(hop -> hop.left().equals(vertex) || hop.right().equals(vertex));
+    return (isInHop && hasOwnAnchor())
+        ? found.rows() <= RANKED_ROWS
+        : found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
   }
 
   /**
