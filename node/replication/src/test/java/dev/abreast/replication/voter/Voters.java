@@ -305,12 +305,19 @@ final class Voters implements AutoCloseable {
     }
   }
 
+  /** A running node renames its drafts at any time, which would fail {@link Files#walk}. */
   static List<Path> files(Path folder, String ending) throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(file -> Files.isRegularFile(file) && file.toString().endsWith(ending))
-          .sorted()
-          .toList();
+    List<Path> found = new ArrayList<>();
+    try (Stream<Path> all = Files.list(folder)) {
+      for (Path file : all.sorted().toList()) {
+        if (Files.isDirectory(file)) {
+          found.addAll(files(file, ending));
+        } else if (file.toString().endsWith(ending)) {
+          found.add(file);
+        }
+      }
     }
+    return found;
   }
 
   /** Stops every voter, and checks that they all had one history and none failed. */
