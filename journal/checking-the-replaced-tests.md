@@ -29,7 +29,7 @@ but its cut of the network never fired, so that shows little. The deleted script
 
 ## What the search for losses found
 
-Reading the new code found [one loss, which stays](bugs/founded-folder-leads-alone.md), and [needless refusals by `recover`](bugs/recover-refuses-plain-histories.md). These suspicions were wrong, by reading:
+Reading the new code found [one loss, since fixed](bugs/founded-folder-leads-alone.md), and [needless refusals by `recover`](bugs/recover-refuses-plain-histories.md). These suspicions were wrong, by reading:
 
 - A promotion raises a replica's epoch before its files are compared. But `recover` ignores the epoch of such a folder, and the kept one gets none.
 - The refusal of a development build's log might catch a release's. But 0.3.0 sets the limit and the heap from one stamp, and its checkpoints hold both.

@@ -1,4 +1,4 @@
-# A copy of a recovered folder can lead alone
+# A copy of a recovered folder could lead alone
 
 ## Who found it
 
@@ -14,16 +14,17 @@ An only voter's folder was recovered, copied, and started as one of three. Put b
 
 ## Fix
 
-**None; it is a known issue.** The copy must be made between the command and the first start, with a list of one. To close it, both commands would have to be told the voters, as `grow` is.
-As an option, that would leave the hole as the default. As a demand, it would break every script for 0.7.0 that restores a backup.
+A folder that has never run takes another id if it starts as an only voter, before any peer hears of it (`LoneFounding`). The copy is then a separate cluster, as an empty folder
+with that list would be. Nodes and clients of the three refuse it. A new client that dials it first can't tell, as with any stray cluster that has the secret.
 
-To try: draw the cluster's id at the folder's first start. A copy would then be another cluster, as an empty folder with that list is. The id is in the checkpoint's header, and both
-commands print it, so this changes a format and an output. It would also not stop a new client, which knows no id yet.
+The second id follows from the first, so a start that is killed between the new checkpoint and the new identity is finished by the next. No format changes. The commands no longer print an id.
+
+To tell both commands the voters, as `grow` is told, was not built. As an option it would leave the hole as the default, and as a demand it would break every script that restores a backup.
 
 ## Test
 
-`testing/known-issues/recovery/founded-folder-leads-alone.js` shows it.
+`RecoveredFolderTest`, and `testing/old-disks/recover/copy-of-founder.js` on real processes.
 
 ## Cost
 
-None.
+That first start writes the checkpoint once more.

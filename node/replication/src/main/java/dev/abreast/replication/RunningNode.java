@@ -14,6 +14,7 @@ import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.raft.CommitRoom;
+import dev.abreast.replication.raft.LoneFounding;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.FormerVoterMark;
 import dev.abreast.replication.storage.Strikes;
@@ -100,6 +101,7 @@ final class RunningNode implements Replication {
         new Strikes(folder).requireFewerThanTwo();
         if (config.voters().size() == 1) {
           new FormerVoterMark(folder).requireUnset();
+          LoneFounding.takeOwnId(folder, config.advertise());
         }
       }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));

@@ -113,10 +113,10 @@ final class RecoverCommand implements Callable<Integer> {
   private void report(NewCluster cluster, DataFolder home, Choice choice, Survey survey)
       throws IOException {
     System.out.printf(
-        "%s now starts cluster %s, at revision %d.%n"
+        "%s now starts a new cluster, at revision %d.%n"
             + "Start a voter on it, even if it was a replica's (for 'abreast cluster', rename it to"
             + " voter-1), and every other node on an empty folder.%n",
-        home.path(), cluster.clusterId(), cluster.revision());
+        home.path(), cluster.revision());
     if (survey.histories().size() == 1 || data.size() + summaries.size() == 1) {
       warn(
           "no other node's folder with commits was given, so nothing shows that this one has them"

@@ -59,8 +59,8 @@ final class RestoreCommand implements Callable<Integer> {
         NewCluster cluster = NewCluster.restore(folder, graph);
         folder.endRestore();
         System.out.printf(
-            "%s now starts cluster %s, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
-            data, cluster.clusterId(), Backups.describe(graph, 0), cluster.revision());
+            "%s now starts a new cluster, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
+            data, Backups.describe(graph, 0), cluster.revision());
       }
     }
     return Exit.OK;

@@ -1,8 +1,8 @@
 // An only voter's folder is recovered, and its machine is copied before the first start, while its --voters still names only itself. The folder
-// then founds a cluster of three. Put back to that copy, and cut off, it leads alone under the same cluster id. `restore --data` leaves the same kind of folder.
-// Good: it acknowledges nothing. CONTROL=1: the copy has the list of three.
-const { run, log, E, ready, connect, fs } = require("../lib/harness");
-const { dir, node, cli } = require("../lib/operator");
+// then founds a cluster of three. Put back to that copy, and cut off, it starts alone. `restore --data` leaves the same kind of folder.
+// Good: it acknowledges nothing under the id of the three. CONTROL=1: the copy has the list of three.
+const { run, log, E, ready, connect, fs } = require("../../known-issues/lib/harness");
+const { dir, node, cli } = require("../../known-issues/lib/operator");
 async function pay(n, id) {
   if (!(await ready(n))) throw Error(n.tail());
   return (await (await connect(n.port)).must([{ put: ["Payment", id] }])).revision;

@@ -1,0 +1,66 @@
+package dev.abreast.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.raft.LoneFounding;
+import dev.abreast.replication.raft.Ports;
+import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.voter.NewCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which cluster a recovered folder founds. */
+class RecoveredFolderTest extends NodesTestBase {
+  @Test
+  void aCopyThatStartsAloneIsAnotherClusterThanTheThree() throws Exception {
+    String founded = recoverFirstVoter();
+    Address first = voters.getFirst();
+    Address copy = Ports.free();
+    copy(data(first), data(copy));
+
+    Replication ofThree = startVoters(2);
+    awaitReady();
+    Replication alone = start(copy, List.of(copy));
+    awaitReady();
+    commit(alone, 1, 10);
+
+    assertThat(ofThree.clusterId()).isEqualTo(founded);
+    String own = alone.clusterId();
+    assertThat(own).isNotNull().isNotEqualTo(founded);
+    stop(copy);
+    Replication again = start(copy, List.of(copy));
+    await(() -> again.graph().revision() == 11);
+    assertThat(again.clusterId()).isEqualTo(own);
+  }
+
+  @Test
+  void aFirstStartThatWasCutShortIsFinished() throws Exception {
+    String founded = recoverFirstVoter();
+    Address only = voters.getFirst();
+    Path path = data(only);
+    String own;
+    try (DataFolder folder = DataFolder.open(path)) {
+      LoneFounding.takeOwnId(folder, only);
+      own = folder.clusterId();
+      folder.reassign(founded);
+    }
+
+    Replication alone = start(only);
+    awaitReady();
+
+    assertThat(alone.clusterId()).isEqualTo(own).isNotEqualTo(founded);
+    assertThat(alone.graph().revision()).isEqualTo(10);
+  }
+
+  private String recoverFirstVoter() throws Exception {
+    Replication voter = startVoters(1);
+    awaitReady();
+    commit(voter, 10, 10);
+    stop(voters.getFirst());
+    try (DataFolder folder = DataFolder.open(data(voters.getFirst()))) {
+      return NewCluster.recover(folder).clusterId();
+    }
+  }
+}
