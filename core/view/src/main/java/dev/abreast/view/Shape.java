@@ -55,7 +55,7 @@ final class Shape {
     Planned alone = planAlone(tuned.tree(), statistics, rowLimit);
     Sharing cut = isPart ? null : cut(tuned.tree(), statistics);
     Rewritten shown = tuned;
-    if (cut == null && !isPart && !tuned.equals(query)) {
+    if (cut == null && !isPart && !tuned.equals(query) && (split == null || gate != null)) {
       // What is shared is tuned by itself, so sharing is the greater gain.
       cut = cut(query.tree(), statistics);
       shown = cut == null ? tuned : query;
@@ -82,10 +82,10 @@ final class Shape {
     if (split == null) {
       return KeyedSplit.of(tree, statistics);
     }
-    Sharing same = Split.of(tree);
-    return same != null && same.part().equals(split.part()) && Objects.equals(Gate.of(same), gate)
-        ? same
-        : null;
+    Sharing cut = Split.of(tree);
+    boolean isSame =
+        cut != null && cut.part().equals(split.part()) && Objects.equals(Gate.of(cut), gate);
+    return (gate == null || isSame) ? cut : null;
   }
 
   private Planned planAlone(Block tree, Statistics statistics, int rowLimit) {

@@ -10,6 +10,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
@@ -226,6 +227,7 @@ final class Clauses {
       flow.append(step.seed(), "");
       flow.tails = rows;
     }
+    step.lead = lead(aggregate);
     flow.noteFailure();
     flow.append(step, describe(aggregate));
     flow.seal();
@@ -242,6 +244,27 @@ final class Clauses {
     flow.bind(key, new Binding.Stored(slot, Kind.VERTEX));
     flow.draft.handles.put(slot, handle);
     return new Assignment(slot, Code.pure(Routines.vertex(handle), handle));
+  }
+
+  /** A key that is no vertex or edge may show as 1 or as 1.0, by rows other than the first. */
+  private ReduceStep.@Nullable Lead lead(Clause.Aggregate clause) {
+    if (clause.firstOrder().isEmpty()
+        || clause.keys().isEmpty()
+        || !asked(clause).isEmpty()
+        || !clause.keys().stream()
+            .allMatch(key -> Set.of(Kind.VERTEX, Kind.EDGE).contains(flow.binding(key).kind()))) {
+      return null;
+    }
+    SortKey key = clause.firstOrder().getFirst();
+    return clause.aggregations().stream()
+        .filter(each -> key.variable().equals(each.argument()))
+        .map(each ->
+            new ReduceStep.Lead(
+                expressions.slot(key.variable()),
+                expressions.slot(each.result()),
+                key.order() == Order.DESCENDING))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The aggregates that the query's text has. */

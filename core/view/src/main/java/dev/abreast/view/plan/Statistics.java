@@ -129,20 +129,27 @@ public final class Statistics {
 
   /** The edges that a hop follows from a vertex that a query is likely to come to. */
   double degree(@Nullable String label, List<String> types, List<Direction> directions) {
-    double edges = types.isEmpty() ? count(null, false) : 0;
     double typical = 0;
     for (String type : types) {
-      edges += count(type, false);
       for (Direction direction :
           types.size() <= Edges.FEW_TYPES ? directions : List.<Direction>of()) {
         typical += samples.degree(graph, Name.of(type), direction).typical();
       }
     }
-    double mean = Math.max(1, directions.size() * (2 * FEW + edges) / vertices(label));
+    double mean = meanDegree(label, types, directions);
     return typical == 0 ? mean : label == null ? typical : Math.sqrt(mean * typical);
   }
 
-  /** The same, leaning further towards the hubs, which are where views meet. */
+  /** The same from each vertex of a label, where a query comes to them all. */
+  double meanDegree(@Nullable String label, List<String> types, List<Direction> directions) {
+    double edges = types.isEmpty() ? count(null, false) : 0;
+    for (String type : types) {
+      edges += count(type, false);
+    }
+    return Math.max(1, directions.size() * (2 * FEW + edges) / vertices(label));
+  }
+
+  /** As {@link #degree}, leaning further towards the hubs, which are where views meet. */
   double typicalDegree(@Nullable String label, List<String> types, List<Direction> directions) {
     double typical =
         types.size() == 1

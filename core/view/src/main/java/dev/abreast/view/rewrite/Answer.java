@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that a rule may learn about an expression of a query's arguments: its type, and its value if
- * that is a boolean. There are few answers, so one text has few shapes.
+ * that is a boolean or a name. There are few answers, so one text has few shapes.
+ *
+ * @param name given only where it was {@linkplain #nameOf asked for}
  */
-public record Answer(Types type, @Nullable Boolean truth) {
+public record Answer(Types type, @Nullable Boolean truth, @Nullable String name) {
   /** It fails, or would take long to compute, or was not asked. */
-  static final Answer UNKNOWN = new Answer(Types.ANY, null);
+  static final Answer UNKNOWN = new Answer(Types.ANY, null, null);
 
   private static final int MOST_PARTS = 16;
 
@@ -30,6 +32,7 @@ public record Answer(Types type, @Nullable Boolean truth) {
       Set.of(
           ScalarFunction.SIZE,
           ScalarFunction.IS_EMPTY,
+          ScalarFunction.TO_STRING,
           ScalarFunction.TRIM,
           ScalarFunction.TO_LOWER,
           ScalarFunction.TO_UPPER);
@@ -38,8 +41,12 @@ public record Answer(Types type, @Nullable Boolean truth) {
   public static Answer to(Expr question, @Nullable Object[] arguments) {
     try {
       Object value = valueOf(question, arguments);
+      boolean asksName =
+          question instanceof Expr.Call call && call.function() == ScalarFunction.TO_STRING;
       return new Answer(
-          Types.of(ValueType.of(value)), value instanceof Boolean truth ? truth : null);
+          Types.of(ValueType.of(value)),
+          value instanceof Boolean truth ? truth : null,
+          asksName ? (String) value : null);
     } catch (QueryError _) {
       return UNKNOWN;
     }
@@ -48,6 +55,11 @@ public record Answer(Types type, @Nullable Boolean truth) {
   /** Whether an expression is short and cheap, and reads only arguments. */
   static boolean isQuestion(Expr expr) {
     return isOfArguments(expr) && Parts.of(expr).count() <= MOST_PARTS;
+  }
+
+  /** The question for the text of an argument that names a property, a label or a type. */
+  static Expr nameOf(Expr argument) {
+    return new Expr.Call(ScalarFunction.TO_STRING, List.of(argument));
   }
 
   boolean isKnown() {

@@ -1,5 +1,6 @@
 package dev.abreast.view.rewrite;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Block;
@@ -7,6 +8,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.Types;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,13 @@ final class Context {
   /** Each question may double the shapes of a text, so ask only what decides something. */
   Answer ask(Expr expr) {
     return Answer.isQuestion(expr) ? arguments.apply(expr) : Answer.UNKNOWN;
+  }
+
+  /** The text of an argument, if it is a short one. Each text makes a shape of its own. */
+  @Nullable String nameIn(Expr expr) {
+    String name = ask(expr).type().equals(Types.STRING) ? ask(Answer.nameOf(expr)).name() : null;
+    // Half of a surrogate pair would be looked up as another character.
+    return name != null && UTF_8.newEncoder().canEncode(name) ? name : null;
   }
 
   boolean isTuning() {

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.List;
  * any(x IN $all WHERE n.p = x)       n.p IN $all
  * $x IN [n.p, n.q]                   n.p = $x OR n.q = $x
  * size([(n)-->(m) | m]) > 0          EXISTS { (n)-->(m) }
+ * n[$name], $label IN labels(n)      n.age, n:Item
  * }</pre>
  */
 final class Idioms {
@@ -43,6 +45,12 @@ final class Idioms {
     if (Trees.trustsClaims(clause)) {
       return clause;
     }
+    if (clause instanceof Clause.Unwind(int stage, Expr.Collect(Block rows), var element, var place)
+        && place == null) {
+      List<Clause> named = List.of(Trees.let(stage, element, rows.columns().getFirst()));
+      return new Clause.Apply(
+          stage, Trees.block(Trees.concat(rows.clauses(), named), List.of(element)), false);
+    }
     boolean tests = clause instanceof Clause.Match || clause instanceof Clause.Filter;
     Clause plain = Trees.mapExpressions(clause, expr -> Trees.mapParts(expr, this::value));
     return tests ? Trees.mapConditions(plain, this::condition) : plain;
@@ -62,6 +70,13 @@ final class Idioms {
             case IS_EMPTY -> Trees.not(new Expr.Exists(Trees.block(rows.clauses(), List.of())));
             default -> expr;
           };
+      case Expr.Call(var function, var arguments)
+          when function == ScalarFunction.INDEX
+              && arguments.getFirst() instanceof Variable
+              && facts.is(arguments.getFirst(), Types.ENTITY) -> {
+        String name = context.nameIn(arguments.getLast());
+        yield name == null ? expr : new Expr.Property(arguments.getFirst(), name);
+      }
       case Expr.Or(var operands) ->
           new Expr.Or(operands.stream().flatMap(each -> Trees.disjuncts(each).stream()).toList());
       default -> expr;
@@ -83,6 +98,9 @@ final class Idioms {
       case Expr.Or(var operands)
           when !facts.canFail(operand) && operands.stream().anyMatch(Idioms::isNegative) ->
           new Expr.And(Trees.map(operands, this::negation));
+      case Expr.And(var operands)
+          when !facts.canFail(operand) && operands.stream().allMatch(Idioms::isNegative) ->
+          new Expr.Or(Trees.map(operands, this::negation));
       default -> Trees.not(operand);
     };
   }
@@ -93,6 +111,12 @@ final class Idioms {
   }
 
   private Expr membership(Expr.Binary test) {
+    if (test.right() instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.LABELS
+        && facts.is(arguments.getFirst(), Types.VERTEX)) {
+      String label = context.nameIn(test.left());
+      return label == null ? test : new Expr.HasLabel(arguments.getFirst(), label);
+    }
     boolean listsProperties =
         test.right() instanceof Expr.ListOf(var elements)
             && !elements.isEmpty()
@@ -113,6 +137,13 @@ final class Idioms {
     }
     if (test.right() instanceof Expr.Count count) {
       return existence(count, mirrored, test.left(), test);
+    }
+    if (mirrored == test.operator()
+        && !Answer.isQuestion(test.left())
+        && facts.is(test.left(), Types.LIST)
+        && context.ask(Trees.equal(test.right(), new Expr.ListOf(List.of()))).isTrue()) {
+      Expr isEmpty = new Expr.Call(ScalarFunction.IS_EMPTY, List.of(test.left()));
+      return mirrored == BinaryOperator.EQUAL ? isEmpty : Trees.not(isEmpty);
     }
     boolean isAsItSays =
         test.operator() == BinaryOperator.EQUAL
@@ -173,6 +204,25 @@ final class Idioms {
               && (Trees.mirrored(operator) != null || operator == BinaryOperator.IN)
               && context.ask(new Expr.Binary(operator, operands.getLast(), other)).rejects() ->
           new Expr.Binary(operator, operands.getFirst(), other);
+      case Expr.Binary(var operator, Expr.Call(var function, var arguments), var number)
+          when operator == BinaryOperator.GREATER
+              && function == ScalarFunction.SIZE
+              && arguments.getFirst() instanceof Expr.Comprehension loop
+              && !facts.canFail(loop)
+              && context.ask(Trees.equal(number, new Expr.Literal(0L))).isTrue() ->
+          new Expr.Quantified(Quantifier.ANY, loop.element(), loop.list(), loop.filter());
+      case Expr.Quantified(var quantifier, var element, Expr.Collect(Block rows), var each)
+          when quantifier == Quantifier.ANY
+              && !facts.canFailAsTest(each)
+              && !Trees.isGuarded(rows.clauses())
+              && !Trees.hasSubquery(each) -> {
+        int stage = rows.clauses().isEmpty() ? 0 : rows.clauses().getLast().stage();
+        List<Clause> tested =
+            List.of(
+                Trees.let(stage, element, rows.columns().getFirst()),
+                Trees.filter(stage, List.of(each)));
+        yield new Expr.Exists(Trees.block(Trees.concat(rows.clauses(), tested), List.of()));
+      }
       default -> test;
     };
   }

@@ -43,12 +43,12 @@ final class LateKeys {
 
   /** Such a ranking drops most rows before they are grouped, if it has its key by then. */
   private static boolean ranksByKey(Block block, int index, Clause.Aggregate total) {
-    int end = Trees.endOfRun(block.clauses(), index);
-    return end < block.clauses().size()
-        && block.clauses().get(end) instanceof Clause.Slice ranking
-        && ranking.limit() != null
-        && !ranking.order().isEmpty()
-        && total.keys().contains(ranking.order().getFirst().variable());
+    return Trees.after(block, index).stream()
+        .anyMatch(each ->
+            each instanceof Clause.Slice ranking
+                && ranking.limit() != null
+                && !ranking.order().isEmpty()
+                && total.keys().contains(ranking.order().getFirst().variable()));
   }
 
   private static @Nullable Block regrouped(

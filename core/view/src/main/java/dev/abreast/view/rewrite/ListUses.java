@@ -7,11 +7,15 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * size(collect(x))                                        count(x)
  * WITH collect(q.id) AS ids MATCH (t:T) WHERE t.q IN ids  WITH DISTINCT q.id AS id MATCH (t:T {q: id})
  * MATCH (x:X) WITH collect(x.s) AS sold ... s.id IN sold  EXISTS { (x:X {s: s.id}) }
+ * size([x IN all WHERE x.open])                           count(CASE WHEN x.open THEN x END)
  * }</pre>
  */
 final class ListUses {
@@ -37,6 +42,9 @@ final class ListUses {
   private final Facts facts;
   private final Variable size;
   private final Variable hasAny;
+
+  /** For each count of the elements that pass a test, its variable, and the value to count. */
+  private final List<Clause.Binding> passing = new ArrayList<>();
 
   private ListUses(Block block, int index, Aggregation list, Context context) {
     this.block = block;
@@ -115,6 +123,16 @@ final class ListUses {
   }
 
   private Expr counted(Expr part) {
+    if (part instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.SIZE
+        && arguments.getFirst() instanceof Expr.Comprehension loop
+        && isOfRows(loop)) {
+      Expr passes = Renaming.of(Map.of(loop.element(), value)).expr(loop.filter());
+      Expr ifPassed =
+          new Expr.Case(null, List.of(new Expr.When(passes, value)), new Expr.Literal(null));
+      passing.add(new Clause.Binding(context.newVariable(), ifPassed));
+      return passing.getLast().variable();
+    }
     if (!(part instanceof Expr.Call(var function, var arguments))
         || !arguments.equals(List.of(list.result()))) {
       return part;
@@ -124,6 +142,18 @@ final class ListUses {
       case IS_EMPTY -> Trees.equal(size, ZERO);
       default -> part;
     };
+  }
+
+  /** Whether a loop goes over the list, and its test can be made on each row instead. */
+  private boolean isOfRows(Expr.Comprehension loop) {
+    Set<Variable> same = new HashSet<>(block.imports());
+    same.add(loop.element());
+    total.keys().stream().filter(facts::isExact).forEach(same::add);
+    return loop.list().equals(list.result())
+        && (!list.distinct() || facts.isExact(value))
+        && !facts.canFail(loop)
+        && !Trees.hasSubquery(loop.filter())
+        && same.containsAll(Parts.freeVariables(loop.filter()));
   }
 
   private Clause tested(Clause clause) {
@@ -238,6 +268,12 @@ final class ListUses {
       aggregations.add(new Aggregation(size, Aggregation.Kind.COUNT, value, distinct));
     }
     List<Clause> clauses = new ArrayList<>();
+    for (Clause.Binding each : passing) {
+      Variable passed = context.newVariable();
+      clauses.add(Trees.let(total.stage(), passed, each.value()));
+      aggregations.add(
+          new Aggregation(each.variable(), Aggregation.Kind.COUNT, passed, list.distinct()));
+    }
     clauses.add(Trees.regroup(total, total.keys(), aggregations));
     if (read.contains(hasAny)) {
       clauses.add(

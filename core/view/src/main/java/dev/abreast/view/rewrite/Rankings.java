@@ -135,6 +135,7 @@ final class Rankings {
       Variable first = context.newVariable();
       aggregations.add(new Aggregation(first, Aggregation.Kind.FIRST, list.argument(), false));
       next = Portion.replaced(next, index, list.result(), context, _ -> first);
+      next = withLeadingKey(next, aggregations, order.getFirst().variable());
     }
     List<SortKey> whole =
         Stream.of(order, total.firstOrder(), total.collectOrder())
@@ -145,6 +146,37 @@ final class Rankings {
         new Clause.Aggregate(
             total.stage(), total.keys(), List.copyOf(aggregations), List.of(), whole));
     return Trees.replace(next, index, index + 1, clauses);
+  }
+
+  /**
+   * Takes the property that the rows are sorted by from the first row, and not from its vertex. A
+   * ranking of the groups by that property can then drop rows before they are grouped.
+   */
+  private Block withLeadingKey(Block next, List<Aggregation> aggregations, Variable key) {
+    Aggregation first = aggregations.getLast();
+    Expr.Property property =
+        Trees.bindings(Trees.runBefore(block, index)).stream()
+            .filter(each -> each.variable().equals(key) && each.value() instanceof Expr.Property)
+            .map(each -> (Expr.Property) each.value())
+            .findAny()
+            .orElse(null);
+    if (property == null || !property.subject().equals(first.argument())) {
+      return next;
+    }
+    int end = Trees.endOfScope(next.clauses(), index);
+    List<Clause> scope = next.clauses().subList(index + 1, end);
+    Set<Expr> same = new HashSet<>(Set.of(new Expr.Property(first.result(), property.name())));
+    Trees.bindings(scope).stream()
+        .filter(each -> each.value().equals(first.result()))
+        .forEach(each -> same.add(new Expr.Property(each.variable(), property.name())));
+    Variable leading = context.newVariable();
+    aggregations.add(new Aggregation(leading, Aggregation.Kind.FIRST, key, false));
+    return Trees.replace(
+        next,
+        index + 1,
+        end,
+        Trees.map(
+            scope, each -> Trees.mapAllParts(each, part -> same.contains(part) ? leading : part)));
   }
 
   /** The aggregation stays, so it doesn't matter how many rows of the head fall in one group. */

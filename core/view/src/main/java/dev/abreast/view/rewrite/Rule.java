@@ -15,6 +15,7 @@ public enum Rule {
   MERGING(true),
   ALTERNATIVES(true),
   RANKINGS(true),
+  EARLY_RANKING(true),
   SEPARATE_COUNTS(true),
   LATE_TOTALS(true),
   LATE_KEYS(true);
@@ -47,6 +48,7 @@ public enum Rule {
       case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);
+      case EARLY_RANKING -> EarlyRanking.apply(block, context);
       case SEPARATE_COUNTS -> SeparateCounts.apply(block, context);
       case LATE_TOTALS -> LateTotals.apply(block, context);
       case LATE_KEYS -> LateKeys.apply(block, context);

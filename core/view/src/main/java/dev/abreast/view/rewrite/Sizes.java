@@ -95,7 +95,7 @@ final class Sizes {
     return found;
   }
 
-  private @Nullable String label(Variable vertex) {
+  @Nullable String label(Variable vertex) {
     PatternVertex node = facts.nodeOf(vertex);
     return node == null ? null : node.label();
   }

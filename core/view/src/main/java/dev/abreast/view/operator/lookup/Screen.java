@@ -72,10 +72,11 @@ public final class Screen {
   /** The slot that holds the {@linkplain Cutoff#offerOrigin view's origin}. The plan sets it. */
   public int origin;
 
-  private Screen(LookupStep lookup, SortStep sort, List<Assignment> known, List<SortKey> slopes) {
+  private Screen(
+      LookupStep lookup, SortStep sort, int key, List<Assignment> known, List<SortKey> slopes) {
     this.lookup = lookup;
     this.sort = sort;
-    key = sort.layout[0];
+    this.key = key;
     descends = sort.order.descends();
     BitSet needed = Step.slotSet(key);
     var kept = new ArrayDeque<Assignment>();
@@ -132,13 +133,22 @@ public final class Screen {
     List<Assignment> known = new ArrayList<>();
     int depth = 0;
     boolean isGrouped = false;
+    ReduceStep.Lead lead = null;
     for (Step step : later) {
       depth += step instanceof ForkStep ? 1 : step instanceof JoinStep ? -1 : 0;
       if (step instanceof SortStep sort && depth == 0) {
-        boolean fits =
-            sort.range.isRanking() && sort.order.keys() > 0 && available.get(sort.layout[0]);
-        return fits
-            ? new Screen(lookup, sort, known, slopes.getOrDefault(sort.layout[0], List.of()))
+        if (!sort.range.isRanking() || sort.order.keys() == 0) {
+          return null;
+        }
+        // A group ranks as its best row does, so a row beyond the bound changes no group within it.
+        int key =
+            (lead != null
+                    && lead.result() == sort.layout[0]
+                    && lead.descends() == sort.order.descends())
+                ? lead.argument()
+                : sort.layout[0];
+        return available.get(key)
+            ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()))
             : null;
       }
       if (step instanceof PartStep) {
@@ -148,6 +158,7 @@ public final class Screen {
         if (reduce.canFail()) {
           return null;
         }
+        lead = (depth == 0 && !isGrouped) ? reduce.lead : lead;
         isGrouped |= depth == 0;
       }
       for (Assignment each : step.assignments()) {

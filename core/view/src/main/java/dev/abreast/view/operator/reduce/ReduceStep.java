@@ -11,6 +11,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives one row for each group of rows: aggregates, or DISTINCT. */
 public final class ReduceStep extends StatefulStep {
@@ -20,6 +21,17 @@ public final class ReduceStep extends StatefulStep {
           Aggregation.Kind.MIN,
           Aggregation.Kind.MAX,
           Aggregation.Kind.FIRST);
+
+  /**
+   * A result that is the best of its group's values, where nothing of the group depends on its
+   * other rows.
+   *
+   * @param argument the slot of those values
+   */
+  public record Lead(int argument, int result, boolean descends) {}
+
+  /** The planner sets it. */
+  public @Nullable Lead lead;
 
   final int stage;
   final int errorScope;
