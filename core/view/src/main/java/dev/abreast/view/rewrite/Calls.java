@@ -63,7 +63,7 @@ final class Calls {
           return Trees.replace(block, index, index + 1, withoutMatch(call, context));
         }
       }
-      if (Trees.isBarrier(clause) || facts.canFail(clause)) {
+      if (Trees.isBarrier(clause) || Trees.isGuarded(clause) || facts.canFail(clause)) {
         return null;
       }
       if (clause instanceof Clause.Let let) {

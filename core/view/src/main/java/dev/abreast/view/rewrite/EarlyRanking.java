@@ -73,6 +73,7 @@ final class EarlyRanking {
   /** If one could fail, every row would have to pass through it anyway. */
   private static boolean keepsEveryGroup(Clause clause, Variable vertex, Context context) {
     return !context.facts().canFail(clause)
+        && !(clause instanceof Clause.Apply call && !call.optional() && Trees.isGuarded(call))
         && !Trees.binds(clause).contains(vertex)
         && switch (clause) {
           // A plan takes a list to be able to fail, by being too large.

@@ -144,7 +144,10 @@ final class ListUses {
     };
   }
 
-  /** Whether a loop goes over the list, and its test can be made on each row instead. */
+  /**
+   * Whether a loop goes over the list, and its test can be made on each row, with no permission
+   * still to come.
+   */
   private boolean isOfRows(Expr.Comprehension loop) {
     Set<Variable> same = new HashSet<>(block.imports());
     same.add(loop.element());
@@ -152,6 +155,7 @@ final class ListUses {
     return loop.list().equals(list.result())
         && (!list.distinct() || facts.isExact(value))
         && !facts.canFail(loop)
+        && !Trees.isGuarded(Trees.after(block, index))
         && !Trees.hasSubquery(loop.filter())
         && same.containsAll(Parts.freeVariables(loop.filter()));
   }

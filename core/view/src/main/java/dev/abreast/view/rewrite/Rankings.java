@@ -241,24 +241,25 @@ final class Rankings {
   }
 
   private boolean pays(Division division, List<Clause> run) {
-    var sizes = new Sizes(context);
+
     List<Clause> branch = division.branch();
     if (branch.stream().noneMatch(Trees::addsRows)
-        || !sizes.areMany(branch, Trees.without(Trees.reads(branch), division.own()))) {
+        || !new Sizes(context)
+            .areMany(branch, Trees.without(Trees.reads(branch), division.own()))) {
       return false;
     }
     Clause whole = run.get(Math.max(0, division.head().size() - 1));
     if (division.head().isEmpty()
         || whole.equals(division.head().getLast())
         || !(whole instanceof Clause.Match match)
-        || !(division.head().getLast() instanceof Clause.Match head)
-        || !(branch.getFirst() instanceof Clause.Match tail)) {
+        || !(division.head().getLast() instanceof Clause.Match head)) {
       return true;
     }
+    // The plan must now start from the head, whatever start the branch's conditions offered.
     Estimates estimates = context.estimates();
-    double visits =
-        estimates.visits(head) + sizes.rows(List.of(head), List.of()) * estimates.visits(tail);
-    return estimates.manyRows() == 0 || visits <= MOST_DETOUR * estimates.visits(match);
+    return estimates.manyRows() == 0
+        || estimates.visits(Trees.withConditions(match, head.conditions()))
+            <= MOST_DETOUR * estimates.visits(match);
   }
 
   /** The clauses that keep the rows of a portion, among rows that differ only in some variables. */

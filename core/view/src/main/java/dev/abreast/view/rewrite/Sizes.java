@@ -19,6 +19,9 @@ final class Sizes {
   /** A guess at the length of a list that is unwound, and at that of a chain of edges. */
   private static final int FEW = 3;
 
+  /** A guess at the share of rows that a condition keeps. It errs low, where no rule is applied. */
+  private static final double CONDITION_SHARE = 0.25;
+
   private final Facts facts;
   private final Estimates estimates;
 
@@ -81,6 +84,7 @@ final class Sizes {
   private double found(Variable vertex, Clause.Match match) {
     String label = label(vertex);
     double found = estimates.vertices(label);
+    double share = 1;
     for (Expr condition : match.conditions()) {
       if (condition instanceof Expr.Binary(var operator, Expr.Property property, _)
           && (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN)
@@ -90,9 +94,11 @@ final class Sizes {
                 ? 1
                 : label == null ? found : estimates.verticesPerValue(label, property.name());
         found = Math.min(found, operator == BinaryOperator.IN ? FEW * each : each);
+      } else if (Trees.readsAny(condition, List.of(vertex))) {
+        share *= CONDITION_SHARE;
       }
     }
-    return found;
+    return found * share;
   }
 
   @Nullable String label(Variable vertex) {
