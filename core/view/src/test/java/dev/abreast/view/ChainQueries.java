@@ -47,7 +47,12 @@ final class ChainQueries {
                 String.join(", ", patterns),
                 tests.isEmpty() ? "" : " WHERE " + String.join(" AND ", tests),
                 columns,
-                pick(", count(*) AS n", ", u, count(*) AS n", "")));
+                pick(
+                    ", count(*) AS n",
+                    ", u, count(*) AS n",
+                    "",
+                    ", v0.n AS k ORDER BY k LIMIT 2",
+                    ", v1.n AS k ORDER BY k DESC LIMIT 1")));
   }
 
   private void maybe(int oneIn, List<String> list, String text) {

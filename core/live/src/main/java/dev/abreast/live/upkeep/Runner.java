@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Runner implements Watches {
   /** The mean cost of an entry in the watch index. */
-  private static final int BYTES_A_WATCH = 40;
+  private static final int BYTES_A_WATCH = 24;
 
   /** The same for a sieve, most of which are shared. */
   private static final int BYTES_A_SIEVE = 64;

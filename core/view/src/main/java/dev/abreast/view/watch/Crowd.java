@@ -3,33 +3,22 @@ package dev.abreast.view.watch;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The many watches of one key. Those with one mask and sieve are one entry, and an entry is filed
- * under the narrowest one or two spans of its region. Its shard's lock guards it.
+ * The many watches of one key. Those with one mask and sieve are one entry. Most crowds have only a
+ * few entries, with no regions, and need no {@link Filing}. Its shard's lock guards it.
  */
 final class Crowd {
-  /** A region with more alternatives than this is not filed by them. */
-  private static final int MOST_BOXES = 64;
+  private static final int FEW = Scale.of(8, 1);
+  private static final Entry[] NO_ENTRIES = {};
 
-  /** With more grids than this, it pays to ask first which properties a vertex has. */
-  private static final int FEW_GRIDS = Scale.of(6, 1);
+  /** Some of the entries that have no region. */
+  private Entry[] few = NO_ENTRIES;
 
-  private static final Comparator<Region.Span> BY_NAME =
-      Comparator.comparing(span -> String.valueOf(span.measure().load().name()));
-
-  private final ObjectOpenHashSet<Entry> entries = new ObjectOpenHashSet<>(1);
-  private final List<Grid> grids = new ArrayList<>(1);
-
-  /** Each grid's masks and the names that it needs, side by side, so that most are never read. */
-  private long[] gates = new long[2];
+  /** All the others. */
+  private @Nullable Filing filing;
 
   /** Some views that wait for the same thing. */
   static final class Entry {
@@ -38,7 +27,7 @@ final class Crowd {
     private final int number;
     @Nullable Sieve sieve;
     int[] views = ViewBag.empty();
-    boolean hasOneBox;
+    boolean hasOneBox = true;
 
     private Entry(long mask, int number) {
       this.mask = mask;
@@ -57,19 +46,16 @@ final class Crowd {
   }
 
   void add(long mask, int number, @Nullable Sieve sieve, int view) {
-    var sought = new Entry(mask, number);
-    Entry entry = entries.get(sought);
+    Entry entry = find(mask, number);
     if (entry == null) {
-      entry = sought;
+      entry = new Entry(mask, number);
       entry.sieve = sieve;
-      entry.neededNames = sieve == null ? 0 : sieve.region.neededNames();
-      entries.add(entry);
-      List<List<Region.Span>> boxes = boxes(entry);
-      entry.hasOneBox = boxes.size() == 1;
-      for (List<Region.Span> box : boxes) {
-        int at = gridFor(box);
-        grids.get(at).add(box, entry);
-        setGate(at);
+      if (few.length < FEW && (sieve == null || sieve.region.equals(Region.All.EVERYWHERE))) {
+        few = Arrays.copyOf(few, few.length + 1);
+        few[few.length - 1] = entry;
+      } else {
+        filing = filing == null ? new Filing() : filing;
+        filing.add(entry);
       }
     }
     entry.views = ViewBag.add(entry.views, view);
@@ -77,34 +63,41 @@ final class Crowd {
 
   /** Returns whether that was the last watch. */
   boolean remove(long mask, int number, int view) {
-    Entry entry = entries.get(new Entry(mask, number));
+    Entry entry = find(mask, number);
     ViewBag.checkWatched(entry != null);
     requireNonNull(entry).views = ViewBag.remove(entry.views, view);
     if (ViewBag.size(entry.views) == 0) {
-      entries.remove(entry);
-      for (List<Region.Span> box : boxes(entry)) {
-        int at = gridFor(box);
-        if (grids.get(at).remove(box, entry)) {
-          grids.set(at, grids.getLast());
-          setGate(at);
-          grids.removeLast();
-        }
+      int at = Arrays.asList(few).indexOf(entry);
+      if (at >= 0) {
+        few[at] = few[few.length - 1];
+        few = Arrays.copyOf(few, few.length - 1);
+      } else if (requireNonNull(filing).remove(entry)) {
+        filing = null;
       }
     }
-    return entries.isEmpty();
+    return few.length == 0 && filing == null;
   }
 
   void collect(Probe probe) {
-    boolean asksForNames = grids.size() > FEW_GRIDS;
-    for (int i = 0; i < grids.size(); i++) {
-      long names = asksForNames ? gates[2 * i + 1] : 0;
-      if ((gates[2 * i] & probe.mask) != 0 && probe.mayHave(names)) {
-        grids.get(i).search(probe);
+    probe.candidates += few.length;
+    for (Entry entry : few) {
+      if ((entry.mask & probe.mask) != 0) {
+        probe.reach(entry);
       }
+    }
+    if (filing != null) {
+      filing.collect(probe);
     }
   }
 
   void forEach(long mask, WatchIndex.Visitor visitor) {
+    forEach(Arrays.asList(few), mask, visitor);
+    if (filing != null) {
+      forEach(filing.entries(), mask, visitor);
+    }
+  }
+
+  private static void forEach(Iterable<Entry> entries, long mask, WatchIndex.Visitor visitor) {
     for (Entry entry : entries) {
       if ((entry.mask & mask) != 0) {
         ViewBag.forEach(entry.views, view -> visitor.visit(entry.mask, entry.number, view));
@@ -112,46 +105,12 @@ final class Crowd {
     }
   }
 
-  private int gridFor(List<Region.Span> box) {
-    for (int at = 0; at < grids.size(); at++) {
-      if (grids.get(at).files(box)) {
-        return at;
+  private @Nullable Entry find(long mask, int number) {
+    for (Entry entry : few) {
+      if (entry.mask == mask && entry.number == number) {
+        return entry;
       }
     }
-    grids.add(new Grid(box));
-    gates = LongArrays.grow(gates, 2 * grids.size());
-    return grids.size() - 1;
-  }
-
-  private void setGate(int at) {
-    gates[2 * at] = grids.get(at).masks;
-    gates[2 * at + 1] = grids.get(at).neededNames;
-  }
-
-  private static List<List<Region.Span>> boxes(Entry entry) {
-    return boxes(entry.sieve == null ? Region.All.EVERYWHERE : entry.sieve.region);
-  }
-
-  /** Lists of up to two spans each, which together cover a region. */
-  private static List<List<Region.Span>> boxes(Region region) {
-    return switch (region) {
-      case Region.Span span -> List.of(List.of(span.sharpened()));
-      case Region.Area(var x, var y) -> List.of(List.of(x, y));
-      case Region.All(var parts)
-          when !parts.isEmpty() && !(parts.getFirst() instanceof Region.Span) ->
-          boxes(parts.getFirst());
-      case Region.All(var parts) ->
-          List.of(
-              parts.stream()
-                  .flatMap(part ->
-                      part instanceof Region.Span span ? Stream.of(span.sharpened()) : Stream.of())
-                  .limit(2)
-                  .sorted(BY_NAME)
-                  .toList());
-      case Region.Any(var parts) -> {
-        List<List<Region.Span>> all = parts.stream().flatMap(part -> boxes(part).stream()).toList();
-        yield all.size() > MOST_BOXES ? List.of(List.of()) : all;
-      }
-    };
+    return filing == null ? null : filing.find(new Entry(mask, number));
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.view.watch;
 
 import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,10 +22,21 @@ final class Masks {
   private final Map<Long, Integer> numbers = new ConcurrentHashMap<>(Map.of(-1L, OF_ALL));
   private volatile long[] masks = {-1};
 
+  /** The last number that was asked for under each hash. It is checked, so races don't matter. */
+  private final char[] recent = new char[256];
+
   /** It is the same for a mask every time. */
   int numberOf(long mask) {
+    int slot = (int) HashCommon.mix(mask) & (recent.length - 1);
+    int guess = recent[slot];
+    long[] known = masks;
+    if (guess < known.length && known[guess] == mask) {
+      return guess;
+    }
     Integer number = numbers.get(mask);
-    return number != null ? number : add(mask);
+    int found = number != null ? number : add(mask);
+    recent[slot] = (char) found;
+    return found;
   }
 
   /** It has at least the aspects of each mask with this number. */

@@ -58,8 +58,7 @@ final class RelayWalk {
       vertex = all.getLast().direction() == Direction.OUT ? after.from(subject) : after.to(subject);
     }
     // All ways to a vertex that came or went have changed before they come to it.
-    boolean isSettled = (aspects & Keys.EXISTENCE) != 0 && !relay.ofEdges();
-    if (isSettled || !after.hasVertex(vertex) || !before.hasVertex(vertex)) {
+    if (!after.hasVertex(vertex) || !before.hasVertex(vertex)) {
       walked = 0;
       stop();
     } else {

@@ -235,6 +235,9 @@ abstract class Lookup extends Operator {
 
   /** Has the view start over with a shorter chain, since a link costs more than its rows would. */
   final void breakAt(int link, Run run) {
+    if (run.state.looseSteps() == null) {
+      run.allowMoreWork(run.work());
+    }
     run.state.loosen(chain.links[link].step());
     run.excusedWork = run.work();
     run.mustStartOver = true;

@@ -95,7 +95,10 @@ final class LookupTask extends Task {
       if (suspects.hasCandidate()) {
         revisit(run, suspects, matches);
       }
-      suspects = suspects.isDone() ? null : suspects;
+      if (suspects.isDone()) {
+        suspects.leave(run);
+        suspects = null;
+      }
     } else {
       expand(run, requireNonNull(queue), matches);
     }

@@ -70,7 +70,7 @@ final class Origins {
     boolean isFound =
         lookup.findsEdges()
             ? takeShared(degree, degree, Math.min(ways, degree))
-                || (degree <= ways && walkBack(most))
+                || (degree <= most / 4 && walkBack(most))
                 || walkOn(most)
             : walkBack(most);
     if (!isFound) {

@@ -19,6 +19,7 @@ final class Suspects {
   /** Up to this many candidates are told apart without a table. */
   private static final int FEW = Scale.of(8, 1);
 
+  private static final int CANDIDATE_BYTES = 96;
   private static final long LASTS = 1L << 31;
 
   private final Lookup lookup;
@@ -47,6 +48,13 @@ final class Suspects {
 
   boolean isDone() {
     return !hasCandidate() && !hasTouch();
+  }
+
+  /** Stops counting its memory, once it is done. */
+  void leave(Run run) {
+    if (seen != null) {
+      run.hold((long) -CANDIDATE_BYTES * (seen.size() - FEW));
+    }
   }
 
   /** Adds the candidates that the next touch names. */
@@ -138,6 +146,7 @@ final class Suspects {
     }
     int size = seen.size();
     note(run, seen, ends, edge);
+    run.hold((long) CANDIDATE_BYTES * (seen.size() - size));
     return seen.size() > size;
   }
 
