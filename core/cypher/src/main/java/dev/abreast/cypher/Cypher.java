@@ -11,7 +11,17 @@ public final class Cypher {
 
   private static final Cache<String, Query> recent = new Cache<>(CACHED_CHARS);
 
+  private static final String STRICT_ENDING = "\n// A permission that fails is an error.";
+
   private Cypher() {}
+
+  /**
+   * The same query, in which a permission that fails is an error, and doesn't reject its row. That
+   * is for whoever relies on there being no row. It is another text, so it shares no plan or view.
+   */
+  public static String strictly(String text) {
+    return text + STRICT_ENDING;
+  }
 
   /**
    * Returns the checked query. Recent texts are cached.
@@ -30,7 +40,7 @@ public final class Cypher {
 
   /** Returns a query as an edition means it, and caches nothing. */
   public static Query parse(String text, Edition edition) {
-    return Checker.check(Syntax.parse(text), edition);
+    return Checker.check(Syntax.parse(text), edition, text.endsWith(STRICT_ENDING));
   }
 
   /**

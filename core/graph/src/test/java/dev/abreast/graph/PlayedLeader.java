@@ -26,6 +26,7 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
 
   private final SplittableRandom random;
   private long submitted;
+  private long steadyMillis;
 
   PlayedLeader(long seed, FeatureLevel level) {
     random = new SplittableRandom(seed);
@@ -88,7 +89,8 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
 
   @Override
   public long steadyMillis() {
-    return nowMillis;
+    steadyMillis = Math.max(steadyMillis, nowMillis);
+    return steadyMillis;
   }
 
   @Override

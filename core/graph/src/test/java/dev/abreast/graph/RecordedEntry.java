@@ -25,11 +25,15 @@ import org.assertj.core.util.introspection.FieldSupport;
  *
  * @param log entries in a row that have the same name are one log, which starts on an empty graph
  */
-record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String result) {
+record RecordedEntry(String log, Stamp stamp, Turn turn, List<byte[]> commits, String result) {
   /** One file for each release. */
   static final Path FOLDER = Path.of("src/test/resources/logs");
 
   private static final int VERSION = 1;
+
+  Applied applyTo(Graph voter) {
+    return voter.apply(stamp, turn, commits, () -> {});
+  }
 
   /** Tells all that an entry decided, and all that it leaves for later entries to depend on. */
   static String result(Graph graph, List<Outcome> outcomes) {
@@ -67,6 +71,9 @@ record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String resul
       out.writeSized(entry.log.getBytes(UTF_8)).writeByte(stamp.level().number());
       out.writeLong(stamp.timeMillis()).writeLong(stamp.steadyMillis());
       out.writeLong(stamp.limitBytes()).writeLong(stamp.heapBytes());
+      if (stamp.level().atLeast(FeatureLevel.SEVEN)) {
+        out.writeLong(entry.turn.after()).writeLong(entry.turn.first());
+      }
       out.writeVarint(entry.commits.size());
       entry.commits.forEach(out::writeSized);
       out.writeSized(entry.result.getBytes(UTF_8));
@@ -90,11 +97,13 @@ record RecordedEntry(String log, Stamp stamp, List<byte[]> commits, String resul
       String log = in.readString();
       FeatureLevel level = FeatureLevel.of(in.readByte());
       Stamp stamp = new Stamp(level, in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      Turn turn =
+          level.atLeast(FeatureLevel.SEVEN) ? new Turn(in.readLong(), in.readLong()) : Turn.NONE;
       List<byte[]> commits = new ArrayList<>();
       for (int count = in.readVarint(); count > 0; count--) {
         commits.add(Arrays.copyOfRange(in.data, in.skipSized(), in.at));
       }
-      entries.add(new RecordedEntry(log, stamp, commits, in.readString()));
+      entries.add(new RecordedEntry(log, stamp, turn, commits, in.readString()));
     }
     return entries;
   }

@@ -1,18 +1,21 @@
 package dev.abreast.graph;
 
+import dev.abreast.graph.decide.PlannedEntry;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One log that is being recorded. Whoever writes it sets the fields of the next stamp. */
 final class RecordedLog implements AutoCloseable {
-  final Graph graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
+  private final PlayedLeader leader = new PlayedLeader(0, FeatureLevel.ONE);
+  final Graph graph = leader.graph;
 
   FeatureLevel level = FeatureLevel.NEWEST;
   long timeMillis = 1_800_000_000_000L;
@@ -33,13 +36,30 @@ final class RecordedLog implements AutoCloseable {
     steadyMillis += millis;
   }
 
+  /** From feature level 7 they go through a leader, which may make several entries of them. */
   List<Outcome> entry(List<byte[]> commits) {
+    if (!level.atLeast(FeatureLevel.SEVEN)) {
+      return record(timeMillis, Turn.NONE, commits);
+    }
+    List<Outcome> outcomes = new ArrayList<>();
+    leader.nowMillis = timeMillis;
+    leader.sequencer.submit(commits, outcomes::addAll);
+    leader.runTasks();
+    for (PlannedEntry next; (next = leader.sequencer.take(Long.MAX_VALUE)) != null; ) {
+      leader.sequencer.onApplied(next, record(next.timeMillis(), next.turn(), next.commits()));
+      leader.runTasks();
+    }
+    return outcomes;
+  }
+
+  private List<Outcome> record(long entryMillis, Turn turn, List<byte[]> commits) {
     Stamp stamp =
         level == FeatureLevel.ONE
-            ? new Stamp(level, timeMillis, timeMillis, Stamp.NO_LIMIT)
-            : new Stamp(level, timeMillis, steadyMillis, limitBytes, heapBytes);
-    List<Outcome> outcomes = graph.apply(stamp, commits, () -> {}).outcomes();
-    entries.add(new RecordedEntry(name, stamp, commits, RecordedEntry.result(graph, outcomes)));
+            ? new Stamp(level, entryMillis, entryMillis, Stamp.NO_LIMIT)
+            : new Stamp(level, entryMillis, steadyMillis, limitBytes, heapBytes);
+    List<Outcome> outcomes = graph.apply(stamp, turn, commits, () -> {}).outcomes();
+    String result = RecordedEntry.result(graph, outcomes);
+    entries.add(new RecordedEntry(name, stamp, turn, commits, result));
     return outcomes;
   }
 

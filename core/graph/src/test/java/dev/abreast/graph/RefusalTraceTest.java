@@ -113,7 +113,7 @@ final class RefusalTraceTest {
     int restarts = 0;
     Graph voter = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
     for (RecordedEntry entry : entries) {
-      List<Outcome> outcomes = voter.apply(entry.stamp(), entry.commits(), () -> {}).outcomes();
+      List<Outcome> outcomes = entry.applyTo(voter).outcomes();
       assertThat(withoutLastSteps(RecordedEntry.result(voter, outcomes)))
           .as(() -> "entry " + entries.indexOf(entry) + " of " + entry.log())
           .isEqualTo(withoutLastSteps(entry.result()));

@@ -43,7 +43,7 @@ final class ReleasedLogsTest {
     try (Graph voter = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
         Graph replica = new Graph()) {
       for (RecordedEntry entry : log) {
-        Applied applied = voter.apply(entry.stamp(), entry.commits(), () -> {});
+        Applied applied = entry.applyTo(voter);
         assertThat(RecordedEntry.result(voter, applied.outcomes()))
             .as(() -> "entry " + log.indexOf(entry) + " of " + entry.log() + ": " + text(entry))
             .isEqualTo(entry.result());

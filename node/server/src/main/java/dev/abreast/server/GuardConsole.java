@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.Account;
@@ -135,7 +136,7 @@ final class GuardConsole implements GuardViews, Outlet {
       if (permission != null && !permission.equals(guard.query().query())) {
         break;
       }
-      members.put(next.getKey(), guard.query());
+      members.put(next.getKey(), watched(guard));
       if (!(guard instanceof Guard.Unchanged)
           && guard.query().params().keySet().stream().anyMatch(Caller::isClaim)) {
         permission = guard.query().query();
@@ -143,6 +144,14 @@ final class GuardConsole implements GuardViews, Outlet {
     }
     asked += members.size();
     return members;
+  }
+
+  /** A row that a permission fails for may be the very one that a {@code none} looks for. */
+  private static Member watched(Guard.ByQuery guard) {
+    Member query = guard.query();
+    return guard instanceof Guard.None && query.params().keySet().stream().anyMatch(Caller::isClaim)
+        ? new Member(Cypher.strictly(query.query()), query.params())
+        : query;
   }
 
   /** Whether the guards so far decide the commit: one of them objects, or there are no more. */

@@ -25,6 +25,13 @@ final class Heap {
 
   private static final long BASE_BYTES = 768L << 20;
 
+  /**
+   * A leader that runs the queries of this many commits between two calls makes as much garbage.
+   */
+  private static final int BUSY_COMMITS = 250;
+
+  private static final int BUSY_CALLS = 1200;
+
   private static final long STEP_BYTES = 64L << 20;
 
   private final HotSpotDiagnosticMXBean jvm =
@@ -32,6 +39,10 @@ final class Heap {
   private final long limitBytes = Runtime.getRuntime().maxMemory();
   private final @Nullable HeapPages pages = isSet("UseZGC") ? new HeapPages() : null;
   private long softLimitBytes;
+  private long lastDecided;
+
+  /** For how many more calls the node counts as a busy leader. */
+  private int busyCalls;
 
   Heap() {
     fit(0);
@@ -42,11 +53,17 @@ final class Heap {
     return isSet("UseCompressedOops") ? limitBytes : limitBytes / 3 * 2;
   }
 
+  /** Notes how many commits' queries this node has run so far, before each {@link #fit}. */
+  void noteDecided(long commits) {
+    busyCalls = commits - lastDecided >= BUSY_COMMITS ? BUSY_CALLS : Math.max(0, busyCalls - 1);
+    lastDecided = commits;
+  }
+
   /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
   void fit(long viewBytes) {
     long ofFew = LEAST_BYTES + BYTES_FOR_A_FIRST_VIEW_BYTE * viewBytes;
     long ofMany = Math.max(BUSY_BYTES, BASE_BYTES + (long) (BYTES_FOR_A_VIEW_BYTE * viewBytes));
-    long wanted = Math.min(limitBytes, Math.min(ofFew, ofMany));
+    long wanted = Math.min(limitBytes, busyCalls > 0 ? ofMany : Math.min(ofFew, ofMany));
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));

@@ -9,6 +9,7 @@ import dev.abreast.replication.ReplicationConfig;
 import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
+import dev.abreast.replication.voter.Voter;
 import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Provider;
 import dev.abreast.server.access.Secret;
@@ -97,7 +98,13 @@ public final class Node implements AutoCloseable {
     LiveEngine engine =
         bridge.startEngine(replication, threads.host(clockMillis), threads.guardThread());
     threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
-    threads.every(Heap.FIT_MILLIS, () -> heap.fit(engine.stats().memoryBytes()));
+    threads.every(
+        Heap.FIT_MILLIS,
+        () -> {
+          Voter.Stats voter = replication.voterStats();
+          heap.noteDecided(voter == null ? 0 : voter.counts().started.sum());
+          heap.fit(engine.stats().memoryBytes());
+        });
     WarmUp warmUp =
         new WarmUp(
             replication,

@@ -9,6 +9,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.terms.ClusterLink;
 import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -17,7 +18,9 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.MemberUpdate;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -43,6 +46,26 @@ final class GuardConsoleTest implements ClusterLink {
       views.verdictsAt(1, _ -> {});
       runTasks();
       assertThat(views.failure()).extracting(Failure::code).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void aGuardThatWantsNoRowDoesNotHoldWhereAPermissionFails() {
+    try (Graph graph = new Graph()) {
+      graph.apply(0, Commit.of(new Change.Cypher(new Member("CREATE (:Ban {id: 1, who: 'ann'})"))));
+      var host = new Host(tasks::add, tasks::add, 1, tasks::add, 1, () -> 0, () -> 0);
+      var engine = new LiveEngine(graph, LiveOptions.forHeap(1 << 28), host, this);
+      engine.onRevision();
+      var bans =
+          new Member("MATCH (b:Ban) WHERE b.who IN $auth.sub RETURN b", Map.of("auth.sub", "ann"));
+      var commit = new Commit(List.of(new Guard.None(bans)), List.of());
+      var views = new GuardConsole(engine.lane(tasks::add), CommitCodec.encode(commit));
+      runTasks();
+      List<Verdicts> given = new ArrayList<>();
+      views.verdictsAt(1, given::add);
+      runTasks();
+
+      assertThat(given.getFirst().objections().getFirst()).isNotNull();
     }
   }
 

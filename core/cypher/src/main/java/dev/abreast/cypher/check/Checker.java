@@ -33,18 +33,19 @@ public final class Checker {
   private int slots;
   private int stages;
 
-  private Checker(Edition edition) {
+  private Checker(Edition edition, boolean isStrict) {
     this.edition = edition;
-    trust = new Trust(this, edition);
+    trust = new Trust(this, edition, isStrict);
   }
 
   /**
    * Checks a whole query.
    *
+   * @param isStrict whether a permission that fails is an error
    * @throws AbreastException with the line and column of the first fault
    */
-  public static Query check(QueryContext syntax, Edition edition) {
-    Checker checker = new Checker(edition);
+  public static Query check(QueryContext syntax, Edition edition, boolean isStrict) {
+    Checker checker = new Checker(edition, isStrict);
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     return checker.finish(body);
@@ -52,7 +53,7 @@ public final class Checker {
 
   /** Checks a whole statement that may write. */
   public static WritingQuery check(WritingQueryContext syntax, Edition edition) {
-    Checker checker = new Checker(edition);
+    Checker checker = new Checker(edition, false);
     List<WritingQuery.Step> writes = new ArrayList<>();
     Body body = Branch.checkWriting(checker, syntax, writes);
     if (!checker.patterns.longChains.isEmpty()) {

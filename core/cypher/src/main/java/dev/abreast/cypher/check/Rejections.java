@@ -4,7 +4,6 @@ import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
-import dev.abreast.cypher.value.Edition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,9 @@ import java.util.function.Supplier;
  * the other conditions accept, so that of a permission would tell of a row that it hides.
  */
 final class Rejections {
-  private final Edition edition;
+  /** If not, it finds none. */
+  private final boolean mayReject;
+
   private final Predicate<Expr> isClaim;
   private final Predicate<Expr> readsParameter;
 
@@ -26,15 +27,15 @@ final class Rejections {
   /** How many conditions are around the clause that is being checked. */
   private int depth;
 
-  Rejections(Edition edition, Predicate<Expr> isClaim, Predicate<Expr> readsParameter) {
-    this.edition = edition;
+  Rejections(boolean mayReject, Predicate<Expr> isClaim, Predicate<Expr> readsParameter) {
+    this.mayReject = mayReject;
     this.isClaim = isClaim;
     this.readsParameter = readsParameter;
   }
 
   /** Notes that a variable is computed from an expression. */
   void derive(Variable variable, Expr from) {
-    if (edition.atLeast(Edition.SIXTH)
+    if (mayReject
         && readsClaim(from)
         && fromClaims.containsAll(Parts.freeVariables(from))
         && Parts.of(from).noneMatch(Expr.Subquery.class::isInstance)) {
@@ -54,7 +55,7 @@ final class Rejections {
 
   /** Whether any permission of the clause that is being checked rejects where it fails. */
   boolean areCertain() {
-    return edition.atLeast(Edition.SIXTH) && depth == 0;
+    return mayReject && depth == 0;
   }
 
   /**
@@ -63,7 +64,7 @@ final class Rejections {
    * to the outer condition, unless a caller's filter stands beside it.
    */
   List<Expr> among(List<Expr> conditions, Supplier<Permission> ofClause) {
-    if (!edition.atLeast(Edition.SIXTH)) {
+    if (!mayReject) {
       return List.of();
     }
     Permission permission = ofClause.get();

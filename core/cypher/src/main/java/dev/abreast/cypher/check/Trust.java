@@ -36,9 +36,10 @@ final class Trust {
   /** Those that are firm or steered. */
   private final Set<Variable> derived = new HashSet<>();
 
-  Trust(Checker checker, Edition edition) {
+  Trust(Checker checker, Edition edition, boolean isStrict) {
     this.checker = checker;
-    rejections = new Rejections(edition, this::isClaim, this::readsParameter);
+    boolean mayReject = edition.atLeast(Edition.SIXTH) && !isStrict;
+    rejections = new Rejections(mayReject, this::isClaim, this::readsParameter);
     alternatives = new Alternatives(edition, rejections);
   }
 

@@ -2,8 +2,11 @@ package dev.abreast.graph.decide;
 
 import java.util.concurrent.atomic.LongAdder;
 
-/** How often so far a leader has had to do more than run a commit once. Any thread may ask. */
+/** What a leader has done so far. Any thread may ask. */
 public final class Counts {
+  /** Commits whose queries it has begun to run. */
+  public final LongAdder started = new LongAdder();
+
   /** Runs at the commit's own place, one at a time: after a conflict, or for a long commit. */
   public final LongAdder secondRuns = new LongAdder();
 

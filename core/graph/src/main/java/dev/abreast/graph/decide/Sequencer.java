@@ -340,6 +340,7 @@ public final class Sequencer {
       }
     }
     if (!started.isEmpty()) {
+      counts.started.add(started.size());
       long steadyMillis = host.steadyMillis();
       share.pass(steadyMillis - sharedUpToMillis);
       sharedUpToMillis = steadyMillis;
