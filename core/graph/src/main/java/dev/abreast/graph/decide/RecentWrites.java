@@ -3,6 +3,7 @@ package dev.abreast.graph.decide;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /** The number of the last commit that may have written each {@linkplain Footprint key}. */
 final class RecentWrites {
@@ -12,38 +13,61 @@ final class RecentWrites {
   /** Past this, they are forgotten even if a snapshot still needs them. */
   private static final int MOST_KEYS_IN_TABLE = Scale.of(250_000, 400);
 
-  private Long2LongOpenHashMap newer = newTable();
-  private Long2LongOpenHashMap older = newTable();
+  /** Most keys that are asked for are absent, which this many bits tell at little cost. */
+  private static final int FILTER_BITS = Scale.of(1 << 18, 1 << 6);
 
-  /** The commits below each of these numbers are in that table, or in an older one. */
-  private long newerEnd;
+  private static final class Table {
+    final Long2LongOpenHashMap numbers = new Long2LongOpenHashMap();
+    final long[] filter = new long[FILTER_BITS / Long.SIZE];
 
-  private long olderEnd;
+    /** The commits below this number are in it, or in an older one. */
+    long end;
+
+    void put(long key, long number) {
+      filter[wordOf(key)] |= 1L << key;
+      numbers.put(key, number);
+    }
+
+    boolean touches(LongArrayList keys, long from) {
+      for (int i = 0; from < end && i < keys.size(); i++) {
+        long key = keys.getLong(i);
+        if ((filter[wordOf(key)] & (1L << key)) != 0 && numbers.getOrDefault(key, -1L) >= from) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    void clear() {
+      Arrays.fill(filter, 0);
+      numbers.clear();
+      numbers.trim(2 * KEYS_IN_TABLE);
+    }
+
+    private static int wordOf(long key) {
+      return (int) (key >>> Integer.SIZE) & (FILTER_BITS / Long.SIZE - 1);
+    }
+  }
+
+  private Table newer = new Table();
+  private Table older = new Table();
 
   /** Any commit below this number may have written anything. */
   private long unknownEnd;
 
-  private static Long2LongOpenHashMap newTable() {
-    var table = new Long2LongOpenHashMap();
-    table.defaultReturnValue(-1);
-    return table;
-  }
-
   /** {@code oldestNeeded} is about the lowest number that will still be asked for. */
   void add(long number, LongArrayList keys, long oldestNeeded) {
-    if (newer.size() >= (olderEnd <= oldestNeeded ? KEYS_IN_TABLE : MOST_KEYS_IN_TABLE)) {
-      forgetBelow(olderEnd);
-      Long2LongOpenHashMap emptied = older;
+    if (newer.numbers.size() >= (older.end <= oldestNeeded ? KEYS_IN_TABLE : MOST_KEYS_IN_TABLE)) {
+      forgetBelow(older.end);
+      Table emptied = older;
       emptied.clear();
-      emptied.trim(2 * KEYS_IN_TABLE);
       older = newer;
-      olderEnd = newerEnd;
       newer = emptied;
     }
     for (int i = 0; i < keys.size(); i++) {
       newer.put(keys.getLong(i), number);
     }
-    newerEnd = number + 1;
+    newer.end = number + 1;
   }
 
   void forgetBelow(long number) {
@@ -52,17 +76,6 @@ final class RecentWrites {
 
   /** Whether a commit with this number, or a higher one, may have written any of the keys. */
   boolean touch(LongArrayList keys, long from) {
-    return from < unknownEnd
-        || (from < newerEnd && touch(newer, keys, from))
-        || (from < olderEnd && touch(older, keys, from));
-  }
-
-  private static boolean touch(Long2LongOpenHashMap table, LongArrayList keys, long from) {
-    for (int i = 0; i < keys.size(); i++) {
-      if (table.get(keys.getLong(i)) >= from) {
-        return true;
-      }
-    }
-    return false;
+    return from < unknownEnd || newer.touches(keys, from) || older.touches(keys, from);
   }
 }
