@@ -63,18 +63,6 @@ final class PlannedView implements View {
   }
 
   @Override
-  public long readAhead(int depth) {
-    if (depth == 0) {
-      return earlierWork + (result == null ? 0 : 1);
-    }
-    long sum = pipeline.readAhead(depth - 1);
-    if (depth == 1) {
-      sum += (key.isPart() ? 1 : 0) + (result == null ? 0 : result.error() == null ? 1 : 2);
-    }
-    return sum;
-  }
-
-  @Override
   public boolean isOutdated() {
     return planning.isOutdated;
   }

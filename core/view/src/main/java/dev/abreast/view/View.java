@@ -115,6 +115,4 @@ public interface View {
 
   /** Ends every watch. It may be called during an advance, and doesn't read the graph. */
   void close();
-
-  long readAhead(int depth);
 }

@@ -145,10 +145,6 @@ final class Advance extends Latecomer {
     return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
   }
 
-  long readAhead(int depth) {
-    return runner.readAhead(depth);
-  }
-
   int touchCount() {
     return touches == null ? 0 : touches.size();
   }

@@ -25,8 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>Only the coordinator calls this.
  */
 final class Offloader {
-  static int DEPTH = Integer.getInteger("depth", 0);
-
   private record Chunk(long rank, long serial, Queue<Advance> advances) {}
 
   private final Context context;
@@ -85,13 +83,6 @@ final class Offloader {
 
   /** It empties the chunk as it goes, since an advance keeps its view's old result alive. */
   private void run(Queue<Advance> advances) {
-    for (int depth = 0; depth < DEPTH; depth++) {
-      long sum = 0;
-      for (Advance advance : advances) {
-        sum += advance.readAhead(depth);
-      }
-      dev.abreast.view.watch.ReadAhead.keep(sum);
-    }
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;
     boolean isSlow = false;

@@ -112,11 +112,6 @@ final class Runner implements Watches {
     context.watches.interest.relay(relay, mask, on);
   }
 
-  long readAhead(int depth) {
-    View known = view;
-    return known == null ? 0 : known.readAhead(depth);
-  }
-
   /** Any thread may ask. */
   boolean isOutdated() {
     View known = view;

@@ -16,11 +16,6 @@ public abstract class Operator {
     return Long.MAX_VALUE;
   }
 
-  /** Reads from what lies so many references from here, as {@code ReadAhead} explains. */
-  public long readAhead(int depth) {
-    return 0;
-  }
-
   /** Ends every watch. It may come at any point of an advance. */
   public void release(Watches watches) {}
 

@@ -151,17 +151,6 @@ public final class Pipeline extends ViewState {
     return true;
   }
 
-  public long readAhead(int depth) {
-    if (depth == 0) {
-      return work + width + heldBytes() + (run == null ? 0 : 1) + rowBytes;
-    }
-    long sum = operators.length;
-    for (int i = 0; depth > 1 && i < operators.length; i++) {
-      sum += operators[i].readAhead(depth - 2);
-    }
-    return sum;
-  }
-
   /** Takes the place of another plan's pipeline in one view. */
   public void succeed(Pipeline other) {
     growthWork = other.growthWork;

@@ -58,14 +58,6 @@ abstract class Cells {
         : (Long.SIZE - Long.numberOfLeadingZeros(number ^ (number >> 63))) / Byte.SIZE + 1;
   }
 
-  /** Reads from itself at depth 0, and from its array at depth 1. */
-  public final long readAhead(int depth) {
-    byte[] own = data;
-    return depth == 0 || own.length == 0
-        ? capacity
-        : own[0] + own[own.length >> 1] + own[own.length - 1];
-  }
-
   final int capacity() {
     return capacity;
   }

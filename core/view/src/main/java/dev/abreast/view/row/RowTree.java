@@ -113,17 +113,6 @@ public abstract sealed class RowTree permits Leaf, Branch {
     return size;
   }
 
-  /** Reads from itself at depth 0, and from its arrays at depth 1. */
-  public final long readAhead(int depth) {
-    if (depth == 0 || size == 0) {
-      return size;
-    }
-    if (this instanceof Leaf leaf) {
-      return leaf.data[0] + leaf.data[leaf.data.length - 1];
-    }
-    return rankAt(0) + rankAt(items() - 1);
-  }
-
   final void setTotals(long newSize, int newEntries, long newBytes) {
     size = newSize;
     entries = newEntries;

@@ -152,16 +152,6 @@ abstract class Lookup extends Operator {
   }
 
   @Override
-  public final long readAhead(int depth) {
-    if (depth == 0 || depth > 2 || rows == null || listener == null) {
-      return wakesToBear;
-    }
-    return rows.readAhead(depth - 1)
-        + (listener.isByRow() ? 1 : 0)
-        + (found == null ? 0 : found.readAhead(depth - 1));
-  }
-
-  @Override
   public final Task newTask(Run run) {
     return new LookupTask(this);
   }

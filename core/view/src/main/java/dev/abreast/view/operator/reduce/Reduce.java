@@ -25,11 +25,6 @@ final class Reduce extends Operator {
   }
 
   @Override
-  public long readAhead(int depth) {
-    return depth == 1 || depth == 2 ? groups.readAhead(depth - 1) : 0;
-  }
-
-  @Override
   public Task newTask(Run run) {
     return new Changes(run);
   }

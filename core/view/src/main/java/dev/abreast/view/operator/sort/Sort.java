@@ -95,11 +95,6 @@ public final class Sort extends Operator implements Ranking.Rule {
   }
 
   @Override
-  public long readAhead(int depth) {
-    return depth == 0 ? end : depth == 1 ? whole.scope : whole.peek().readAhead(depth - 2);
-  }
-
-  @Override
   public Task newTask(Run run) {
     return new Changes();
   }
