@@ -22,6 +22,13 @@ final class PlannedView implements View {
   private static final PendingChanges NO_TOUCHES = new PendingChanges();
 
   private final ShapeKey key;
+
+  /** What each advance needs of the key, which would cost it a cache miss. */
+  private final List<String> columns;
+
+  private final int rowLimit;
+  private final boolean readsClock;
+
   private final Planner planner;
   private final @Nullable Watches watches;
   private volatile Planning planning;
@@ -49,6 +56,9 @@ final class PlannedView implements View {
   PlannedView(Planner planner, ShapeKey key, Snapshot statistics, @Nullable Watches watches) {
     this.planner = planner;
     this.key = key;
+    columns = key.columns();
+    rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
+    readsClock = key.readsClock();
     this.watches = watches;
     planning = planner.plans(key, statistics);
     pipeline = start();
@@ -151,8 +161,7 @@ final class PlannedView implements View {
     mayHaveChanged |= pipeline.mayHaveChanged();
     if (mayHaveChanged && isWhole()) {
       mayHaveChanged = false;
-      int rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
-      SortedResult next = new SortedResult(key.columns(), pipeline.output(), rowLimit);
+      SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit);
       if (result == null || !next.isSameAs(result)) {
         result = next;
       } else {
@@ -194,7 +203,7 @@ final class PlannedView implements View {
 
   @Override
   public long nextThresholdMillis() {
-    return key.readsClock() ? pipeline.nextThresholdMillis() : Long.MAX_VALUE;
+    return readsClock ? pipeline.nextThresholdMillis() : Long.MAX_VALUE;
   }
 
   @Override

@@ -21,6 +21,9 @@ public final class Hashes {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final long ODD = 0xD6E8FEB86659FD93L;
 
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Hashes::newSha256);
+
   private Hashes() {}
 
   /** Folds {@code value} into {@code hash}. Order matters. */
@@ -51,9 +54,13 @@ public final class Hashes {
 
   /** For a hash that clients see. From two digests, they could work out the commit between. */
   public static long oneWay(long hash) {
+    byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(hash).array();
+    return ByteBuffer.wrap(SHA_256.get().digest(bytes)).getLong();
+  }
+
+  private static MessageDigest newSha256() {
     try {
-      byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(hash).array();
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform has SHA-256", e);
     }

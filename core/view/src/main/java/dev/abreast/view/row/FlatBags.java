@@ -28,14 +28,30 @@ public final class FlatBags extends FlatTable {
 
   /** Adds copies of the row in these slots to a bag, or takes them out. */
   public void add(int bag, Registers row, int[] slots, long weight) {
-    int before = size();
-    int number = findOrAdd(bag, row, slots);
-    if (size() > before) {
-      enlist(bag, number);
+    int number = rowOf(bag, row, slots);
+    if (number == NONE) {
+      int first = first(bag);
+      number = addUnlisted(bag, row, slots);
+      if (first != NONE) {
+        list(first);
+        list(number);
+      }
+      putInFront(bag, number);
     }
     if (addToWord(number, WEIGHT, weight) == 0) {
       discard(number);
     }
+  }
+
+  /**
+   * The number of a row in a bag, or {@link #NONE}. Most are alone in theirs, and need no index.
+   */
+  public int rowOf(int bag, Registers row, int[] slots) {
+    int first = first(bag);
+    if (first == NONE || next(first) != NONE) {
+      return first == NONE ? NONE : find(bag, row, slots);
+    }
+    return matches(first, bag, row, slots) ? first : NONE;
   }
 
   public boolean isEmpty(int bag) {
@@ -84,7 +100,7 @@ public final class FlatBags extends FlatTable {
     return ARRAY_BYTES + (long) Integer.BYTES * firsts.length;
   }
 
-  private void enlist(int bag, int number) {
+  private void putInFront(int bag, int number) {
     if (bag >= firsts.length) {
       firsts = Arrays.copyOf(firsts, Math.addExact(bag, 1 + bag / 2));
     }

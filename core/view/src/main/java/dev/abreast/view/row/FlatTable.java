@@ -25,7 +25,7 @@ public class FlatTable extends Cells {
 
   /**
    * The first column has the next row of the same bucket, plus 1. In a row that was removed, it has
-   * the complement of that for the next removed row.
+   * the complement of that for the next removed row. A row that is in no bucket has itself.
    */
   private static final int LINK = 0;
 
@@ -107,6 +107,13 @@ public class FlatTable extends Cells {
 
   /** Adds a row that is not there. The slots hold its values, and then those that it carries. */
   public final int add(long key, Registers row, int[] slots) {
+    int number = addUnlisted(key, row, slots);
+    list(number);
+    return number;
+  }
+
+  /** The same, but {@link #find} may miss the row until it is {@linkplain #list listed}. */
+  final int addUnlisted(long key, Registers row, int[] slots) {
     if (size == capacity() || !fits(key, row, slots)) {
       makeRoomFor(key, row, slots, size == capacity());
     }
@@ -122,10 +129,24 @@ public class FlatTable extends Cells {
     size++;
     setNumber(number, KEY, key);
     store(number, row, slots);
+    setNumber(number, LINK, number + 1L);
+    return number;
+  }
+
+  /** Puts a row into the index, unless it is there. */
+  final void list(int number) {
+    if (isListed(number)) {
+      return;
+    }
     if (capacity() > FEW) {
       link(number, bucketOf(number));
+    } else {
+      setNumber(number, LINK, 0);
     }
-    return number;
+  }
+
+  private boolean isListed(int number) {
+    return number(number, LINK) != number + 1;
   }
 
   /** Has a row carry other values. The slots are as for {@link #add}. */
@@ -196,7 +217,7 @@ public class FlatTable extends Cells {
       clear();
       return;
     }
-    if (capacity() > FEW) {
+    if (capacity() > FEW && isListed(number)) {
       unlink(number);
     }
     dropObjects(number);
@@ -340,7 +361,9 @@ public class FlatTable extends Cells {
     }
     reshape(forms, limit, wanted, buckets(wanted));
     for (int number = 0; grows && wanted > FEW && number < limit; number++) {
-      link(number, bucketOf(number));
+      if (isListed(number)) {
+        link(number, bucketOf(number));
+      }
     }
   }
 

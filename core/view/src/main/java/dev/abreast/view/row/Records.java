@@ -17,7 +17,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the records that a {@link Packer} wrote, each given by an array and where it starts. */
 final class Records {
+  /** By tag: the length of a value, or 0 if its payload tells. */
+  private static final byte[] LENGTHS = lengths();
+
   private Records() {}
+
+  private static byte[] lengths() {
+    byte[] lengths = new byte[1 << Byte.SIZE];
+    Arrays.fill(lengths, Packer.NULL, Packer.DOUBLE, (byte) 1);
+    Arrays.fill(lengths, Packer.SMALL_INTEGER, lengths.length, (byte) 1);
+    lengths[Packer.DOUBLE] = 1 + Long.BYTES;
+    for (int size = 1; size <= Long.BYTES; size++) {
+      lengths[Packer.HANDLE + size] = (byte) (1 + size);
+      lengths[Packer.INTEGER + size] = (byte) (1 + size);
+    }
+    return lengths;
+  }
 
   static boolean isBoxed(byte[] data, int record) {
     return header(data, record) == Packer.BOXED;
@@ -38,10 +53,13 @@ final class Records {
       return 0;
     }
     int at = body(data, record);
+    return isBoxed(data, record) ? integer(data, at) : rankOfValue(data, at);
+  }
+
+  static long rankOfValue(byte[] data, int at) {
     int tag = data[at] & 0xFF;
     if (tag > Packer.INTEGER) {
-      long integer = integer(data, at);
-      return isBoxed(data, record) ? integer : Ranks.ofInteger(integer);
+      return Ranks.ofInteger(integer(data, at));
     }
     if (tag == Packer.LATIN_STRING) {
       long start = ShortText.of(data, at + 2, at + 2 + Math.min(data[at + 1], Long.BYTES));
@@ -95,7 +113,7 @@ final class Records {
       double zero = order == Order.TOTAL ? -0.0 : 0.0;
       ascending = Double.compare(real(left, a) + zero, real(right, b) + zero);
     } else if (tag == Packer.LATIN_STRING && otherTag == tag) {
-      ascending = Arrays.compareUnsigned(left, a + 2, end(left, a), right, b + 2, end(right, b));
+      ascending = compareStrings(left, a, right, b);
     } else if (tag == Packer.VERTEX && otherTag == tag) {
       int label = end(left, a + 1);
       int otherLabel = end(right, b + 1);
@@ -109,6 +127,17 @@ final class Records {
           : order.compare(value(left, a), value(right, b));
     }
     return order == Order.DESCENDING ? -ascending : ascending;
+  }
+
+  /** Most strings are short, or differ early. So a loop is quicker than the library's call. */
+  private static int compareStrings(byte[] left, int a, byte[] right, int b) {
+    int shared = Math.min(left[a + 1], right[b + 1]);
+    for (int i = 2; i < 2 + shared; i++) {
+      if (left[a + i] != right[b + i]) {
+        return Byte.compareUnsigned(left[a + i], right[b + i]);
+      }
+    }
+    return left[a + 1] - right[b + 1];
   }
 
   /** What the values of a leaf's boxed row take. */
@@ -154,17 +183,15 @@ final class Records {
   /** Where the value that starts here ends. */
   static int end(byte[] data, int at) {
     int tag = data[at] & 0xFF;
-    if (tag > Packer.HANDLE) {
-      return at
-          + 1
-          + (tag >= Packer.SMALL_INTEGER ? 0 : (tag - Packer.HANDLE - 1) % Long.BYTES + 1);
+    int length = LENGTHS[tag];
+    if (length != 0) {
+      return at + length;
     }
     return switch (tag) {
-      case Packer.DOUBLE -> at + 1 + Long.BYTES;
       case Packer.LATIN_STRING -> at + 2 + data[at + 1];
       case Packer.LIST, Packer.COMPOUND -> endOfAll(data, at + 2, data[at + 1]);
       case Packer.VERTEX -> endOfAll(data, at + 1, 3);
-      default -> at + 1;
+      default -> throw new IllegalArgumentException("no value has the tag " + tag);
     };
   }
 

@@ -1,8 +1,10 @@
 package dev.abreast.view.row;
 
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.eval.Registers;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public final class RowBuffer {
   /** What the buffer itself takes while it has few rows. */
   private static final int OWN_BYTES = 160;
 
+  private static final int FEW_ROWS = Scale.of(15, 2);
+  private static final int RANKED_KEYS = 4;
   private static final int FEW_BYTES = 16 << 10;
   private static final int[] NO_ROWS = {};
 
@@ -81,7 +85,7 @@ public final class RowBuffer {
       changes[row] = row;
     }
     var sorter = new Sorter(order);
-    IntArrays.mergeSort(changes, 0, count, sorter);
+    sorter.sort(0, count, 0);
     int kept = 0;
     for (int start = 0, end; start < count; start = end) {
       end = start + 1;
@@ -132,6 +136,51 @@ public final class RowBuffer {
     public int compare(int a, int b) {
       int byRank = order.compareRanks(facts[a * FACTS + RANK], facts[b * FACTS + RANK]);
       return byRank != 0 ? byRank : order.compare(point(a, left), point(b, right));
+    }
+
+    /**
+     * Sorts a range whose rows are the same in all keys before one. Many rows are sorted by that
+     * key's ranks, and each run of one value by the next key, so that few are compared whole.
+     */
+    void sort(int from, int to, int key) {
+      if (to - from <= FEW_ROWS || key == Math.min(order.keys(), RANKED_KEYS)) {
+        sortWhole(from, to);
+        return;
+      }
+      long[] places = new long[to - from];
+      long[] rows = new long[to - from];
+      for (int i = 0; i < rows.length; i++) {
+        rows[i] = changes[from + i];
+        places[i] = order.place(key, point(changes[from + i], left));
+      }
+      LongArrays.radixSort(places, rows);
+      for (int i = 0; i < rows.length; i++) {
+        changes[from + i] = (int) rows[i];
+      }
+      int position = order.position(key);
+      for (int start = 0, end; start < rows.length; start = end) {
+        boolean isOneValue = true;
+        point((int) rows[start], left);
+        for (end = start + 1; end < rows.length && places[end] == places[start]; end++) {
+          isOneValue =
+              isOneValue && left.hasValueOf(position, point((int) rows[end], right), position);
+        }
+        if (end > start + 1) {
+          sort(
+              from + start, from + end, isOneValue ? key + 1 : Math.min(order.keys(), RANKED_KEYS));
+        }
+      }
+    }
+
+    /** Past a few rows, the library would copy all that lies before the range too. */
+    private void sortWhole(int from, int to) {
+      if (to - from <= FEW_ROWS) {
+        IntArrays.mergeSort(changes, from, to, this);
+      } else {
+        int[] range = Arrays.copyOfRange(changes, from, to);
+        IntArrays.mergeSort(range, this);
+        System.arraycopy(range, 0, changes, from, range.length);
+      }
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.abreast.view.row;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.model.Ranks;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,15 @@ public final class RowOrder implements Comparator<PackedRow> {
   /** How two rows compare whose first values have these ranks, or 0 if those don't tell. */
   public int compareRanks(long left, long right) {
     return left == right ? 0 : left < right ? -direction : direction;
+  }
+
+  /** A number that never falls as a row comes later by one key. */
+  long place(int key, PackedRow row) {
+    long rank =
+        row.box != null
+            ? Ranks.of(row.box[positions[key]])
+            : Records.rankOfValue(row.data, Records.seek(row.data, row.at, positions[key]));
+    return (orders[key] == Order.DESCENDING) == (sign > 0) ? ~rank : rank;
   }
 
   @Override

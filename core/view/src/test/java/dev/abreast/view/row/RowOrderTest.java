@@ -7,7 +7,9 @@ import dev.abreast.model.Ranks;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.VertexRef;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,34 @@ class RowOrderTest {
             .isEqualTo(Integer.signum(order.compare(a, b)));
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manyRowsAreSortedByEachKeyInTurn(Order first) {
+    Order[] orders = {first, Order.DESCENDING, Order.TOTAL, Order.TOTAL};
+    RowOrder order = new RowOrder(new int[] {0, 1, 0, 1}, orders).reversed();
+    List<List<Object>> pairs = new ArrayList<>();
+    VALUES.forEach(a -> VALUES.forEach(b -> pairs.add(Arrays.asList(a, b))));
+    RowBuffer rows = new RowBuffer();
+    for (List<Object> pair : pairs) {
+      Registers row = new Registers(2);
+      row.set(0, pair.get(0));
+      row.set(1, pair.get(1));
+      rows.add(row, new int[] {0, 1}, 1);
+    }
+    SortedBag bag = new SortedBag();
+
+    bag.apply(rows, order);
+
+    List<List<Object>> sorted = new ArrayList<>();
+    bag.peek().forEach(row -> sorted.add(Arrays.asList(row.values())));
+    pairs.sort(
+        Comparator.comparing((List<Object> pair) -> pair.get(0), first)
+            .thenComparing(pair -> pair.get(1), Order.DESCENDING)
+            .thenComparing(Order::rows)
+            .reversed());
+    assertThat(sorted).isEqualTo(pairs);
   }
 
   @Test

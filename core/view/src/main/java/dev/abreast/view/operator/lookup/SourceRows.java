@@ -101,7 +101,7 @@ final class SourceRows extends FlatTable {
       return addToWord(source, WEIGHT, weight) == 0 ? Change.ROW_WENT : Change.WEIGHT_ONLY;
     }
     FlatBags bags = others == null ? new FlatBags(step.kept.length) : others;
-    if (isVacant && bags.find(source, run, step.kept) == NONE) {
+    if (isVacant && bags.rowOf(source, run, step.kept) == NONE) {
       replace(source, run, step.sourceAndKept);
       setWord(source, WEIGHT, weight);
       return Change.ROW_CAME;

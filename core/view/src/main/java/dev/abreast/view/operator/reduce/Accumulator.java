@@ -13,8 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * How one aggregate of a plan is kept in a view's {@link Groups}. It has no state of its own. A
- * value can be taken back, and leaves no trace.
+ * How one aggregate of a plan is kept in a view's {@link Groups}. It has no state of its own, and
+ * works on the group that it is given. A value can be taken back, and leaves no trace.
  */
 abstract sealed class Accumulator
     permits Accumulator.Count, Accumulator.Distinct, Accumulator.Sorted, Sum {
@@ -50,13 +50,13 @@ abstract sealed class Accumulator
   abstract int words();
 
   /** Adds the frame's row, whose argument is in a slot and is not null. */
-  abstract void add(Run run, Groups groups, int group, int slot, long weight);
+  abstract void add(Run run, OpenGroups group, int slot, long weight);
 
   /** Puts the aggregate into a slot, or throws a {@link QueryError}. */
-  abstract void read(Run run, Groups groups, int group, Registers target, int slot);
+  abstract void read(Run run, OpenGroups group, Registers target, int slot);
 
   /** Drops whatever a change has left empty, once the aggregate has been read. */
-  void tidy(Run run, Groups groups, int group) {}
+  void tidy(Run run, OpenGroups group) {}
 
   /** count(). */
   static final class Count extends Accumulator {
@@ -70,13 +70,13 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void add(Run run, Groups groups, int group, int slot, long weight) {
-      groups.addToWord(group, word, weight);
+    void add(Run run, OpenGroups group, int slot, long weight) {
+      group.addToWord(word, weight);
     }
 
     @Override
-    void read(Run run, Groups groups, int group, Registers target, int slot) {
-      target.setInteger(slot, groups.word(group, word));
+    void read(Run run, OpenGroups group, Registers target, int slot) {
+      target.setInteger(slot, group.word(word));
     }
   }
 
@@ -97,39 +97,40 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void add(Run run, Groups groups, int group, int slot, long weight) {
+    void add(Run run, OpenGroups group, int slot, long weight) {
       run.chargeForSlot(slot);
-      Variants values = groups.distinct();
+      Variants values = group.distinct();
       Registers key = Variants.keyOf(run, slots, 1);
-      int alike = values.open(run, groups.placeOf(group, index), slots, key);
-      passOn(run, groups, group, alike, -1);
-      if (key == null || inner instanceof Count) {
-        values.count(alike, weight);
+      int alike = values.open(run, group.placeOf(index), slots, key);
+      if (inner instanceof Count) {
+        long copies = values.count(alike, weight);
+        group.addToWord(word, Boolean.compare(copies != 0, copies != weight));
       } else {
-        values.countVariant(run, alike, slots, weight);
+        passOn(run, group, alike, -1);
+        values.count(run, alike, slots, key, weight);
+        passOn(run, group, alike, 1);
       }
-      passOn(run, groups, group, alike, 1);
       if (values.isEmpty(alike)) {
         values.remove(alike);
       }
       run.holdGrowth(values);
     }
 
-    private void passOn(Run run, Groups groups, int group, int alike, long weight) {
-      if (!groups.distinct().isEmpty(alike)) {
-        groups.distinct().loadLeast(alike, 1, run, run.result());
-        inner.add(run, groups, group, run.result(), weight);
+    private void passOn(Run run, OpenGroups group, int alike, long weight) {
+      if (!group.distinct().isEmpty(alike)) {
+        group.distinct().loadLeast(alike, 1, run, run.result());
+        inner.add(run, group, run.result(), weight);
       }
     }
 
     @Override
-    void read(Run run, Groups groups, int group, Registers target, int slot) {
-      inner.read(run, groups, group, target, slot);
+    void read(Run run, OpenGroups group, Registers target, int slot) {
+      inner.read(run, group, target, slot);
     }
 
     @Override
-    void tidy(Run run, Groups groups, int group) {
-      inner.tidy(run, groups, group);
+    void tidy(Run run, OpenGroups group) {
+      inner.tidy(run, group);
     }
   }
 
@@ -149,20 +150,20 @@ abstract sealed class Accumulator
     }
 
     @Override
-    final void add(Run run, Groups groups, int group, int slot, long weight) {
-      Ranking ranking = (Ranking) groups.state(group, index);
+    final void add(Run run, OpenGroups group, int slot, long weight) {
+      Ranking ranking = (Ranking) group.state(index);
       if (ranking == null) {
         ranking = newRanking();
-        groups.setState(group, index, ranking);
+        group.setState(index, ranking);
         run.hold(Ranking.BYTES);
       }
       ranking.add(run, rule(), weight);
     }
 
     @Override
-    final void tidy(Run run, Groups groups, int group) {
-      if (groups.state(group, index) instanceof Ranking ranking && ranking.rows() == 0) {
-        groups.setState(group, index, null);
+    final void tidy(Run run, OpenGroups group) {
+      if (group.state(index) instanceof Ranking ranking && ranking.rows() == 0) {
+        group.setState(index, null);
         run.hold(-Ranking.BYTES);
       }
     }
@@ -230,9 +231,9 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void read(Run run, Groups groups, int group, Registers target, int slot) {
+    void read(Run run, OpenGroups group, Registers target, int slot) {
       target.setNull(slot);
-      if (groups.state(group, index) instanceof Ranking ranking) {
+      if (group.state(index) instanceof Ranking ranking) {
         ranking.settle(run, this);
         RowTree rows = ranking.peek();
         if (rows.isEmpty()) {
@@ -269,10 +270,10 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void read(Run run, Groups groups, int group, Registers target, int slot) {
+    void read(Run run, OpenGroups group, Registers target, int slot) {
       target.setObject(
           slot,
-          groups.state(group, index) instanceof Collected rows
+          group.state(index) instanceof Collected rows
               ? rows.list(run, listing, distinct)
               : List.of());
     }

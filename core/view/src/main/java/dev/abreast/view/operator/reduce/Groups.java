@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * words of the table. An aggregate that needs more has an object in each group.
  */
 final class Groups extends Variants {
-  /** The word that is 1 while a group waits for the flush. */
-  static final int IS_CHANGED = WORDS;
+  /** The word that says where a group is among the {@link OpenGroups}, and is else 0. */
+  static final int PLACE = WORDS;
 
   /** The first word of the first accumulator. */
-  static final int FIRST_WORD = IS_CHANGED + 1;
+  static final int FIRST_WORD = PLACE + 1;
 
   private static final @Nullable Object[] NO_STATES = {};
 
@@ -21,11 +21,10 @@ final class Groups extends Variants {
   private @Nullable Variants distinct;
 
   Groups(ReduceStep step) {
-    super(step.group.length, step.words);
+    super(step.group.length, FIRST_WORD + step.words);
     aggregates = step.accumulators.length;
   }
 
-  /** A number for one aggregate of one group. */
   long placeOf(int group, int aggregate) {
     return (long) group * aggregates + aggregate;
   }
@@ -43,7 +42,6 @@ final class Groups extends Variants {
     states[end - aggregates + aggregate] = state;
   }
 
-  /** The values of all DISTINCT aggregates, each owned by its {@link #placeOf}. */
   Variants distinct() {
     if (distinct == null) {
       distinct = new Variants(1, WORDS);

@@ -6,8 +6,6 @@ import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.row.FlatTable;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,20 +32,18 @@ final class Reduce extends Operator {
    * note is 1 if it is emitted, and else 0.
    */
   final class Changes extends Task {
-    /** The groups that changed. A new one is there as its complement. */
-    private final IntArrayList changed = new IntArrayList(2);
+    private final OpenGroups open = new OpenGroups(groups, step.words);
 
-    /** What each of the others showed before. */
+    /** What each open group that isn't new showed before. */
     private final RowQueue before;
 
     /** While rows come, the key of the last. In the flush, what a group shows now. */
     private final RowQueue current;
 
     private final int errorAt = step.output.length;
-    private int flushed;
 
-    /** The group of the last row, which the next often shares, if that was in its key's form. */
-    private int lastGroup = FlatTable.NONE;
+    /** Whether it stands on the group of the last row, and that was in its key's form. */
+    private boolean knowsLastKey;
 
     Changes(Run run) {
       before = run.newQueue(errorAt + 1);
@@ -57,80 +53,74 @@ final class Reduce extends Operator {
 
     @Override
     public void accept(Run run, long weight) {
-      int group = count(run, weight);
+      count(run, weight);
       for (Accumulator accumulator : step.accumulators) {
         int argument = accumulator.argument;
         if (argument == Aggregator.EVERY_ROW || !run.isNull(argument)) {
-          accumulator.add(run, groups, group, argument, weight);
+          accumulator.add(run, open, argument, weight);
         }
       }
     }
 
-    /** Counts the frame's row towards its group's existence, and returns the group. */
-    int count(Run run, long weight) {
-      if (!hasLastKey(run)) {
-        run.chargeForSlots(step.group);
-        Registers key = Variants.keyOf(run, step.group, step.keyCount);
-        int group = open(run, key);
-        if (key != null) {
-          groups.countVariant(run, group, step.group, weight);
-          return group;
-        }
-        lastGroup = group;
-        for (int i = 0; i < step.group.length; i++) {
-          current.cells().copy(current.start(0) + i, run, step.group[i]);
-        }
+    /** Counts the frame's row towards its group's existence, and stands on that group. */
+    void count(Run run, long weight) {
+      if (hasLastKey(run)) {
+        groups.count(open.number(), weight);
+        return;
       }
-      groups.count(lastGroup, weight);
-      return lastGroup;
+      run.chargeForSlots(step.group);
+      Registers key = Variants.keyOf(run, step.group, step.keyCount);
+      open(run, key);
+      groups.count(run, open.number(), step.group, key, weight);
+      knowsLastKey = key == null;
+      for (int i = 0; i < step.group.length; i++) {
+        current.cells().copy(current.start(0) + i, run, step.group[i]);
+      }
     }
 
+    /** The next row often has the key of the last, and a long one is costly to look up. */
     private boolean hasLastKey(Run run) {
-      boolean isSame = lastGroup != FlatTable.NONE;
+      boolean isSame = knowsLastKey;
       for (int i = 0; isSame && i < step.group.length; i++) {
         isSame = run.identical(step.group[i], current.cells(), current.start(0) + i);
       }
       return isSame;
     }
 
-    private int open(Run run, @Nullable Registers key) {
+    private void open(Run run, @Nullable Registers key) {
       int size = groups.size();
       int group = groups.open(run, 0, step.group, key);
-      if (groups.word(group, Groups.IS_CHANGED) == 0) {
-        groups.setWord(group, Groups.IS_CHANGED, 1);
+      boolean isNew = groups.size() > size;
+      if (open.standOn(run, group, isNew)) {
         unflushed = true;
-        if (groups.size() > size) {
-          changed.add(~group);
+        if (isNew) {
           run.holdGrowth(groups);
         } else {
-          changed.add(group);
           int at = before.addNulls(0);
-          before.setNote(before.size() - 1, show(run, group, before.cells(), at) ? 1 : 0);
+          before.setNote(before.size() - 1, show(run, before.cells(), at) ? 1 : 0);
         }
       }
-      return group;
     }
 
     @Override
     public void flush(Run run) {
-      lastGroup = FlatTable.NONE;
-      for (long end = run.sliceEnd(); run.work() < end && flushed < changed.size(); ) {
+      knowsLastKey = false;
+      for (long end = run.sliceEnd(); run.work() < end && !open.isEmpty(); ) {
         run.charge(1);
-        int entry = changed.getInt(flushed++);
-        refresh(run, entry < 0 ? ~entry : entry, entry < 0);
+        refresh(run, open.standOnFirst());
       }
       run.holdGrowth(groups);
-      unflushed = flushed < changed.size();
+      unflushed = !open.isEmpty();
     }
 
-    private void refresh(Run run, int group, boolean isNew) {
-      boolean isEmitted = show(run, group, current.cells(), current.start(0));
+    private void refresh(Run run, boolean isNew) {
+      boolean isEmitted = show(run, current.cells(), current.start(0));
       boolean wasEmitted = !isNew && before.note(0) != 0;
       QueryError error = errorOf(current);
       QueryError oldError = isNew ? null : errorOf(before);
       if (!Objects.equals(error, oldError)) {
-        fail(run, group, error, 1);
-        fail(run, group, oldError, -1);
+        fail(run, open.number(), error, 1);
+        fail(run, open.number(), oldError, -1);
       }
       if (!isEmitted || !wasEmitted || !showsTheSame()) {
         emit(run, current, isEmitted ? 1 : 0);
@@ -139,30 +129,27 @@ final class Reduce extends Operator {
       if (!isNew) {
         before.removeFirst(run);
       }
-      groups.setWord(group, Groups.IS_CHANGED, 0);
       for (Accumulator accumulator : step.accumulators) {
-        accumulator.tidy(run, groups, group);
+        accumulator.tidy(run, open);
       }
-      if (groups.isEmpty(group)) {
-        groups.remove(group);
-      }
+      open.close(run);
     }
 
-    /** Writes what a group shows into slots in a row, and says whether it is emitted. */
-    private boolean show(Run run, int group, Registers target, int at) {
+    /** Writes what the group shows into slots in a row, and says whether it is emitted. */
+    private boolean show(Run run, Registers target, int at) {
       QueryError error = null;
       int slot = at + step.group.length;
       for (Accumulator accumulator : step.accumulators) {
         try {
-          accumulator.read(run, groups, group, target, slot++);
+          accumulator.read(run, open, target, slot++);
         } catch (QueryError failure) {
           error = failure.atStage(step.stage).least(error);
         }
       }
       target.set(at + errorAt, error);
-      boolean isEmitted = error == null && !groups.isEmpty(group);
+      boolean isEmitted = error == null && !groups.isEmpty(open.number());
       if (isEmitted) {
-        groups.loadLeast(group, step.group.length, target, at);
+        groups.loadLeast(open.number(), step.group.length, target, at);
       }
       return isEmitted;
     }

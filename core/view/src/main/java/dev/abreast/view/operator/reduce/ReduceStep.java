@@ -38,7 +38,7 @@ public final class ReduceStep extends StatefulStep {
   private final Aggregator[] aggregators;
   final Accumulator[] accumulators;
 
-  /** How many words a group has. */
+  /** How many words the accumulators have in each group. */
   final int words;
 
   /** How many of {@link #group} are keys. */
@@ -57,7 +57,7 @@ public final class ReduceStep extends StatefulStep {
     this.errorScope = errorScope;
     this.aggregators = aggregators.toArray(Aggregator[]::new);
     this.accumulators = new Accumulator[this.aggregators.length];
-    int word = Groups.FIRST_WORD;
+    int word = 0;
     for (int i = 0; i < accumulators.length; i++) {
       accumulators[i] = Accumulator.of(this.aggregators[i], i, word);
       word += accumulators[i].words();

@@ -36,14 +36,12 @@ final class Sum extends Accumulator {
   }
 
   @Override
-  void add(Run run, Groups groups, int group, int slot, long weight) {
-    ExactSum spilled = (ExactSum) groups.state(group, index);
-    if (spilled == null
-        && run.tag(slot) == Tag.INTEGER
-        && addsUp(groups, group, run.bits(slot), weight)) {
+  void add(Run run, OpenGroups group, int slot, long weight) {
+    ExactSum spilled = (ExactSum) group.state(index);
+    if (spilled == null && run.tag(slot) == Tag.INTEGER && addsUp(group, run.bits(slot), weight)) {
       return;
     }
-    ExactSum sum = spilled != null ? spilled : load(groups, group);
+    ExactSum sum = spilled != null ? spilled : load(group);
     if (run.tag(slot) == Tag.FLOAT) {
       sum.addReal(run.real(slot), weight);
     } else if (takesParts) {
@@ -56,18 +54,18 @@ final class Sum extends Accumulator {
     }
     boolean fits = sum.fitsWords();
     for (int i = 0; i < WORDS.length; i++) {
-      groups.setWord(group, word + i, fits ? sum.word(WORDS[i]) : 0);
+      group.setWord(word + i, fits ? sum.word(WORDS[i]) : 0);
     }
     if (!fits) {
       OWN.remove();
-      groups.setState(group, index, sum);
+      group.setState(index, sum);
       run.hold(SPILLED_BYTES);
     }
   }
 
   @Override
-  void read(Run run, Groups groups, int group, Registers target, int slot) {
-    ExactSum sum = groups.state(group, index) instanceof ExactSum own ? own : load(groups, group);
+  void read(Run run, OpenGroups group, Registers target, int slot) {
+    ExactSum sum = group.state(index) instanceof ExactSum own ? own : load(group);
     target.set(
         slot,
         switch (kind) {
@@ -78,25 +76,25 @@ final class Sum extends Accumulator {
   }
 
   @Override
-  void tidy(Run run, Groups groups, int group) {
-    if (groups.state(group, index) instanceof ExactSum spilled && spilled.isEmpty()) {
-      groups.setState(group, index, null);
+  void tidy(Run run, OpenGroups group) {
+    if (group.state(index) instanceof ExactSum spilled && spilled.isEmpty()) {
+      group.setState(index, null);
       run.hold(-SPILLED_BYTES);
     }
   }
 
   /** Adds an integer, unless the sum of integers would overflow. */
-  private boolean addsUp(Groups groups, int group, long integer, long weight) {
+  private boolean addsUp(OpenGroups group, long integer, long weight) {
     try {
-      groups.addToWord(group, word + INTEGERS, Math.multiplyExact(integer, weight));
+      group.addToWord(word + INTEGERS, Math.multiplyExact(integer, weight));
     } catch (ArithmeticException _) {
       return false;
     }
-    groups.addToWord(group, word + NUMBERS, weight);
+    group.addToWord(word + NUMBERS, weight);
     return true;
   }
 
-  private ExactSum load(Groups groups, int group) {
+  private ExactSum load(OpenGroups group) {
     ExactSum sum = OWN.get();
     // Reading a sum, or a failure on the way, may have left it with more than words.
     if (!sum.fitsWords()) {
@@ -104,7 +102,7 @@ final class Sum extends Accumulator {
       OWN.set(sum);
     }
     for (int i = 0; i < WORDS.length; i++) {
-      sum.setWord(WORDS[i], groups.word(group, word + i));
+      sum.setWord(WORDS[i], group.word(word + i));
     }
     return sum;
   }

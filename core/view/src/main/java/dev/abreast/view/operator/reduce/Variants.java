@@ -61,13 +61,17 @@ class Variants extends FlatTable {
     return findOrAdd(owner, key, positions);
   }
 
-  /** Counts a row in the key's own form. */
-  final void count(int group, long weight) {
-    addToWord(group, PLAIN, weight);
+  /** Counts a row in the key's own form, and returns how many there are. */
+  final long count(int group, long weight) {
+    return addToWord(group, PLAIN, weight);
   }
 
-  /** Counts the frame's row, which is in another form. */
-  final void countVariant(Run run, int group, int[] slots, long weight) {
+  /** Counts the frame's row, given its {@link #keyOf}. */
+  final void count(Run run, int group, int[] slots, @Nullable Registers key, long weight) {
+    if (key == null) {
+      count(group, weight);
+      return;
+    }
     others = others == null ? new FlatBags(slots.length) : others;
     others.add(group, run, slots, weight);
     run.holdGrowth(others);

@@ -22,11 +22,11 @@ public class Ranking extends SortedBag {
   /** A view that costs this times the square of n has n more spares. */
   private static final double SPARE_WORK = 64;
 
-  /** How many rows wait, as a rule, before a first evaluation sorts them to find a boundary. */
-  private static final int FIRST_BATCH = 24;
+  /** How many rows may wait before a first evaluation sorts them to find a boundary. */
+  private static final int FIRST_BATCH = 64;
 
   /** How many wait in a first evaluation that wants all, so that repeated rows don't pile up. */
-  private static final int BATCH = 4096;
+  private static final int BATCH = 1 << 15;
 
   private @Nullable RowBuffer pending;
 
