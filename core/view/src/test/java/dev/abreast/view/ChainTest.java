@@ -88,6 +88,24 @@ final class ChainTest {
     watched.close();
   }
 
+  @Test
+  void aViewThatWantsFewOfItsSourcesElementsHearsNothingOfWhatLiesBehindTheOthers() {
+    for (String start : List.of(OF_THE_SITE, "MATCH (i:Item {kind: 'k1'})")) {
+      String query = start + "-[:IN]->(b:Bin) WHERE i.price % 1000 = 7 RETURN i.id, b.size";
+      Watched watched = warehouse.watch(query);
+
+      for (int i = 0; i < 100; i++) {
+        warehouse.commit(unlink(item(i), "IN", bin(i / 4)));
+        warehouse.commit(link(item(i), "IN", bin(i / 4)));
+        watched.catchUp();
+      }
+
+      assertAgrees(watched, query);
+      assertThat(watched.watchesReached()).as(start).isBetween(1L, 5L);
+      watched.close();
+    }
+  }
+
   private void addMakers() {
     List<Change> changes = new ArrayList<>();
     for (int i = 0; i < ITEMS; i++) {

@@ -140,6 +140,11 @@ final class Watched implements Watches {
     at = null;
   }
 
+  /** How many of its watches changes have come to. */
+  long watchesReached() {
+    return router.probe.candidates;
+  }
+
   int watchCount() {
     return watches;
   }

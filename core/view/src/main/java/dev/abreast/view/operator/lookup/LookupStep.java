@@ -89,6 +89,8 @@ public abstract class LookupStep extends StatefulStep {
   private boolean isBlind;
   private boolean isConstrained;
   private boolean regionReadsRow;
+  private boolean hasPrivateTest;
+  private boolean hasPrivateTestWithoutRegion;
   private int width;
   private @Nullable Binder binder;
   private @Nullable Binder ranker;
@@ -190,7 +192,11 @@ public abstract class LookupStep extends StatefulStep {
       BitSet reads = test.code().reads();
       later.or(reads);
       isConstrained |= test.constraint() != null;
-      regionReadsRow |= test.constraint() != null && !offers.among(reads).equals(reads);
+      boolean readsRow = !offers.among(reads).equals(reads);
+      boolean isPrivate = readsRow || !test.parameters().isEmpty();
+      regionReadsRow |= test.constraint() != null && readsRow;
+      hasPrivateTest |= isPrivate;
+      hasPrivateTestWithoutRegion |= isPrivate && test.constraint() == null;
     }
     List<Load> needed = offers.loadsFor(later);
     loads = needed.toArray(Load[]::new);
@@ -291,6 +297,16 @@ public abstract class LookupStep extends StatefulStep {
     BitSet tested = offers.derivedAmong(slotSet(output));
     tests.forEach(test -> tested.or(test.code().reads()));
     return offers.loadsFor(tested).stream().anyMatch(load -> load.kind() == kind);
+  }
+
+  /**
+   * Whether views may differ in which elements its tests accept.
+   *
+   * @param hasRegion whether the router finds its views by their regions, so that a test with one
+   *     doesn't count
+   */
+  final boolean hasPrivateTest(boolean hasRegion) {
+    return hasRegion ? hasPrivateTestWithoutRegion : hasPrivateTest;
   }
 
   /** Whether it may want only a region of what a source leads to. */

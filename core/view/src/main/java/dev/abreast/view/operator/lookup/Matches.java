@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * emits them. Those of the old revision wait, so that one which has stayed as it was goes nowhere.
  */
 final class Matches {
+  /** A chain is worth following while a view's own tests reject up to so many for each match. */
+  private static final int REJECTED_A_MATCH = 8;
+
   private final Lookup lookup;
   private final Chain chain;
   private final @Nullable Cutoff cutoff;
@@ -32,6 +35,9 @@ final class Matches {
   long bound;
 
   long emitted;
+
+  /** How many more elements than that they have rejected. */
+  private long surplus;
 
   Matches(Run run, Lookup lookup) {
     this.lookup = lookup;
@@ -64,8 +70,11 @@ final class Matches {
   }
 
   private void bindAll(Run run, Walk first, long copies, int change, boolean ofOld) {
-    if (run.mustStartOver
-        || !chain.head.bind(run, first, cutoff == null ? Sieve.NO_BOUND : cutoff.bound)) {
+    if (run.mustStartOver) {
+      return;
+    }
+    if (!chain.head.bind(run, first, cutoff == null ? Sieve.NO_BOUND : cutoff.bound)) {
+      reject(0, run);
       return;
     }
     element = first.element();
@@ -96,14 +105,30 @@ final class Matches {
         }
         if (hop.bind(run, walk, Sieve.NO_BOUND)) {
           bindFrom(link + 1, run);
+        } else {
+          reject(link, run);
         }
       }
     }
     walk.giveBack();
   }
 
+  /**
+   * A change further on is walked back to every view with the same source, and each is asked about
+   * it. A view that wants few of the source's elements does better to keep those and watch them.
+   */
+  private void reject(int link, Run run) {
+    if (run.fromScratch
+        && link + 1 < chain.links.length
+        && chain.links[link].step().hasPrivateTest(link == 0)
+        && ++surplus > run.state.setting.tuning().chainEdges()) {
+      lookup.breakAt(link + 1, run);
+    }
+  }
+
   private void take(Run run) {
     bound++;
+    surplus -= REJECTED_A_MATCH;
     if (isOld) {
       old = old == null ? run.newQueue(chain.output.length) : old;
       old.add(run, chain.output, 1);
