@@ -71,3 +71,28 @@ A renewal takes a revision, so the first version made an idle cluster commit for
 A million stored points astride the date line, and 40,000 consoles with about 100 each, half by radius and half by box. `scripts/cliffs --batch 20`:
 a move changes 4.1 groups with 4.6 advances, and takes 45 to 58 µs from routing to encoded pushes, and 6 to 9 µs to apply. The views hold 176 MiB,
 and open in 6 to 10 s of one thread. At 20,000 moves a second that is about one core, before the sockets.
+
+## Terms, edges and second labels
+
+`$word IN p.words`, `toLower(u.name) = $n` and `-[:BORROWED {slip: $slip}]->` all scanned, and the first two heard every write to their property.
+
+An index of values and its watch keys now file a property under any number of *terms*: its elements, its text in one case, or the starts of that text. A value of the wrong type fails such a query, so it has a
+term of its own that every seek takes too. A list of over 256 elements has that term alone, which bounds what a reader's query can add to one write.
+
+For prefixes we weighed an ordered index of the folded text. It would take a sixth of the entries, but ranges have no place for values that fail, and it would need a new kind of load in every sieve.
+Starts of eight lengths needed nothing new. The price is that a prefix of five characters reads all that share its first four.
+
+An index of edges has the edge's handle in its key. Its views watch the whole type, and the region of their condition keeps other values away, so routing didn't change. It is used only for a value that is on about
+one edge in a hundred or fewer, in a pattern with no id and no permission.
+
+A second label was sought by one lookup for each first label, and then a visit that kept a row for each vertex. Sharing slots between those lookups was the first idea, but a ranking's cut-off belongs to one lookup.
+It is now one lookup with a segment for each first label. It still reads the whole label to open.
+
+| As the node counts | Before | After |
+| --- | --- | --- |
+| a word among 50,000 lists | 150,000 steps to open, and each write is tested for all 200 views | 88 steps, and one test |
+| an edge among 50,000 | 5.5 MB | 2 KB, and 12 steps to open |
+| the newest 20 of 100,000 by a second label | 5 MB | 2 KB |
+
+On 10,000 vertices, a view of an element opens in 0.17 ms of CPU time in place of 1.6, one of a folded prefix in 0.23 in place of 3.6, and one of an edge in 0.09 in place of 14.6. Those are single runs.
+What these indexes add to a write was not measured.

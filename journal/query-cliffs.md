@@ -44,6 +44,6 @@ checkpoint is loaded, so no format changed. One stray edge turns the shortcut of
 - A runaway read still takes ten seconds or more to end. A lower limit of work would refuse queries that are answered
   today, and a guess from a sample could refuse one that would have ended.
 - `STARTS WITH`, and a range of ids or of strings, scan: 50 ms for 320,000 trucks, and every write wakes the view.
-- A condition on `nodes(p)` tracks every path, at 6 µs each.
+- A condition on `nodes(p)` tracked every path, at 6 µs each, until [each hop read its own part](path-steps.md).
 - A bound that reads the clock can't use the range index: 1 s to track a million loads.
 - Views that differ only in `SKIP` or `LIMIT` don't share their aggregate.

@@ -50,7 +50,8 @@ final class RefusalTest {
           RETURN nope(1)                           @ there is no function `nope()`
           MATCH ()-[r]->() MATCH (r) RETURN r      @ needs a vertex, but gets an edge
           MATCH (a) WHERE (a)-->(b) RETURN a       @ write EXISTS { pattern }
-          MATCH (a) RETURN size((a)-->())          @ size() needs
+          MATCH (a) RETURN size((a)-->())          @ write COUNT { pattern }
+          RETURN normalize('a', 'NFC')             @ without quotes
           MATCH (a) CALL { RETURN a AS b } RETURN b @ `a` is not defined
           MATCH (a) CALL (a) { RETURN a } RETURN a @ `a` is already defined
           RETURN 1 AS a UNION RETURN 1 AS b        @ must return the same columns
@@ -102,7 +103,9 @@ final class RefusalTest {
           RETURN rand()                                       @ as a parameter
           CALL db.labels()                                    @ procedures
           RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace
-          RETURN 1 IS :: INTEGER                              @ type predicates
+          RETURN 1 IS :: LIST<INTEGER>                        @ one plain type
+          RETURN 1 IS :: INTEGER | FLOAT                      @ one plain type
+          RETURN 1 IS :: NUMBER                               @ one plain type
           RETURN CASE 4 WHEN > 3 THEN 1 END                   @ both its sides
           MATCH (n:%) RETURN n                                @ leave it out
           MATCH (n IS Truck) RETURN n                         @ use a colon

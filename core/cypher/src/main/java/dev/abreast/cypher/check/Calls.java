@@ -14,6 +14,8 @@ import dev.abreast.cypher.grammar.CypherParser.SubqueryAtomContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
+import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.NormalForms;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -130,6 +132,7 @@ final class Calls {
             List.of(new Expr.When(pair.getLast(), new Literal(null))),
             checker.expressions.value(syntax.expression(0), scope));
       }
+      case "normalize" -> normalize(syntax, scope);
       default -> {
         String clock = CompoundCalls.clockOf(name);
         ScalarFunction function = FUNCTIONS.get(clock == null ? name : clock);
@@ -142,6 +145,13 @@ final class Calls {
         }
         int least = function.required() - (CompoundCalls.defaultsToNow(function) ? 1 : 0);
         List<Expr> arguments = arguments(syntax, least, function.parameters().size(), scope);
+        if (function == ScalarFunction.SIZE
+            && checker.edition.atLeast(Edition.SIXTH)
+            && arguments.getFirst() instanceof Expr.Exists) {
+          throw Position.of(syntax)
+              .bad(
+                  "size() needs a list or a string; to count a pattern's matches, write COUNT { pattern }");
+        }
         yield function.result().isAmong(Types.COMPOUND)
             ? checker.compounds.call(function, arguments, syntax)
             : apply(function, arguments, syntax);
@@ -175,6 +185,23 @@ final class Calls {
       arguments.add(checker.expressions.value(syntax.expression(1), scope));
     }
     return apply(statistic, arguments, syntax);
+  }
+
+  /** Its form is a word, and not a value. */
+  private Expr normalize(CallAtomContext syntax, Scope scope) {
+    if (!checker.edition.atLeast(Edition.SIXTH)) {
+      throw Position.of(syntax).bad("there is no function " + label(syntax));
+    }
+    checkArity(syntax, 1, 2);
+    String form =
+        syntax.expression().size() == 1
+            ? "NFC"
+            : syntax.expression(1).getText().toUpperCase(Locale.ROOT);
+    if (!NormalForms.has(form)) {
+      throw Position.of(syntax).bad("normalize() takes NFC, NFD, NFKC or NFKD, without quotes");
+    }
+    Expr text = checker.expressions.value(syntax.expression(0), scope);
+    return apply(ScalarFunction.NORMALIZE, List.of(text, new Literal(form)), syntax);
   }
 
   private Expr exists(Expr argument, CallAtomContext syntax) {

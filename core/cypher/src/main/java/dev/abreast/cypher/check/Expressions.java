@@ -23,6 +23,7 @@ import dev.abreast.cypher.grammar.CypherParser.XorContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.syntax.Syntax;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -183,6 +184,9 @@ final class Expressions {
   }
 
   private Expr test(Expr subject, TestContext syntax, Scope scope) {
+    if (syntax.IS() != null && syntax.NULL().getText().startsWith(Syntax.TYPE_MARK)) {
+      return TypeTests.of(subject, syntax, checker.edition);
+    }
     if (syntax.IS() != null) {
       return new Expr.Unary(
           syntax.NOT() == null ? UnaryOperator.IS_NULL : UnaryOperator.IS_NOT_NULL, subject);

@@ -22,6 +22,9 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 
 /** Runs the generated parser, and words its errors. */
 public final class Syntax {
+  /** Starts the text of a NULL that stands for a type, as in {@code x IS :: INTEGER}. */
+  public static final String TYPE_MARK = "::";
+
   private static final int MOST_EXPECTED = 5;
 
   private Syntax() {}

@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
@@ -79,6 +80,7 @@ final class Tokenizer {
       all.add(checked((CommonToken) lexer.nextToken()));
       joinFunctionName(all);
     } while (all.getLast().getType() != Token.EOF);
+    all = withTypesJoined(all);
     Keywords.markVariables(all);
     new Tokenizer(all).classify();
     return all;
@@ -102,6 +104,37 @@ final class Tokenizer {
       name.setStopIndex(all.get(first + 2).getStopIndex());
       all.subList(first + 1, first + 3).clear();
     }
+  }
+
+  /**
+   * Makes one NULL of the {@code :: INTEGER NOT NULL} after an IS. Its text is those words, with
+   * {@link Syntax#TYPE_MARK} before them.
+   */
+  private static List<CommonToken> withTypesJoined(List<CommonToken> all) {
+    List<CommonToken> joined = new ArrayList<>(all.size());
+    for (int at = 0; at < all.size(); at++) {
+      CommonToken token = all.get(at);
+      joined.add(token);
+      int is = type(all, at - 1) == CypherParser.NOT ? at - 2 : at - 1;
+      if (type(all, at) == COLON
+          && type(all, at + 1) == COLON
+          && type(all, is) == CypherParser.IS) {
+        int end = at + (type(all, at + 3) == IDENTIFIER ? 4 : 3);
+        if (type(all, at + 2) != IDENTIFIER || type(all, end) == CypherParser.LT) {
+          throw UnsupportedCypher.typeTest(Position.of(token));
+        }
+        end +=
+            type(all, end) == CypherParser.NOT && type(all, end + 1) == CypherParser.NULL ? 2 : 0;
+        token.setType(CypherParser.NULL);
+        token.setText(
+            all.subList(at + 2, end).stream()
+                .map(Token::getText)
+                .collect(Collectors.joining(" ", Syntax.TYPE_MARK, "")));
+        token.setStopIndex(all.get(end - 1).getStopIndex());
+        at = end - 1;
+      }
+    }
+    return joined;
   }
 
   private static CommonToken checked(CommonToken token) {

@@ -32,6 +32,19 @@ public final class UnsupportedCypher {
         "parenthesized and quantified path patterns are supported only as the one repeated step of a SHORTEST or CHEAPEST path; repeat one edge, as in (a)-[:T*1..3]->(b)");
   }
 
+  /** The refusal of a type after {@code IS ::} that is not one of the plain ones. */
+  public static AbreastException typeTest(Position position) {
+    return position.unsupported(
+        "IS :: takes one plain type, such as INTEGER, FLOAT, STRING, BOOLEAN, DATE, ZONED DATETIME"
+            + " or MAP; join several tests with OR");
+  }
+
+  /** That of any {@code IS ::} in the editions before the sixth. */
+  public static AbreastException typeTestOfOldEdition(Position position) {
+    return position.unsupported(
+        "type predicates are not supported; use a conversion such as toIntegerOrNull()");
+  }
+
   /** Refuses a call of this function if it is Cypher that is left out. */
   public static void checkFunction(String name, Position position) {
     String refusal =
@@ -79,10 +92,10 @@ public final class UnsupportedCypher {
     if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
       throw position.unsupported("procedures are not supported; CALL takes a subquery in { }");
     }
-    if ((before.equals("IS") || before.equals("NOT"))
-        && (word.equals(":") || word.equals("TYPED"))) {
-      throw position.unsupported(
-          "type predicates are not supported; use a conversion such as toIntegerOrNull()");
+    if (((before.equals("IS") || before.equals("NOT"))
+            && (word.equals(":") || word.equals("TYPED")))
+        || (before.startsWith(Syntax.TYPE_MARK) && word.equals("|"))) {
+      throw typeTest(position);
     }
     checkNewerSyntax(position, word(tokens, stop - 2), before, word, after);
     if (word.equals("(") && (before.equals("(") || (before.equals(")") && after.equals("(")))) {

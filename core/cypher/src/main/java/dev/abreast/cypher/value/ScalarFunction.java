@@ -52,6 +52,7 @@ public enum ScalarFunction {
 
   TO_LOWER("toLower()", STRING, 1, STRING),
   TO_UPPER("toUpper()", STRING, 1, STRING),
+  NORMALIZE("normalize()", STRING, 1, STRING, STRING),
   TRIM("trim()", STRING, 1, STRING),
   LTRIM("ltrim()", STRING, 1, STRING),
   RTRIM("rtrim()", STRING, 1, STRING),
@@ -129,6 +130,8 @@ public enum ScalarFunction {
   MERGE("a map projection", MAP, 2, KEYED, MAP),
   /** A named path: its first vertex, and a list with each hop's edge or list of edges. */
   PATH_OF("a path", PATH, 2, VERTEX, LIST),
+  /** {@code value IS :: type}, with the name of a {@link ValueType}. */
+  HAS_TYPE("IS ::", BOOLEAN, 2, ANY, STRING),
   /** The vertex ids within an elementId(), or within a list of them. A plan seeks these. */
   IDS_OF_ELEMENTS("IN", LIST, 1, ANY),
   SAMPLE_DEVIATION("stDev", FLOAT, 1, LIST),
@@ -231,6 +234,8 @@ public enum ScalarFunction {
 
       case TO_LOWER -> Bounds.checked(LetterCase.lower(in.text(0)));
       case TO_UPPER -> Bounds.checked(LetterCase.upper(in.text(0)));
+      case NORMALIZE -> NormalForms.apply(in.text(0), in.text(1));
+      case HAS_TYPE -> ValueType.of(in.get(0)).name().equals(in.text(1));
       case TRIM -> in.text(0).strip();
       case LTRIM -> in.text(0).stripLeading();
       case RTRIM -> in.text(0).stripTrailing();
