@@ -64,8 +64,13 @@ final class Expressions {
       case Expr.Call call -> call(call, row);
       case Expr.And(var operands) -> junction(false, operands, row);
       case Expr.Or(var operands) -> junction(true, operands, row);
-      case Expr.Tentative(var test, var fallback) ->
-          Logic.tentative(() -> eval(test, row), () -> eval(fallback, row));
+      case Expr.Tentative tentative ->
+          Logic.tentative(
+              () -> eval(tentative.test(), row),
+              () ->
+                  run.seeksDoubt && tentative.rejectsOnFailure()
+                      ? true
+                      : eval(tentative.fallback(), row));
       case Expr.Coalesce(var operands) -> {
         Object value = null;
         for (int i = 0; value == null && i < operands.size(); i++) {

@@ -34,6 +34,12 @@ final class Run {
   /** Whether a row was rejected only because a permission failed for it. */
   boolean hasDoubtfulRow;
 
+  /**
+   * Whether that matters. An element for which a loop's permission fails then goes on to the loop
+   * itself, which fails unless it skips that element.
+   */
+  boolean seeksDoubt;
+
   Run(
       Program program,
       Map<String, @Nullable Object> parameters,

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * AbreastException} that refuses the commit.
  */
 public final class Transaction {
+  /** Why a {@code none} guard fails. That row may be the very booking or ban that it looks for. */
+  public static final String DOUBTFUL_ROW =
+      "a condition fails for a row, so the query may have one, and must have none";
+
   /** Parsing is charged whether or not this node has the text in its cache. */
   private static final int STEPS_PER_CHAR = 2;
 
@@ -79,11 +83,11 @@ public final class Transaction {
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard) {
     Run run = start(guard.query(), false);
+    run.seeksDoubt = guard instanceof Guard.None;
     try {
       List<Row> rows = run.rows((_, unchanged) -> unchanged);
-      if (guard instanceof Guard.None && rows.isEmpty() && run.hasDoubtfulRow) {
-        // That row may be the very booking or ban that the guard looks for.
-        return "a condition on $auth fails for a row, so the query may have one, and must have none";
+      if (run.seeksDoubt && rows.isEmpty() && run.hasDoubtfulRow) {
+        return DOUBTFUL_ROW;
       }
       return objection(guard, !rows.isEmpty(), () -> export(run, rows));
     } catch (QueryError error) {

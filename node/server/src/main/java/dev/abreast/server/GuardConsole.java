@@ -25,6 +25,7 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.transaction.Program;
+import dev.abreast.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -137,8 +138,7 @@ final class GuardConsole implements GuardViews, Outlet {
         break;
       }
       members.put(next.getKey(), watched(guard));
-      if (!(guard instanceof Guard.Unchanged)
-          && guard.query().params().keySet().stream().anyMatch(Caller::isClaim)) {
+      if (!(guard instanceof Guard.Unchanged) && readsClaims(guard)) {
         permission = guard.query().query();
       }
     }
@@ -147,11 +147,26 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   /** A row that a permission fails for may be the very one that a {@code none} looks for. */
+  private static boolean isStrict(Guard.ByQuery guard) {
+    return guard instanceof Guard.None && readsClaims(guard);
+  }
+
+  private static boolean readsClaims(Guard.ByQuery guard) {
+    return guard.query().params().keySet().stream().anyMatch(Caller::isClaim);
+  }
+
   private static Member watched(Guard.ByQuery guard) {
     Member query = guard.query();
-    return guard instanceof Guard.None && query.params().keySet().stream().anyMatch(Caller::isClaim)
-        ? new Member(Cypher.strictly(query.query()), query.params())
-        : query;
+    return isStrict(guard) ? new Member(Cypher.strictly(query.query()), query.params()) : query;
+  }
+
+  /** A strict view's error may quote a row that the caller may not see, so it is not passed on. */
+  private static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
+    return isStrict(guard)
+            && result instanceof Failure error
+            && error.code() == ErrorCode.QUERY_FAILED
+        ? new Failure(ErrorCode.GUARD_FAILED, Transaction.DOUBTFUL_ROW)
+        : Verdicts.objection(guard, result);
   }
 
   /** Whether the guards so far decide the commit: one of them objects, or there are no more. */
@@ -276,7 +291,7 @@ final class GuardConsole implements GuardViews, Outlet {
   private void update(String name, MemberResult result) {
     Guard.ByQuery guard = requireNonNull(guards.get(name));
     results.put(name, neededOf(result, guard));
-    objections.put(name, Verdicts.objection(guard, result));
+    objections.put(name, objection(guard, result));
   }
 
   /** Only an {@code unchanged} guard reads its rows. For the others, a delta needs their number. */
@@ -291,7 +306,7 @@ final class GuardConsole implements GuardViews, Outlet {
       Guard.ByQuery guard = requireNonNull(guards.get(name));
       reports.put(name, neededOf(result, guard));
       objectors.remove(name);
-      if (Verdicts.objection(guard, result) != null) {
+      if (objection(guard, result) != null) {
         objectors.add(name);
       }
     }

@@ -74,6 +74,11 @@ public sealed interface Expr {
     public static Tentative orFalse(Expr test) {
       return new Tentative(test, new Literal(false));
     }
+
+    /** Whether it came from {@link #orFalse}. */
+    public boolean rejectsOnFailure() {
+      return fallback.equals(new Literal(false));
+    }
   }
 
   /** The first operand that is not null. Later ones are not evaluated. */
