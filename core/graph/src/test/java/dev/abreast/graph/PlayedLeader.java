@@ -18,7 +18,7 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
     }
   }
 
-  final Graph graph;
+  Graph graph;
   final List<Runnable> tasks = new ArrayList<>();
   final Sequencer sequencer;
   long nowMillis = 1_000_000;

@@ -17,6 +17,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.transaction.Data;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -225,6 +226,17 @@ final class SequencerTest {
     List<Outcome> next = leader.submit(keyed.apply(refused + 1));
     leader.finish();
     assertThat(returned(next)).isEqualTo(refused + 1L);
+  }
+
+  @Test
+  void anIdleLeaderDecidesOnTheGraphThatHasReplacedItsOwn() throws IOException {
+    Graph old = leader.graph;
+    leader.graph = Graphs.load(Graphs.bytes(old.checkpoint(true)), GraphOptions.DEFAULT);
+    old.close();
+    List<Outcome> answer = leader.submit(cypher(COUNT));
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(returned(answer)).isEqualTo(1L);
   }
 
   private static Object returned(List<Outcome> answer) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.Verdicts;
@@ -27,7 +28,7 @@ final class Plan {
   private static final long SHARED_TIME_MILLIS = 20;
 
   /** So that the first of many commits need not wait for the last. */
-  private static final int SETTLED_AT_ONCE = 64;
+  private static final int SETTLED_AT_ONCE = 32;
 
   /** Null below feature level 7, where the log runs queries itself. */
   final @Nullable Settler settler;
@@ -72,12 +73,13 @@ final class Plan {
   }
 
   /** Whether it has nothing under way, and the graph is not where it left it. */
-  boolean isOutdated(Standing standing) {
+  boolean isOutdated(Graph graph) {
     if (open > 0 || entriesInLog > 0 || isSettling) {
       return false;
     }
+    Standing standing = graph.standing();
     return standing.level().atLeast(FeatureLevel.SEVEN)
-        && (settler == null || standing.position() != next.after());
+        && (settler == null || !settler.isOn(graph) || standing.position() != next.after());
   }
 
   void add(Attempt attempt, long nowMillis) {
@@ -110,6 +112,11 @@ final class Plan {
     if (attempt.isDecidedHere || attempt.needsItsTime) {
       timed.add(attempt);
     }
+  }
+
+  /** How many wait in line for a worker or to be settled. */
+  int inLine() {
+    return line.size();
   }
 
   /** The first commits in line that can be settled now. No others may be under way. */

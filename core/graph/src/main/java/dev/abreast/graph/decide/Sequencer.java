@@ -36,6 +36,9 @@ public final class Sequencer {
    */
   private static final int MOST_LEAD = Scale.of(2048, 24);
 
+  /** Nor while this many have yet to be settled, which is enough to keep all workers busy. */
+  private static final int MOST_IN_LINE = Scale.of(192, 12);
+
   /** More commits are refused once as many again are waiting, and the first for this long. */
   private static final long MOST_WAIT_MILLIS = 400;
 
@@ -276,21 +279,15 @@ public final class Sequencer {
   /** Does what can be done now. Only a worker settles commits whose queries may have to run. */
   private void proceed(boolean isWorker) {
     Plan current;
-    List<Attempt> started = new ArrayList<>();
     List<Attempt> finished;
     synchronized (this) {
       current = currentPlan();
       if (current == null) {
         return;
       }
-      admit(current, started);
+      admit(current);
       finished = claim(current);
       startAside(current);
-    }
-    for (int from = 0; from < started.size(); from += COMMITS_FOR_A_WORKER) {
-      List<Attempt> some =
-          started.subList(from, Math.min(started.size(), from + COMMITS_FOR_A_WORKER));
-      host.execute(() -> work(current, some));
     }
     if (finished.isEmpty()) {
       host.onSettled();
@@ -315,7 +312,7 @@ public final class Sequencer {
     }
     Graph graph = host.graph();
     Standing standing = graph.standing();
-    if (plan == null || plan.isOutdated(standing)) {
+    if (plan == null || plan.isOutdated(graph)) {
       Turn opening = new Turn(standing.position(), host.draw() >>> 2);
       var shared = new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet);
       boolean decides = standing.level().atLeast(FeatureLevel.SEVEN);
@@ -325,11 +322,13 @@ public final class Sequencer {
     return plan;
   }
 
-  private void admit(Plan current, List<Attempt> started) {
+  /** Lets waiting commits into the plan, and hands those with queries to the workers. */
+  private void admit(Plan current) {
+    List<Attempt> started = new ArrayList<>();
     long nowMillis = 0;
     for (Attempt next; (next = waiting.peek()) != null; ) {
       if (current.settler != null && CommitFormat.hasQueries(next.sent)) {
-        if (current.open >= MOST_LEAD) {
+        if (current.open >= MOST_LEAD || current.inLine() >= MOST_IN_LINE) {
           break;
         }
         nowMillis = nowMillis == 0 ? host.clockMillis() : nowMillis;
@@ -344,6 +343,11 @@ public final class Sequencer {
       long steadyMillis = host.steadyMillis();
       share.pass(steadyMillis - sharedUpToMillis);
       sharedUpToMillis = steadyMillis;
+    }
+    for (int from = 0; from < started.size(); from += COMMITS_FOR_A_WORKER) {
+      List<Attempt> some =
+          started.subList(from, Math.min(started.size(), from + COMMITS_FOR_A_WORKER));
+      host.execute(() -> work(current, some));
     }
   }
 
@@ -413,6 +417,7 @@ public final class Sequencer {
         }
         of.isSettling = false;
         of.awaitsQuiet = count < attempts.size();
+        admit(of);
         attempts = claim(of);
         startAside(of);
       }

@@ -127,6 +127,11 @@ final class Settler {
     }
   }
 
+  /** A checkpoint may have replaced the graph, and left the position as it was. */
+  boolean isOn(Graph current) {
+    return graph.equals(current);
+  }
+
   /** The number that the next commit gets. Any thread may ask. */
   long end() {
     return end;

@@ -14,6 +14,11 @@ import java.util.List;
  * comes last, if it is known.
  */
 record Entry(Stamp stamp, Turn turn, List<byte[]> commits) {
+  /** The leader applies the entry that it made, so that must be the one that others decode. */
+  Entry {
+    turn = stamp.level().atLeast(FeatureLevel.SEVEN) ? turn : Turn.NONE;
+  }
+
   static Entry decode(ByteBuffer bytes) {
     FeatureLevel level = FeatureLevel.of(bytes.get());
     long timeMillis = bytes.getLong();

@@ -21,10 +21,19 @@ class EntryTest {
     assertThat(isUnreleased(FeatureLevel.ONE, Stamp.NO_LIMIT, Stamp.NO_LIMIT)).isFalse();
   }
 
+  @Test
+  void theLeadersOwnCopyHasTheTurnThatOthersDecode() {
+    for (FeatureLevel level : FeatureLevel.values()) {
+      var entry = new Entry(new Stamp(level, 1, 1, GIB, GIB), new Turn(5, 9), List.of());
+      assertThat(Entry.decode(entry.encode()).turn()).isEqualTo(entry.turn());
+    }
+  }
+
   private static boolean isUnreleased(FeatureLevel level, long limitBytes, long heapBytes) {
     byte[] commit = CommitCodec.encode(new Commit(List.of(), List.of()));
-    Turn turn = level.atLeast(FeatureLevel.SEVEN) ? new Turn(5, 9) : Turn.NONE;
-    var entry = new Entry(new Stamp(level, 1, 1, limitBytes, heapBytes), turn, List.of(commit));
+
+    var entry =
+        new Entry(new Stamp(level, 1, 1, limitBytes, heapBytes), Turn.NONE, List.of(commit));
     return Entry.decode(entry.encode()).isUnreleased();
   }
 }
