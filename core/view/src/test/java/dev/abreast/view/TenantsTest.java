@@ -119,6 +119,37 @@ final class TenantsTest {
   }
 
   @Test
+  void pathsAndSubqueriesThatAreTurnedRoundWaitForThePermission() {
+    String path = "MATCH p = (:User {id: $auth.sub})-[:WATCHES*1..2]->(l) ";
+    String tags = " RETURN size([n IN nodes(p) | n.tags])";
+    String owned = "(l)<-[:OWNS]-(:Carrier {id: $auth.sub})";
+    String watched = "(:User {id: $auth.sub})-[:WATCHES]->(l)";
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      for (String text :
+          List.of(
+              path
+                  + "WHERE l.carrier = $auth.sub AND all(n IN nodes(p) WHERE size(n.tags) > $least)"
+                  + tags,
+              path + "WHERE all(n IN tail(nodes(p)) WHERE n.carrier = $auth.sub)" + tags,
+              path
+                  + "WHERE none(n IN nodes(p) WHERE coalesce(n.carrier, $auth.sub) <> $auth.sub)"
+                  + tags,
+              path + "MATCH " + owned + tags,
+              "MATCH p = (:User {id: 'bolt'})-[:WATCHES*1..2]->(l) MATCH " + owned + tags,
+              "MATCH (l:Load) WHERE ("
+                  + owned
+                  + " OR l.carrier = $auth.sub) AND any(t IN l.tags WHERE t > $least) RETURN l.id",
+              "MATCH (l:Load {carrier: $auth.sub}) WHERE EXISTS { "
+                  + watched
+                  + " WHERE size(l.tags) > $least } RETURN l.id")) {
+        var query = new Member(text, Map.of("auth.sub", "bolt", "least", 1L));
+        same(query, one, other, world -> world.read(query));
+      }
+    }
+  }
+
+  @Test
   void anIndexAnswersOnlyTheBoundsOfItsProperty() {
     var query =
         new Member(
