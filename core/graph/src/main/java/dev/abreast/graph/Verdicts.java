@@ -85,9 +85,14 @@ public record Verdicts(long revision, List<@Nullable Failure> objections, boolea
     return out.writeLong(commit.length).toArray();
   }
 
+  /** Whether an encoded commit has any. */
+  public static boolean areIn(byte[] commit) {
+    return (commit[Envelope.commitStart(commit) + 1] & CommitFormat.HAS_VERDICTS) != 0;
+  }
+
   /** Whether an encoded commit has verdicts that {@link #readClock}. */
   public static boolean readClockIn(byte[] commit) {
-    if ((commit[Envelope.commitStart(commit) + 1] & CommitFormat.HAS_VERDICTS) == 0) {
+    if (!areIn(commit)) {
       return false;
     }
     Bytes in = new Bytes(0).wrap(commit);

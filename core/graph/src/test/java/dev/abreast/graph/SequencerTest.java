@@ -19,6 +19,7 @@ import dev.abreast.model.RetryKey;
 import dev.abreast.transaction.Data;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +198,21 @@ final class SequencerTest {
     leader.finish();
     assertThat(((Committed) slow.getFirst()).revision()).isEqualTo(3);
     assertThat(returned(behind)).isEqualTo(2L);
+  }
+
+  @Test
+  void nothingPassesALongStatementWhoseGuardsTheViewsHaveDecided() {
+    Guard isFree =
+        new Guard.None(new Member("UNWIND range(1, 30000) AS a WITH a WHERE a < 0 RETURN a"));
+    Commit slow = cypher("UNWIND range(1, 30000) AS a RETURN count(a)");
+    byte[] sent = CommitCodec.encode(new Commit(List.of(isFree), slow.changes()));
+    var verdicts = new Verdicts(1, Collections.singletonList(null));
+    List<Outcome> answer = new ArrayList<>();
+    leader.sequencer.submit(List.of(verdicts.addTo(sent)), answer::addAll);
+    leader.submit(Commit.of(put(truck(2), "km", 0L)), 1);
+    leader.finish();
+
+    assertThat(answer.getFirst()).isInstanceOf(Committed.class);
   }
 
   @Test

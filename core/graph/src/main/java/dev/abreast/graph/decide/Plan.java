@@ -135,8 +135,9 @@ final class Plan {
     return finished;
   }
 
+  /** Verdicts count only at their revision, so nothing may pass a commit that has them. */
   private boolean mustStepAside(Attempt attempt) {
-    return attempt.isLong()
+    return (attempt.isLong() && !Verdicts.areIn(attempt.sent))
         || (!asides.isEmpty() && asides.containsKey(CommitFormat.originOf(attempt.sent)));
   }
 
