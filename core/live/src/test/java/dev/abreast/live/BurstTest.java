@@ -92,6 +92,27 @@ final class BurstTest {
   }
 
   @Test
+  void theBurstOfAHeavyClientHoldsNoViewOfAnother() {
+    try (var node = new TestNode(SMALL_SLICES)) {
+      node.commit(hub(0));
+      crowd(node, OWN_VIEW);
+      IntStream.rangeClosed(1, 3).forEach(n -> node.commit(hub(n)));
+      List<Screen> others = List.of(node.connect(), node.connect());
+      for (int i = 0; i < others.size(); i++) {
+        others.get(i).subscribe(1, Map.of("m", member(OWN_VIEW, -1 - i)));
+      }
+      node.settle();
+      node.workers.paused = true;
+
+      node.commit(hub(10));
+
+      assertThat(others.get(0).rows(1, "m")).containsExactly(List.of(9L));
+      assertThat(others.get(1).rows(1, "m")).containsExactly(List.of(8L));
+      node.workers.paused = false;
+    }
+  }
+
+  @Test
   void aBurstEndsThoughEveryTurnHasANewCommit() {
     try (var node = new TestNode(SMALL_SLICES)) {
       node.commit(hub(0));
@@ -140,7 +161,14 @@ final class BurstTest {
       node.threads.pools().forEach(pool -> pool.paused = false);
       node.settle();
 
-      screens.forEach(screen -> node.history.checkUnchangedAt(node.revision(), screen.state(1)));
+      for (Screen screen : screens) {
+        if (screen.isWatching(1)) {
+          node.history.checkUnchangedAt(node.revision(), screen.state(1));
+        } else {
+          var refused = (Response.Refused) screen.read().getLast();
+          assertThat(refused.failure().message()).contains("cannot keep");
+        }
+      }
       long notices = node.engine.stats().laggingNotices();
       node.pass(2000);
       assertThat(node.engine.stats().laggingNotices()).as("notices at rest").isEqualTo(notices);

@@ -110,18 +110,29 @@ final class Backlog {
     crowds.clear();
     for (List<SharedView> crowd : ended) {
       readAhead(crowd);
-      List<SharedView> burst = new ArrayList<>(crowd.size());
+      List<SharedView> heavy = new ArrayList<>(0);
+      List<SharedView> others = new ArrayList<>(crowd.size());
       for (SharedView view : crowd) {
-        if (crowd.size() <= bursts.few || view.users() > bursts.few) {
+        if (view.users() > bursts.few) {
           enqueue(view);
         } else {
-          burst.add(view);
-          putOff.accept(view);
+          (!view.isPart() && isHeavy(view) ? heavy : others).add(view);
         }
       }
-      if (!burst.isEmpty()) {
-        bursts.add(burst, this::enqueue);
-      }
+      place(others, false, putOff);
+      place(heavy, true, putOff);
+    }
+  }
+
+  private void place(List<SharedView> views, boolean areHeavy, Consumer<SharedView> putOff) {
+    if (views.size() <= bursts.few) {
+      views.forEach(this::enqueue);
+    } else {
+      views.forEach(putOff);
+      bursts.add(
+          areHeavy ? bursts.rankHeavy(views.size()) : bursts.rankBurst(views.size()),
+          views,
+          this::enqueue);
     }
   }
 

@@ -24,6 +24,9 @@ final class Bursts {
   /** A burst is bulk if it is this many times what the coordinator would do itself. */
   private static final int BULK_BATCHES = 24;
 
+  /** The advances of heavy clients wait as if they were this many times as many. */
+  private static final int HEAVY_WEIGHT = 16;
+
   private record Burst(Urgency urgency, long serial, Queue<?> left, Runnable releaseNext) {}
 
   /** So many views or groups of one cause are no burst. */
@@ -44,32 +47,33 @@ final class Bursts {
     few = Math.clamp(pacing.batchWork() / Scheduler.WORK_TO_START / 2, 1, Integer.MAX_VALUE);
   }
 
-  /** Gives a job its place after those that have come so far. */
-  Urgency rank(int size, Urgency.Kind kind) {
-    return rank(size, 1, kind);
+  /** Gives a job that is due at once its place after those that have come so far. */
+  Urgency rankPrompt(int size) {
+    return rank(size, 1, Urgency.Kind.PROMPT);
   }
 
-  /** The same for a job that must wait as if it were {@code weight} times as large. */
-  Urgency rank(int size, int weight, Urgency.Kind kind) {
+  Urgency rankBurst(int size) {
+    boolean isHuge = (long) size * Scheduler.WORK_TO_START > BULK_BATCHES * pacing.batchWork();
+    // A node that is far behind has only huge batches, and would starve all its views.
+    boolean isBehind =
+        frontier.revision() - frontier.previous.revision() > pacing.mergedRevisions();
+    return rank(size, 1, isHuge && !isBehind ? Urgency.Kind.BULK : Urgency.Kind.BURST);
+  }
+
+  /** For the views of clients that have lately cost most. */
+  Urgency rankHeavy(int size) {
+    return rank(size, HEAVY_WEIGHT, Urgency.Kind.BULK);
+  }
+
+  private Urgency rank(int size, int weight, Urgency.Kind kind) {
     var urgency = new Urgency(ranked + (long) MOST_PASSING * weight * size, kind);
     ranked += size;
     return urgency;
   }
 
-  /** Adds a new burst, whose items {@code release} is given when their turn comes. */
-  <T> void add(List<T> items, Consumer<T> release) {
-    boolean isHuge =
-        (long) items.size() * Scheduler.WORK_TO_START > BULK_BATCHES * pacing.batchWork();
-    // A node that is far behind has only huge batches, and would starve all its views.
-    boolean isBehind =
-        frontier.revision() - frontier.previous.revision() > pacing.mergedRevisions();
-    add(
-        rank(items.size(), isHuge && !isBehind ? Urgency.Kind.BULK : Urgency.Kind.BURST),
-        items,
-        release);
-  }
-
-  /** The same for a later step of one that has its place. */
+  /**
+   * Adds a burst, or a later step of one. Each item goes to {@code release} when its turn comes.
+   */
   <T> void add(Urgency urgency, List<T> items, Consumer<T> release) {
     Queue<T> left = new ArrayDeque<>(items);
     waiting.add(new Burst(urgency, serials++, left, () -> release.accept(left.remove())));

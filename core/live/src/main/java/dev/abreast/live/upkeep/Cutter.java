@@ -76,7 +76,7 @@ final class Cutter {
     }
     if (burst != null && !burst.isEmpty()) {
       burst.forEach(this::keepWaiting);
-      bursts.add(burst, toReview::add);
+      bursts.add(bursts.rankBurst(burst.size()), burst, toReview::add);
     }
   }
 

@@ -53,9 +53,6 @@ final class Scheduler {
   /** It does so many times more itself for views that would keep many waiting. */
   private static final int SHARED_BATCHES = 4;
 
-  /** The advances of heavy clients wait as if they were this many times as many. */
-  private static final int HEAVY_RANK = 16;
-
   final Cutter cutter;
   final Alarms alarms;
   private final Context context;
@@ -109,7 +106,7 @@ final class Scheduler {
     this.returns = returns;
     pacing = context.options.pacing();
     bursts = new Bursts(pacing, frontier);
-    firstEvaluations = bursts.rank(0, Urgency.Kind.PROMPT);
+    firstEvaluations = bursts.rankPrompt(0);
     backlog = new Backlog(context.options, frontier, bursts);
     reconciler = new Reconciler<>(context, frontier, returns::add);
     touches = new Touches(views, backlog, frontier);
@@ -222,7 +219,7 @@ final class Scheduler {
 
   /** The coordinator lends first, so that it does its own share while the workers do theirs. */
   private void dispatchBatch() {
-    Urgency urgency = bursts.rank(backlog.parts() + backlog.size(), Urgency.Kind.PROMPT);
+    Urgency urgency = bursts.rankPrompt(backlog.parts() + backlog.size());
     for (SharedView part; (part = backlog.nextPart()) != null; ) {
       dispatch(part, urgency, false);
     }
@@ -250,7 +247,7 @@ final class Scheduler {
 
   private void dispatchHeavy() {
     if (backlog.heavy() > 0) {
-      Urgency urgency = bursts.rank(backlog.heavy(), HEAVY_RANK, Urgency.Kind.BULK);
+      Urgency urgency = bursts.rankHeavy(backlog.heavy());
 
       for (SharedView view; (view = backlog.nextHeavy()) != null; ) {
         dispatch(view, urgency, false);
