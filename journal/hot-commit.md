@@ -99,4 +99,6 @@ These are single runs of one voter with 10,000 freight consoles on eight cores o
 | generational Shenandoah, for its short references and huge pages | view work on one thread fell from 22 µs a commit to 15. On a real node it did not fall, and the collector took 0.5 cores for 0.2 | dropped |
 | plain Shenandoah | the collector took 1.9 cores | dropped |
 
+Late groups have since made it possible to leave those views in a queue: see [bursts.md](bursts.md).
+
 A hot commit now allocates 45 MiB on such a node. What is left is flat: about 25 µs of view work and 20 of socket work for each group.

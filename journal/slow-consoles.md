@@ -62,7 +62,7 @@ pushes that came to 200 KB/s, for 30 s, with 0.2.0's JavaScript client and the p
 | HAProxy | 15.5 s, and growing | 0.7 s |
 
 We got two things wrong. We first let every group's first notice pass a full socket, and a simulated console with 300 groups then
-spent half of its link on notices. That now takes 3 s of lag. And we sent pings without limit. A writer that pipelines 30,000 commits
+spent half of its link on notices. That now takes [over 2 s of lag](bugs/full-socket-hides-lag-past-3-s.md). And we sent pings without limit. A writer that pipelines 30,000 commits
 has its pongs behind them, and Node's `ws` hangs up when 60 are waiting. At most 16 are now unanswered.
 
 A browser shows nothing of a message until it is whole, so a long push looked like silence. We could have announced its size. But a
