@@ -139,6 +139,7 @@ final class LookupTask extends Task {
     int source = work.source();
     Walk first = Walk.take().standOn(work.vertex(), work.edge());
     if (nextRow == NONE) {
+      work.beginVisit(run);
       existed = work.lasts() || lookup.exists(source, first, run.before);
       exists = work.lasts() || lookup.exists(source, first, run.graph());
       nextRow = existed || exists ? rows.first(source) : NONE;

@@ -28,6 +28,9 @@ final class Origins {
   private final int vertex;
   private final Suspects suspects;
 
+  /** Whether each first edge that it comes to is known to lead to the head's label. */
+  private final boolean admitsAll;
+
   /** How many more edges it may look at. */
   private long budget;
 
@@ -39,6 +42,7 @@ final class Origins {
     this.link = link;
     this.vertex = vertex;
     this.suspects = suspects;
+    admitsAll = link == 0 || (chain.head instanceof HopStep hop && hop.admitsAll(graph));
   }
 
   /** Adds them to the suspects, or breaks the chain if that takes more than its rows would. */
@@ -97,7 +101,7 @@ final class Origins {
 
   /** Takes a first edge, whose source is known by its number if the lookup has it. */
   private void add(int source, long edge, int first) {
-    if (source != NONE && (link == 0 || chain.head.admits(graph, first))) {
+    if (source != NONE && (admitsAll || chain.head.admits(graph, first))) {
       suspects.add(run, source, first, edge, link == 0);
     }
   }

@@ -20,6 +20,7 @@ final class Suspects {
   private static final int FEW = Scale.of(8, 1);
 
   private static final int CANDIDATE_BYTES = 96;
+  private static final int FETCHED_TOGETHER = 32;
   private static final long LASTS = 1L << 31;
 
   private final Lookup lookup;
@@ -35,6 +36,9 @@ final class Suspects {
 
   /** How many at the front of the queue have been visited. They leave once there is a table. */
   private int visited;
+
+  /** How many of the next have had their vertices fetched. */
+  private int fetched;
 
   /** Goes over the touches twice: for those of edges, and then for the others. */
   private int position = -1;
@@ -99,6 +103,16 @@ final class Suspects {
   /** Whether one is still to be visited, of which the next few methods tell. */
   boolean hasCandidate() {
     return visited < candidates.size();
+  }
+
+  /** Begins the visit to one. Where there are many, their vertices are fetched a run at a time. */
+  void beginVisit(Run run) {
+    int left = candidates.size() - visited;
+    if (fetched-- <= 0 && left > 1) {
+      int count = Math.min(left, FETCHED_TOGETHER);
+      run.graph().prefetch(count, i -> (int) (candidates.note(visited + i) & ~LASTS));
+      fetched = count - 1;
+    }
   }
 
   int source() {
