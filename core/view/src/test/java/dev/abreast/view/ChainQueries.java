@@ -52,6 +52,7 @@ final class ChainQueries {
                     ", u, count(*) AS n",
                     "",
                     ", v0.n AS k ORDER BY k LIMIT 2",
+                    ", v1.n AS k ORDER BY k LIMIT 2",
                     ", v1.n AS k ORDER BY k DESC LIMIT 1")));
   }
 

@@ -70,6 +70,22 @@ final class ChainTest {
   }
 
   @Test
+  void behindARankingAHubsChangeCostsAsMuchAsTheRowsThatAreShown() {
+    addMakers();
+    String query =
+        OF_THE_SITE + "-[:BY]->(m:Maker) RETURN m.land, i.price ORDER BY i.price LIMIT 60";
+    Watched watched = warehouse.watch(query);
+    long work = watched.workWithParts();
+
+    warehouse.commit(put(maker(3), Map.of("land", "south")));
+    watched.catchUp();
+
+    assertAgrees(watched, query);
+    assertThat(watched.mostWatches).isBetween(MAKERS, 2 * MAKERS);
+    assertThat(watched.workWithParts() - work).isLessThan(200);
+  }
+
+  @Test
   void aVertexWithManyEdgesBreaksTheChainSoThatEachOfThemStaysCheap() {
     String query = OF_THE_SITE + "-[:IN]->(b:Bin) RETURN sum(i.price * b.size)";
     Watched watched = warehouse.watch(query);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.watch.Route;
-import dev.abreast.view.watch.Sieve;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -115,8 +114,7 @@ public final class Chain {
         || !(last.successors().size() == 1 && last.successors().getFirst() instanceof HopStep next)
         || feeders.getOrDefault(next, 0) != 1
         || next.tie == null
-        || head.screen != null
-        || head.siftsByRow(Sieve.NO_BOUND)
+        || !head.canSiftRoutes()
         || next.needsOwnSieve()) {
       return null;
     }

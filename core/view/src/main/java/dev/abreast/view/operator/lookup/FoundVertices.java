@@ -8,7 +8,9 @@ import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ final class FoundVertices extends FlatTable {
   /** From {@link #soleElement}: any number of first elements may lead to the vertex. */
   static final long UNKNOWN = -1;
 
+  private static final int WAYS_PER_UNIT = 16;
   private static final int LABEL_SHARE = 4;
   private static final int VERY_MANY = 100_000;
 
@@ -51,6 +54,13 @@ final class FoundVertices extends FlatTable {
 
   private boolean watchesLabel;
 
+  /**
+   * Behind a ranking's bound, the ways are few and a search for them would be long. So each is
+   * kept, with its vertex as the key and its first element as the value, unless the label is
+   * watched.
+   */
+  private @Nullable FlatTable listed;
+
   /** During an advance: the rows whose watch may have to begin or end when that does. */
   private @Nullable RowQueue unsettled;
 
@@ -59,6 +69,7 @@ final class FoundVertices extends FlatTable {
     this.link = link;
     this.next = next;
     label = step.label;
+    listed = link > 0 && bound != Sieve.NO_BOUND ? new FlatTable(1, 1) : null;
     mask = step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
     sieve = requireNonNull(run.watches).hold(step.sifterOfFound().sieve(run, bound));
   }
@@ -83,11 +94,37 @@ final class FoundVertices extends FlatTable {
     return row != NONE && word(row, STATE) >> COUNT_SHIFT == 1 ? word(row, ELEMENTS) : UNKNOWN;
   }
 
-  /** One more or one fewer way leads from a first element to a vertex. */
-  void count(Run run, int vertex, long element, int change) {
+  /** Visits the first elements of the ways to a vertex, or returns false if it hasn't kept them. */
+  boolean forEachElement(Run run, int vertex, LongConsumer visitor) {
+    if (listed == null) {
+      return false;
+    }
+    run.charge(listed.size() / WAYS_PER_UNIT);
+    for (int way = listed.after(NONE); way != NONE; way = listed.after(way)) {
+      if (listed.key(way) == vertex) {
+        visitor.accept(listed.bits(way, 0));
+      }
+    }
+    return true;
+  }
+
+  /**
+   * One more or one fewer way leads from a first element to a vertex.
+   *
+   * @param scratch one slot that it may overwrite
+   */
+  void count(Run run, int vertex, long element, int change, int[] scratch) {
     ways += change;
     if (watchesLabel) {
       return;
+    }
+    if (listed != null) {
+      run.setInteger(scratch[0], element);
+      int way = listed.findOrAdd(vertex, run, scratch);
+      if (listed.addToWord(way, 0, change) == 0) {
+        listed.remove(way);
+      }
+      run.holdGrowth(listed);
     }
     int row = findOrAdd(vertex);
     long state = word(row, STATE) + ((long) change << COUNT_SHIFT);
@@ -107,6 +144,7 @@ final class FoundVertices extends FlatTable {
       watchesLabel = true;
       unsettled = null;
       clear();
+      dropList(run);
     }
     run.holdGrowth(this);
   }
@@ -142,6 +180,14 @@ final class FoundVertices extends FlatTable {
   void release(Watches watches) {
     unwatch(watches);
     watches.release(sieve);
+  }
+
+  private void dropList(Run run) {
+    if (listed != null) {
+      listed.clear();
+      run.holdGrowth(listed);
+      listed = null;
+    }
   }
 
   private void unwatch(Watches watches) {

@@ -82,7 +82,7 @@ final class Listener {
   void set(Watches watches, long key, boolean on) {
     set(watches, key, mask, sieve, on);
     // To the head's sieve, a change further on is a first element that arrives.
-    int ofRoutes = chain.head.tests.isEmpty() ? Watches.NO_SIEVE : sieve;
+    int ofRoutes = chain.head.tests.isEmpty() && bound == Sieve.NO_BOUND ? Watches.NO_SIEVE : sieve;
     for (int link = 1; link < chain.links.length; link++) {
       long aspects = routeMasks[2 * link - 2] | routeMasks[2 * link - 1];
       set(watches, chain.route(link).key(key), aspects, ofRoutes, on);

@@ -230,7 +230,7 @@ abstract class Lookup extends Operator {
       own = new FoundVertices(run, chain.links[link].step(), link, bound(run), found);
       found = own;
     }
-    own.count(run, vertex, element, change);
+    own.count(run, vertex, element, change, chain.head.sourceOnly);
   }
 
   /** Has the view start over with a shorter chain, since a link costs more than its rows would. */

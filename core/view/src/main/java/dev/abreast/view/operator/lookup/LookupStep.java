@@ -245,6 +245,16 @@ public abstract class LookupStep extends StatefulStep {
         && (regionReadsRow || (bound != Sieve.NO_BOUND && !sifterOfAllRows().screens()));
   }
 
+  /**
+   * Whether one sieve can tell which changes further on matter to a view. If that depends on the
+   * bound, the sieve must have a region for it, or each ranking would be asked about each change.
+   */
+  final boolean canSiftRoutes() {
+    return !siftsByRow(Sieve.NO_BOUND)
+        && (screen == null
+            || (seesElements() && sifterOfAllRows().screens() && !screen.measures().isEmpty()));
+  }
+
   /** For the watches on what sources lead to. */
   final Sifter sifter(long bound) {
     return siftsByRow(bound) ? sifterOfOneRow() : sifterOfAllRows();

@@ -157,7 +157,7 @@ final class LookupTask extends Task {
       long emittedBefore = found.emitted;
       if (existed) {
         first.graph = run.before;
-        found.ofOld(run, first);
+        found.ofOld(run, first, weight);
       }
       if (exists) {
         first.graph = run.graph();

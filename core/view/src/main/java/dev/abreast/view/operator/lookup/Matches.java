@@ -55,8 +55,8 @@ final class Matches {
   }
 
   /** Has the matches that an element had at the old revision wait. */
-  void ofOld(Run run, Walk first) {
-    bindAll(run, first, 0, -1, true);
+  void ofOld(Run run, Walk first, long copies) {
+    bindAll(run, first, -copies, -1, true);
   }
 
   /** Takes back those that wait and have not stayed. */
@@ -81,6 +81,9 @@ final class Matches {
     weight = copies;
     ways = change;
     isOld = ofOld;
+    if (cutoff != null) {
+      cutoff.admitted += Long.signum(copies);
+    }
     edgesLeft = run.state.setting.tuning().chainEdges();
     bindFrom(1, run);
   }
@@ -153,9 +156,6 @@ final class Matches {
 
   private void emit(Run run, long copies) {
     emitted++;
-    if (cutoff != null) {
-      cutoff.admitted += Long.signum(copies);
-    }
     chain.last.emit(run, copies);
   }
 }

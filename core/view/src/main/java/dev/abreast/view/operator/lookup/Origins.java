@@ -50,7 +50,9 @@ final class Origins {
     long sole = found.soleElement(vertex);
     if (sole != FoundVertices.UNKNOWN) {
       lookup.suspect(run, sole, found.link == 0, suspects);
-    } else if (lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
+    } else if (!found.forEachElement(
+            run, vertex, each -> lookup.suspect(run, each, false, suspects))
+        && lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
       new Origins(run, lookup, found.link, vertex, suspects).search(found.ways);
     }
   }
