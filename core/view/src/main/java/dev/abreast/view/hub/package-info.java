@@ -6,6 +6,9 @@
  * The copy is never updated. Instead, the edges that have changed since are noted, and every
  * selection includes them. So a selection holds at least the edges that were asked for, at any
  * revision near the copy's, and the caller tests each against the graph.
+ *
+ * <p>{@link dev.abreast.view.hub.Backlinks} shares the other direction: the ways into a hub whose
+ * properties have changed, at one revision.
  */
 @NullMarked
 package dev.abreast.view.hub;

@@ -22,9 +22,10 @@
  * <h2>State</h2>
  *
  * A lookup keeps its input and never its output, which the graph's history can give back. So the
- * last hop of a pattern holds no path, and a ranking holds only its best rows and some spares. What
- * lasts is packed into arrays by {@link dev.abreast.view.row}, and what lasts only for one advance
- * is in a {@link dev.abreast.view.operator.Task}.
+ * last hop of a pattern holds no path, nor does a hop that runs in the lookup before it as part of
+ * a chain. A ranking holds only its best rows and some spares. What lasts is packed into arrays by
+ * {@link dev.abreast.view.row}, and what lasts only for one advance is in a {@link
+ * dev.abreast.view.operator.Task}.
  */
 @NullMarked
 package dev.abreast.view.operator;

@@ -15,7 +15,8 @@
  * </ol>
  *
  * <p>A {@link dev.abreast.view.watch.Relay} reports a vertex's change under the keys that lead to
- * it, so that a view needs one watch for a whole list and none for what is in it.
+ * it, so that a view needs one watch for a whole list and none for what is in it. Along a {@link
+ * dev.abreast.view.watch.Route}, it does the same for the edges and vertices further on.
  *
  * <p>The invariant: <b>a change that is held back leaves the view's state true</b>, both at the
  * event's revision and at the one before. Whatever is in doubt, such as an error, is let through.
