@@ -43,6 +43,7 @@ final class SpellingsTest {
           RANKINGS :: MATCH (b:Board)<-[:ON]-(p) WITH b, p ORDER BY p.at DESC RETURN b.id, collect(p.id)[..3]
           RANKINGS :: MATCH (u:User)-[:WROTE]->(p) WITH u, p ORDER BY p.at DESC WITH u, head(collect(p)) AS last \
           RETURN u.id ORDER BY last.at DESC LIMIT 5
+          RANKINGS :: MATCH (p:Post) RETURN max(p.at)
           EARLY_RANKING :: MATCH (p:Post) OPTIONAL MATCH (p)<-[:LIKES]-(u) WITH p, count(u) AS likes \
           RETURN p.id, likes ORDER BY p.at DESC LIMIT 5
           SEPARATE_COUNTS :: MATCH (b:Board {id: $board}) OPTIONAL MATCH (b)<-[:ON]-(p) OPTIONAL MATCH (b)<-[:READS]-(u) \

@@ -25,16 +25,37 @@ public enum Order implements Comparator<@Nullable Object> {
   ASCENDING,
   DESCENDING,
   /** Ascending, with the ties broken: 1 before 1.0, and 0 before -0.0 before 0.0. */
-  TOTAL;
+  TOTAL,
+  /** That, turned round. No query can ask for it. */
+  REVERSE_TOTAL;
+
+  public boolean descends() {
+    return this == DESCENDING || this == REVERSE_TOTAL;
+  }
+
+  public boolean isTotal() {
+    return this == TOTAL || this == REVERSE_TOTAL;
+  }
+
+  @Override
+  public Order reversed() {
+    return switch (this) {
+      case ASCENDING -> DESCENDING;
+      case DESCENDING -> ASCENDING;
+      case TOTAL -> REVERSE_TOTAL;
+      case REVERSE_TOTAL -> TOTAL;
+    };
+  }
 
   @Override
   public int compare(@Nullable Object a, @Nullable Object b) {
     if (a instanceof Long x && b instanceof Long y) {
-      return this == DESCENDING ? Long.compare(y, x) : Long.compare(x, y);
+      return descends() ? Long.compare(y, x) : Long.compare(x, y);
     }
     return switch (this) {
       case ASCENDING -> values(a, b, false);
       case DESCENDING -> values(b, a, false);
+      case REVERSE_TOTAL -> TOTAL.compare(b, a);
       case TOTAL -> {
         int order = values(a, b, false);
         yield order != 0 || a instanceof String || a instanceof Entity ? order : values(a, b, true);

@@ -10,7 +10,6 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
@@ -262,7 +261,7 @@ final class Clauses {
             new ReduceStep.Lead(
                 expressions.slot(key.variable()),
                 expressions.slot(each.result()),
-                key.order() == Order.DESCENDING))
+                key.order().descends()))
         .findFirst()
         .orElse(null);
   }

@@ -6,7 +6,6 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
-import dev.abreast.cypher.value.Order;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -65,10 +64,10 @@ final class Text {
 
   /** The keys that the query asked for, without those that only break ties. */
   static String ofOrder(List<SortKey> order) {
-    List<SortKey> asked = order.stream().filter(key -> key.order() != Order.TOTAL).toList();
+    List<SortKey> asked = order.stream().filter(key -> !key.order().isTotal()).toList();
     return (asked.isEmpty() ? order : asked)
         .stream()
-            .map(key -> of(key.variable()) + (key.order() == Order.DESCENDING ? " DESC" : ""))
+            .map(key -> of(key.variable()) + (key.order().descends() ? " DESC" : ""))
             .collect(Collectors.joining(", "));
   }
 

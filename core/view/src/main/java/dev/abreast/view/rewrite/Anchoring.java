@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  *
  * <pre>{@code
  * MATCH (n) WHERE n:Item                     MATCH (n:Item)
- * MATCH (n)-->(m) WHERE n = me               MATCH (me)-->(m)
  * MATCH (n)-->(m) WHERE n IN friends         for each of the friends, once
  * n.at < $at OR (n.at = $at AND n.id < $id)  the same, AND n.at <= $at
  * }</pre>
@@ -96,27 +95,21 @@ final class Anchoring {
         && subject.equals(vertex)) {
       return List.of(without(condition, new PatternVertex(vertex, false, label)));
     }
-    if (!(condition instanceof Expr.Binary(var operator, var left, var right))
-        || !condition.children().contains(vertex)) {
+    if (!(condition instanceof Expr.Binary(var operator, var left, var list))
+        || operator != BinaryOperator.IN
+        || !left.equals(vertex)
+        || Trees.readsAny(list, own)
+        || facts.canFail(condition)
+        || isAnchored(match, condition)) {
       return List.of();
     }
-    Expr other = left.equals(vertex) ? right : left;
-    if (Trees.readsAny(other, own) || facts.canFail(condition)) {
-      return List.of();
-    }
-    Clause from = without(condition, new PatternVertex(vertex, true, node.label()));
-    if (operator == BinaryOperator.EQUAL && facts.is(other, Types.VERTEX)) {
-      return List.of(Trees.let(match.stage(), vertex, other), from);
-    }
-    if (operator == BinaryOperator.IN && left.equals(vertex) && !isAnchored(match, condition)) {
-      List<Clause> each =
-          List.of(
-              new Clause.Unwind(match.stage(), right, vertex, null),
-              new Clause.Aggregate(match.stage(), List.of(vertex), List.of(), List.of()));
-      return List.of(
-          new Clause.Apply(match.stage(), Trees.block(each, List.of(vertex)), false), from);
-    }
-    return List.of();
+    List<Clause> each =
+        List.of(
+            new Clause.Unwind(match.stage(), list, vertex, null),
+            new Clause.Aggregate(match.stage(), List.of(vertex), List.of(), List.of()));
+    return List.of(
+        new Clause.Apply(match.stage(), Trees.block(each, List.of(vertex)), false),
+        without(condition, new PatternVertex(vertex, true, node.label())));
   }
 
   private Clause without(Expr condition, PatternVertex node) {

@@ -77,9 +77,7 @@ final class EarlyRanking {
         && !Trees.binds(clause).contains(vertex)
         && switch (clause) {
           // A plan takes a list to be able to fail, by being too large.
-          case Clause.Aggregate total ->
-              total.keys().contains(vertex)
-                  && !Trees.has(total.aggregations(), Aggregation.Kind.COLLECT);
+          case Clause.Aggregate total -> !Trees.has(total.aggregations(), Aggregation.Kind.COLLECT);
           case Clause.Let _, Clause.Apply _ -> true;
           default -> false;
         };

@@ -52,9 +52,9 @@ final class Rankings {
 
   static Block apply(Block block, Context context) {
     for (int i = 0; i < block.clauses().size(); i++) {
-      if (block.clauses().get(i) instanceof Clause.Aggregate total
-          && Trees.has(total.aggregations(), Aggregation.Kind.COLLECT)) {
-        Block next = new Rankings(block, i, total, context).ranked();
+      if (block.clauses().get(i) instanceof Clause.Aggregate total) {
+        var rule = new Rankings(block, i, total, context);
+        Block next = rule.lists.isEmpty() ? rule.ofExtreme() : rule.ranked();
         if (next != null) {
           return next;
         }
@@ -89,6 +89,44 @@ final class Rankings {
     return new Expr.Call(function, List.copyOf(arguments));
   }
 
+  /** A lone min() or max() of a property over many rows is the first row of a ranking. */
+  private @Nullable Block ofExtreme() {
+    if (total.aggregations().size() != 1
+        || !(total.aggregations().getFirst() instanceof Aggregation(_, var kind, Variable value, _))
+        || (kind != Aggregation.Kind.MIN && kind != Aggregation.Kind.MAX)
+        || !block.imports().isEmpty()) {
+      return null;
+    }
+    List<Clause> run = Trees.runBefore(block, index);
+    Set<Variable> matched =
+        Trees.binds(run.stream().filter(Clause.Match.class::isInstance).toList());
+    boolean isProperty =
+        Trees.bindings(run).stream()
+            .anyMatch(each ->
+                each.variable().equals(value)
+                    && each.value() instanceof Expr.Property(var owner, _)
+                    && matched.contains(owner));
+    // Nulls come first in a descending order, and only a group without keys can do without them.
+    boolean isOneGroup =
+        total.keys().isEmpty()
+            || (kind == Aggregation.Kind.MIN
+                && Dependence.before(block, index, context)
+                    .decidedBy(List.of())
+                    .containsAll(total.keys()));
+    if (!isProperty || !isOneGroup || !new Sizes(context).areMany(run, List.of())) {
+      return null;
+    }
+    List<Clause> ranking = new ArrayList<>();
+    if (kind == Aggregation.Kind.MAX) {
+      ranking.add(Trees.filter(total.stage(), List.of(Trees.isNotNull(value))));
+    }
+    Order order = kind == Aggregation.Kind.MAX ? Order.REVERSE_TOTAL : Order.TOTAL;
+    ranking.add(
+        new Clause.Slice(
+            total.stage(), List.of(new SortKey(value, order)), null, new Expr.Literal(1L)));
+    return Trees.replace(block, index, index, ranking);
+  }
+
   private @Nullable Block ranked() {
     Portion portion = portion();
     Set<Variable> values = new LinkedHashSet<>();
@@ -101,7 +139,9 @@ final class Rankings {
         Trees.without(total.aggregations(), lists).stream()
             .allMatch(each -> each.kind() == Aggregation.Kind.FIRST);
     Set<Variable> fixed = Dependence.before(block, index, context).decidedBy(List.of());
-    if (isAlone && fixed.containsAll(total.keys())) {
+    if (isAlone
+        && fixed.containsAll(total.keys())
+        && (block.imports().isEmpty() || !portion.isElement())) {
       return ofOneGroup(portion, value, fixed);
     }
     if (portion.isElement()) {
@@ -114,9 +154,7 @@ final class Rankings {
   private @Nullable Block ofOneGroup(Portion portion, Variable value, Set<Variable> fixed) {
     List<Clause> run = Trees.runBefore(block, index);
     List<Clause> ranking = ranking(portion, value, key -> !fixed.contains(key));
-    return ranking != null
-            && run.stream().anyMatch(Trees::addsRows)
-            && new Sizes(context).areMany(run, List.of())
+    return ranking != null && run.stream().anyMatch(Trees::addsRows)
         ? Trees.replace(block, index, index, ranking)
         : null;
   }
@@ -287,8 +325,10 @@ final class Rankings {
         && (portion.isFromEnd() || !isPresent(value) || !begins(order, ofFirst))) {
       return null;
     }
-    order = portion.isFromEnd() ? reversed(order) : order;
-    if (order == null || order.isEmpty()) {
+    if (portion.isFromEnd()) {
+      order = Trees.map(order, key -> new SortKey(key.variable(), key.order().reversed()));
+    }
+    if (order.isEmpty()) {
       return null;
     }
     if (isPresent(value)) {
@@ -305,26 +345,6 @@ final class Rankings {
     Set<Variable> seen = new HashSet<>();
     List<SortKey> asked = keys.stream().filter(key -> seen.add(key.variable())).toList();
     return asked.size() <= order.size() && order.subList(0, asked.size()).equals(asked);
-  }
-
-  /** Null if it has none, since no order is the reverse of the one that puts 1 before 1.0. */
-  private @Nullable List<SortKey> reversed(List<SortKey> order) {
-    var dependence = Dependence.before(block, index, context);
-    List<SortKey> keys = new ArrayList<>();
-    for (SortKey key : order) {
-      Variable variable = key.variable();
-      if (key.order() != Order.TOTAL || context.facts().isExact(variable)) {
-        Order other = key.order() == Order.DESCENDING ? Order.ASCENDING : Order.DESCENDING;
-        keys.add(new SortKey(variable, other));
-      } else if (dependence
-          .decidedBy(Trees.concat(total.keys(), Trees.variablesOf(keys)))
-          .contains(variable)) {
-        keys.add(key);
-      } else {
-        return null;
-      }
-    }
-    return keys;
   }
 
   private static List<SortKey> only(List<SortKey> order, Predicate<Variable> varies) {

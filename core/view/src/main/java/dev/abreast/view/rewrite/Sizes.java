@@ -86,9 +86,10 @@ final class Sizes {
     double found = estimates.vertices(label);
     double share = 1;
     for (Expr condition : match.conditions()) {
-      if (condition instanceof Expr.Binary(var operator, Expr.Property property, _)
+      if (condition instanceof Expr.Binary(var operator, Expr.Property property, var value)
           && (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN)
-          && property.subject().equals(vertex)) {
+          && property.subject().equals(vertex)
+          && !Trees.readsAny(value, List.of(vertex))) {
         double each =
             Trees.isId(property)
                 ? 1

@@ -9,7 +9,6 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Order;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,18 +120,15 @@ final class Unwinding {
         .toList();
   }
 
-  /** This pays only where the rows are grouped again, so that the totals can come after them. */
+  /** The copy has to give each row as often as the list has it. */
   private @Nullable Block beside(Aggregation list) {
     Variable value = requireNonNull(list.argument());
     List<Clause> clauses = block.clauses();
-    int end = Trees.endOfRun(clauses, index);
+
     Division division = Division.atKeys(block, index, value, context);
     if (division == null
         || list.distinct()
         || unwind.position() != null
-        || end == clauses.size()
-        || !(clauses.get(end) instanceof Clause.Aggregate)
-        || !Collections.disjoint(Trees.reads(clauses.subList(index + 2, end)), Trees.binds(total))
         || Trees.isGuarded(division.branch())) {
       return null;
     }

@@ -110,7 +110,7 @@ final class Records {
       ascending = Long.compare(integer(left, a), integer(right, b));
     } else if (tag == Packer.DOUBLE && otherTag == tag) {
       // Only the total order tells -0.0 from 0.0, which adding 0.0 makes of it.
-      double zero = order == Order.TOTAL ? -0.0 : 0.0;
+      double zero = order.isTotal() ? -0.0 : 0.0;
       ascending = Double.compare(real(left, a) + zero, real(right, b) + zero);
     } else if (tag == Packer.LATIN_STRING && otherTag == tag) {
       ascending = compareStrings(left, a, right, b);
@@ -126,7 +126,7 @@ final class Records {
           ? 0
           : order.compare(value(left, a), value(right, b));
     }
-    return order == Order.DESCENDING ? -ascending : ascending;
+    return order.descends() ? -ascending : ascending;
   }
 
   /** Most strings are short, or differ early. So a loop is quicker than the library's call. */

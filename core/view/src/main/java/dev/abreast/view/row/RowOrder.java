@@ -31,7 +31,7 @@ public final class RowOrder implements Comparator<PackedRow> {
     this.positions = positions;
     this.orders = orders;
     this.sign = sign;
-    this.direction = orders.length == 0 ? 0 : orders[0] == Order.DESCENDING ? -sign : sign;
+    this.direction = orders.length == 0 ? 0 : orders[0].descends() ? -sign : sign;
   }
 
   @Override
