@@ -275,7 +275,8 @@ final class SharingTest {
 
   /** The part reads every load's note. */
   private static Screen watchNote(TestNode node, String condition, long kg) {
-    String query = "MATCH (l:Load) WITH DISTINCT l WHERE " + condition + " RETURN l.note";
+    // A plain DISTINCT would be found to be needless, and then nothing would be shared.
+    String query = "MATCH (l:Load) WITH l, sum(l.kg) AS kg WHERE " + condition + " RETURN l.note";
     Screen screen = node.connect();
     screen.subscribe(1, Map.of("m", new Member(query, Map.of("kg", kg))));
     return screen;

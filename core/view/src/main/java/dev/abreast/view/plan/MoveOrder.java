@@ -326,11 +326,10 @@ final class MoveOrder {
       draft.charge(hop.types().size());
       var follow = new Move.Follow(near, hop, fromLeft, far, closes);
       double degree =
-          statistics.atLeastAsMet(
-              follow,
-              moves.contains(new Move.Scan(near))
-                  ? statistics.meanDegree(near.label(), hop.types(), follow.directions())
-                  : statistics.degree(near.label(), hop.types(), follow.directions()));
+          moves.contains(new Move.Scan(near))
+              ? statistics.meanDegree(near.label(), hop.types(), follow.directions())
+              : statistics.atLeastAsMet(
+                  follow, statistics.degree(near.label(), hop.types(), follow.directions()));
       Hop.Length length = hop.length();
       double visits = closes ? 1 - CLOSING_SHARE / degree : degree;
       double share = closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
