@@ -11,7 +11,6 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,11 +110,8 @@ public class Frame extends Registers implements GraphReader {
    * Copies these slots out. Whoever does goes on to hash, compare or measure them, which is work.
    */
   public final @Nullable Object[] capture(int[] which) {
-    @Nullable Object[] values = which.length == 0 ? NO_VALUES : new Object[which.length];
-    for (int i = 0; i < which.length; i++) {
-      values[i] = chargeFor(get(which[i]));
-    }
-    return values;
+    chargeForSlots(which);
+    return which.length == 0 ? NO_VALUES : values(which);
   }
 
   /** Puts back what {@link #capture} gave. */
@@ -123,16 +119,6 @@ public class Frame extends Registers implements GraphReader {
     for (int i = 0; i < which.length; i++) {
       set(which[i], values[i]);
     }
-  }
-
-  /** Whether {@link #capture} would give these values. */
-  public final boolean holds(int[] which, @Nullable Object[] values) {
-    for (int i = 0; i < which.length; i++) {
-      if (!Objects.equals(get(which[i]), values[i])) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** The values of the query's parameters. Not to be changed. */

@@ -207,15 +207,6 @@ public class Registers implements ValueSink {
         && (tag != Tag.OBJECT || objects[slot] == other.objects[otherSlot]);
   }
 
-  /** The hash of the row in these slots: {@link #fold} over each value's word, from 0. */
-  public final long hash(int[] slots) {
-    long hash = 0;
-    for (int slot : slots) {
-      hash = fold(hash, tags[slot] == Tag.OBJECT ? wordOf(object(slot)) : bits[slot]);
-    }
-    return hash;
-  }
-
   /**
    * Adds a value to a hash, all of whose bits are good.
    *

@@ -1,8 +1,5 @@
 package dev.abreast.view.row;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +13,6 @@ final class Leaf extends RowTree {
   static final int MAX_ROWS = 64;
   static final int MAX_BYTES = 640;
   static final int END_BYTES = 2;
-  static final VarHandle ENDS =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
-
   private static final int SMALL_SHARE = 4;
 
   /** The records, perhaps some room, and then where each ends, from the last back to the first. */
@@ -55,7 +49,7 @@ final class Leaf extends RowTree {
 
   /** Where a row's record starts, or where the last one ends. */
   int start(int item) {
-    return item == 0 ? 0 : (char) ENDS.get(data, data.length - END_BYTES * item);
+    return item == 0 ? 0 : (char) Packer.CHARS.get(data, data.length - END_BYTES * item);
   }
 
   @Override

@@ -115,7 +115,7 @@ final class LeafBuilder {
     System.arraycopy(records, first, data, 0, starts[to] - first);
     for (int item = from + 1, at = data.length; item <= to; item++) {
       at -= Leaf.END_BYTES;
-      Leaf.ENDS.set(data, at, (char) (starts[item] - first));
+      Packer.CHARS.set(data, at, (char) (starts[item] - first));
     }
     long size = isWeighted ? 0 : (long) to - from;
     long boxedBytes = 0;

@@ -9,7 +9,9 @@ import dev.abreast.view.eval.VertexRef;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +22,21 @@ import org.jspecify.annotations.Nullable;
  * the weight, its rank and the size of its values, and the collection keeps the values beside it.
  */
 final class Packer {
-  static final int MAX_BYTES = 120;
+  /**
+   * The limit on a row. Past this, packing would save little, and each copy of a leaf would pay.
+   */
+  static final int MAX_BYTES = 300;
+
+  /** The limit on a value by itself. Many rows may share a longer one by reference. */
+  private static final int MAX_VALUE_BYTES = 120;
+
   static final int MAX_WEIGHT_BYTES = 1 + Long.BYTES;
 
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
   // The header is one of these, perhaps with WEIGHTED. That of a packed row adds its width.
   static final int BOXED = 1;
@@ -40,7 +52,14 @@ final class Packer {
   static final int LIST = 5;
   static final int VERTEX = 6;
   static final int COMPOUND = 7;
-  static final int HANDLE = 8;
+
+  /** A string with a character outside Latin-1, as two bytes for each. */
+  static final int WIDE_STRING = 8;
+
+  /** Each key and its value, in order of key. */
+  static final int MAP = 9;
+
+  static final int HANDLE = MAP;
   static final int INTEGER = HANDLE + Long.BYTES;
   static final int SMALL_INTEGER = INTEGER + Long.BYTES + 1;
 
@@ -51,6 +70,7 @@ final class Packer {
   final byte[] bytes = new byte[MAX_BYTES + 4 * Long.BYTES];
 
   int length;
+  private int limit;
 
   private Packer() {}
 
@@ -58,20 +78,23 @@ final class Packer {
   static @Nullable Packer ofValue(Object value) {
     Packer packer = OWN.get();
     packer.length = 0;
+    packer.limit = MAX_VALUE_BYTES;
     return packer.longValue(value) ? packer : null;
   }
 
   /** This thread's packer, which holds the row's record until the thread packs another. */
   static Packer of(Registers row, int[] slots) {
     Packer packer = OWN.get();
-    packer.start(PACKED + slots.length, 1);
-    for (int slot : slots) {
-      if (!packer.value(row, slot)) {
-        packer.start(BOXED, 1);
-        packer.integer(row.rank(slots[0]));
-        packer.integer(Sizes.ofRow(row.values(slots)));
-        break;
-      }
+    packer.limit = MAX_BYTES;
+    packer.start(PACKED + slots.length);
+    boolean fits = PACKED + slots.length < WEIGHTED;
+    for (int i = 0; fits && i < slots.length; i++) {
+      fits = packer.value(row, slots[i]);
+    }
+    if (!fits) {
+      packer.start(BOXED);
+      packer.integer(row.rank(slots[0]));
+      packer.integer(Sizes.ofRow(row.values(slots)));
     }
     return packer;
   }
@@ -121,7 +144,7 @@ final class Packer {
         return longValue(row.object(slot));
       }
     }
-    return length <= MAX_BYTES;
+    return length <= limit;
   }
 
   private void real(long bits) {
@@ -130,12 +153,9 @@ final class Packer {
     length += 1 + Long.BYTES;
   }
 
-  private void start(int header, long weight) {
-    bytes[0] = (byte) (weight == 1 ? header : header | WEIGHTED);
+  private void start(int header) {
+    bytes[0] = (byte) header;
     length = 1;
-    if (weight != 1) {
-      integer(weight);
-    }
   }
 
   @SuppressWarnings("IfChainToSwitch") // A switch on types is a call that isn't always inlined.
@@ -153,7 +173,7 @@ final class Packer {
     } else {
       return longValue(value);
     }
-    return length <= MAX_BYTES;
+    return length <= limit;
   }
 
   private boolean longValue(Object value) {
@@ -167,6 +187,9 @@ final class Packer {
     }
     if (value instanceof List<?> list) {
       return elements(LIST, list);
+    }
+    if (value instanceof Map<?, ?> map) {
+      return entries(map);
     }
     CompoundType type = CompoundType.of(value);
     return type != null && elements(COMPOUND, type.parts(value));
@@ -184,6 +207,20 @@ final class Packer {
     return true;
   }
 
+  private boolean entries(Map<?, ?> map) {
+    if (!sized(MAP, map.size())) {
+      return false;
+    }
+    String[] keys = map.keySet().toArray(new String[0]);
+    Arrays.sort(keys);
+    for (String key : keys) {
+      if (!string(key) || !value(map.get(key))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean string(String text) {
     if (!sized(LATIN_STRING, text.length())) {
       return false;
@@ -194,14 +231,29 @@ final class Packer {
       allChars |= next;
       bytes[length + i] = (byte) next;
     }
+    if (allChars >= BYTE_VALUES) {
+      return widen(text);
+    }
     length += text.length();
-    return allChars < BYTE_VALUES;
+    return true;
+  }
+
+  /** Writes the string that was begun again, with two bytes for each character. */
+  private boolean widen(String text) {
+    if (Character.BYTES * text.length() > limit - length) {
+      return false;
+    }
+    bytes[length - 2] = WIDE_STRING;
+    for (int i = 0; i < text.length(); i++, length += Character.BYTES) {
+      CHARS.set(bytes, length, text.charAt(i));
+    }
+    return true;
   }
 
   private boolean sized(int tag, int size) {
     bytes[length++] = (byte) tag;
     bytes[length++] = (byte) size;
-    return size <= MAX_BYTES - length;
+    return size < BYTE_VALUES && size <= limit - length;
   }
 
   /** Returns where it ends, and may write up to seven bytes past that. */

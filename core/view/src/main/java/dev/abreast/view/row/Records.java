@@ -12,7 +12,9 @@ import dev.abreast.view.eval.ShortText;
 import dev.abreast.view.eval.Tag;
 import dev.abreast.view.eval.VertexRef;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records that a {@link Packer} wrote, each given by an array and where it starts. */
@@ -62,12 +64,12 @@ final class Records {
       return Ranks.ofInteger(integer(data, at));
     }
     if (tag == Packer.LATIN_STRING) {
-      long start = ShortText.of(data, at + 2, at + 2 + Math.min(data[at + 1], Long.BYTES));
+      long start = ShortText.of(data, at + 2, at + 2 + Math.min(size(data, at), Long.BYTES));
       return start == ShortText.NONE ? Ranks.of(value(data, at)) : ShortText.rank(start);
     }
     return switch (tag) {
       case Packer.DOUBLE -> Ranks.ofNumber(real(data, at));
-      case Packer.VERTEX, Packer.LIST -> Ranks.of(List.of());
+      case Packer.VERTEX, Packer.LIST, Packer.MAP -> Ranks.of(List.of());
       default -> Ranks.of(value(data, at));
     };
   }
@@ -131,13 +133,13 @@ final class Records {
 
   /** Most strings are short, or differ early. So a loop is quicker than the library's call. */
   private static int compareStrings(byte[] left, int a, byte[] right, int b) {
-    int shared = Math.min(left[a + 1], right[b + 1]);
+    int shared = Math.min(size(left, a), size(right, b));
     for (int i = 2; i < 2 + shared; i++) {
       if (left[a + i] != right[b + i]) {
         return Byte.compareUnsigned(left[a + i], right[b + i]);
       }
     }
-    return left[a + 1] - right[b + 1];
+    return size(left, a) - size(right, b);
   }
 
   /** What the values of a leaf's boxed row take. */
@@ -171,11 +173,13 @@ final class Records {
       case Packer.FALSE -> false;
       case Packer.TRUE -> true;
       case Packer.DOUBLE -> Double.valueOf(real(data, at));
-      case Packer.LATIN_STRING -> new String(data, at + 2, data[at + 1], ISO_8859_1);
-      case Packer.LIST -> Arrays.asList(values(data, at + 2, data[at + 1]));
+      case Packer.LATIN_STRING -> new String(data, at + 2, size(data, at), ISO_8859_1);
+      case Packer.LIST -> Arrays.asList(values(data, at + 2, size(data, at)));
       case Packer.COMPOUND ->
-          CompoundType.fromParts(Arrays.asList(values(data, at + 2, data[at + 1])));
+          CompoundType.fromParts(Arrays.asList(values(data, at + 2, size(data, at))));
       case Packer.VERTEX -> vertex(data, at + 1);
+      case Packer.WIDE_STRING -> wideString(data, at);
+      case Packer.MAP -> map(data, at);
       default -> Integer.valueOf((int) number(data, at, tag - Packer.HANDLE));
     };
   }
@@ -188,9 +192,11 @@ final class Records {
       return at + length;
     }
     return switch (tag) {
-      case Packer.LATIN_STRING -> at + 2 + data[at + 1];
-      case Packer.LIST, Packer.COMPOUND -> endOfAll(data, at + 2, data[at + 1]);
+      case Packer.LATIN_STRING -> at + 2 + size(data, at);
+      case Packer.LIST, Packer.COMPOUND -> endOfAll(data, at + 2, size(data, at));
       case Packer.VERTEX -> endOfAll(data, at + 1, 3);
+      case Packer.WIDE_STRING -> at + 2 + Character.BYTES * size(data, at);
+      case Packer.MAP -> endOfAll(data, at + 2, 2 * size(data, at));
       default -> throw new IllegalArgumentException("no value has the tag " + tag);
     };
   }
@@ -201,6 +207,28 @@ final class Records {
       at = end(data, at);
     }
     return at;
+  }
+
+  /** How many characters, elements or entries a value has. */
+  private static int size(byte[] data, int at) {
+    return data[at + 1] & 0xFF;
+  }
+
+  private static String wideString(byte[] data, int at) {
+    char[] chars = new char[size(data, at)];
+    for (int i = 0; i < chars.length; i++) {
+      chars[i] = (char) Packer.CHARS.get(data, at + 2 + Character.BYTES * i);
+    }
+    return new String(chars);
+  }
+
+  private static Map<String, @Nullable Object> map(byte[] data, int at) {
+    @Nullable Object[] parts = values(data, at + 2, 2 * size(data, at));
+    Map<String, @Nullable Object> map = LinkedHashMap.newLinkedHashMap(parts.length / 2);
+    for (int i = 0; i < parts.length; i += 2) {
+      map.put((String) requireNonNull(parts[i]), parts[i + 1]);
+    }
+    return map;
   }
 
   private static VertexRef vertex(byte[] data, int at) {

@@ -21,6 +21,10 @@ class RowOrderTest {
   private static final List<Object> VALUES =
       Arrays.asList(
           Map.of(),
+          Map.of("a", 1L),
+          Map.of("a", 1.0),
+          Map.of("b", List.of("ă"), "a", Map.of("ÿ", 2L)),
+          Map.of("a", "x".repeat(400)),
           new VertexRef(7, new VertexId("A", "x")),
           new VertexRef(3, new VertexId("A", 2L)),
           new VertexRef(4, new VertexId("A", 300L)),
@@ -35,6 +39,11 @@ class RowOrderTest {
           "abcdefghi",
           "abcdefgþ",
           "abcdefh",
+          "a".repeat(200),
+          "a".repeat(255),
+          "a".repeat(256),
+          "Ā".repeat(148),
+          "Ā".repeat(149),
           "þz",
           "ÿa",
           "ÿb",
