@@ -26,6 +26,10 @@ final class Arguments {
     return edition;
   }
 
+  int given() {
+    return values.length;
+  }
+
   boolean has(int index) {
     return index < values.length;
   }

@@ -203,16 +203,25 @@ public enum ScalarFunction {
     return compute(new Arguments(this, values, graph, edition));
   }
 
+  /** One switch, since Java 25's compiler can wrongly merge two tests of a length (JDK-8376400). */
+  private static double round(Arguments in) {
+    return switch (in.given()) {
+      case 1 -> Arithmetic.round(in.real(0));
+      case 2 ->
+          in.integer(1) == 0
+              ? Arithmetic.round(in.real(0))
+              : Arithmetic.round(in.real(0), in.integer(1), "HALF_UP");
+      default -> Arithmetic.round(in.real(0), in.integer(1), in.text(2));
+    };
+  }
+
   private @Nullable Object compute(Arguments in) {
     return switch (this) {
       case ABS -> Arithmetic.abs((Number) in.get(0));
       case SIGN -> (long) Math.signum(in.real(0));
       case CEIL -> Math.ceil(in.real(0));
       case FLOOR -> Math.floor(in.real(0));
-      case ROUND ->
-          in.has(2) || (in.has(1) && in.integer(1) != 0)
-              ? Arithmetic.round(in.real(0), in.integer(1), in.has(2) ? in.text(2) : "HALF_UP")
-              : Arithmetic.round(in.real(0));
+      case ROUND -> round(in);
       case SQRT -> Math.sqrt(in.real(0));
       case EXP -> StrictMath.exp(in.real(0));
       case LOG -> StrictMath.log(in.real(0));
