@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a leader's decisions cost in round trips to the log, and what they leave in it. */
 final class SequencerTest {
@@ -139,6 +141,28 @@ final class SequencerTest {
       assertThat(returned(answer)).isEqualTo(((Committed) answer.getFirst()).timeMillis());
     }
     assertThat(counts.voids.sum()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommitThatComesPastItsDeadlineDoesNotShareAnOlderTime(boolean isOfVerdicts) {
+    long deadlineMillis = leader.nowMillis + 100;
+    Guard timed = new Guard.Some(new Member("RETURN timestamp()"));
+    byte[] sent = CommitCodec.encode(new Commit(List.of(timed), List.of()));
+    if (isOfVerdicts) {
+      leader.nowMillis += 300;
+      sent = new Verdicts(1, Collections.singletonList(null), true).addTo(sent);
+    }
+    List<Outcome> first = new ArrayList<>();
+    leader.sequencer.submit(List.of(sent), first::addAll);
+    leader.nowMillis = deadlineMillis + 200;
+    List<Outcome> late = leader.submit(new Commit(List.of(), List.of(), null, deadlineMillis));
+    leader.finish();
+
+    assertThat(first.getFirst()).isInstanceOf(Committed.class);
+    assertThat(late.getFirst())
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.EXPIRED));
   }
 
   @Test

@@ -188,30 +188,42 @@ final class Plan {
   PlannedEntry cut(long mostBytes, long nowMillis) {
     List<Attempt> attempts = new ArrayList<>();
     long bytes = 0;
-    long neededMillis = Long.MIN_VALUE;
+    Attempt timeSetter = null;
     for (Attempt first; (first = settled.peek()) != null; ) {
-      boolean hasOtherTime =
-          first.needsItsTime && neededMillis != Long.MIN_VALUE && neededMillis != first.timeMillis;
+      boolean hasOtherTime = timeSetter != null && !mayShareTime(timeSetter, first);
       if (!attempts.isEmpty() && (hasOtherTime || bytes + first.logged.length > mostBytes)) {
         break;
       }
       attempts.add(settled.remove());
       bytes += first.logged.length;
-      neededMillis = first.needsItsTime ? first.timeMillis : neededMillis;
+      timeSetter = first.needsItsTime ? first : timeSetter;
       if (first.equals(timed.peek())) {
         timed.remove();
       }
     }
     settledBytes -= bytes;
-    if (neededMillis == Long.MIN_VALUE) {
-      neededMillis = timed.isEmpty() ? Math.max(timeMillis, nowMillis) : timed.peek().timeMillis;
-      timeMillis = Math.max(timeMillis, neededMillis);
-    }
+    timeSetter = timeSetter == null ? timed.peek() : timeSetter;
+    long neededMillis =
+        timeSetter == null ? Math.max(timeMillis, nowMillis) : timeSetter.timeMillis;
+    timeMillis = Math.max(timeMillis, neededMillis);
     mayMoveTime = true;
     entriesInLog++;
     Turn turn = next;
     next = new Turn(turn.first() + attempts.size(), turn.first() + attempts.size());
     return new PlannedEntry(this, turn, neededMillis, attempts);
+  }
+
+  /**
+   * Whether a later commit may have the time that this one needs. One that came much later may not,
+   * or it could apply though it was sent past its deadline. The time of verdicts may be old
+   * already.
+   */
+  private static boolean mayShareTime(Attempt setter, Attempt later) {
+    if (later.needsItsTime) {
+      return later.timeMillis == setter.timeMillis;
+    }
+    return later.submission.arrivedMillis - setter.submission.arrivedMillis <= SHARED_TIME_MILLIS
+        && !Verdicts.readClockIn(setter.sent);
   }
 
   /** Ends the plan, and returns the commits that are in no entry. */
