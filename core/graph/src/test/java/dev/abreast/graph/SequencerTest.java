@@ -279,6 +279,25 @@ final class SequencerTest {
     assertThat(returned(answer)).isEqualTo(1L);
   }
 
+  @Test
+  void workersResolveShortChainsOfConflictsByThemselves() {
+    int pairs = 400;
+    leader.submit(cypher("UNWIND range(2, 401) AS i CREATE (:Truck {id: i, km: 0})"));
+    leader.finish();
+    long before = counts.secondRuns.sum();
+    List<List<Outcome>> seconds = new ArrayList<>();
+    for (long id = 2; id < 2 + pairs; id++) {
+      Commit count = cypher(COUNT.replace("id: 1", "id: " + id));
+      leader.submit(count);
+      seconds.add(leader.submit(count));
+      leader.runTasks();
+    }
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(seconds).allMatch(answer -> returned(answer).equals(2L));
+    assertThat(counts.secondRuns.sum() - before).isLessThan(pairs / 4);
+  }
+
   private static Object returned(List<Outcome> answer) {
     return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
   }

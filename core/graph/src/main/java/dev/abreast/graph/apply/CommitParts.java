@@ -92,6 +92,11 @@ public final class CommitParts {
     commit.listInto(codec);
   }
 
+  /** Where {@link #decided} puts the decision's trail. */
+  public int trailAt() {
+    return commit.sizeAt + 1;
+  }
+
   /**
    * The commit as the log holds it once it is decided. All that says whose it is stays as it was.
    *

@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One try at giving a commit its place in the log. If that is void, the commit gets another. */
@@ -27,6 +28,15 @@ final class Attempt {
   @Nullable Ruling ruling;
 
   long snapshotEnd;
+
+  /** The earlier commits that the worker laid over that snapshot, in order. */
+  List<Premise> premises = List.of();
+
+  /** Its ruling, as later commits may take it for granted. */
+  @Nullable Premise own;
+
+  /** Its place in line, for the {@link Forecast}. */
+  long order;
 
   /** These are final once it has been settled. */
   byte[] logged;

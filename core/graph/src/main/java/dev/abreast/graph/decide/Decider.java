@@ -144,10 +144,12 @@ public final class Decider {
         || (verdicts != null && verdicts.revision() != Verdicts.ANY_REVISION)) {
       reads = null;
     }
+    int trailAt = parts.trailAt();
     return new Ruling(
         logged,
         refusal != null ? Content.REFUSED : contentOf(logged, draft, hasStatements),
         reads,
+        trailAt,
         neededTime(timeMillis));
   }
 

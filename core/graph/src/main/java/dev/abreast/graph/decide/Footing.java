@@ -1,8 +1,11 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.store.StoreSnapshot;
+import java.util.List;
 import java.util.OptionalLong;
 
 /**
@@ -24,5 +27,18 @@ record Footing(
         snapshot.timeMillis(),
         OptionalLong.empty(),
         standing.heapBytes());
+  }
+
+  /** The same after some commits. Its trail is left to be filled in. */
+  Footing after(List<Premise> premises) {
+    if (premises.isEmpty()) {
+      return this;
+    }
+    Layer layer = new Layer(data);
+    for (Premise premise : premises) {
+      requireNonNull(premise.content.changes()).forEach(layer::applyUnchecked);
+    }
+    // Other commits come between them, so the data are those of no revision.
+    return new Footing(layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(0), heapBytes);
   }
 }

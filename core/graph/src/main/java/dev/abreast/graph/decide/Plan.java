@@ -61,6 +61,7 @@ final class Plan {
   private final ArrayDeque<Attempt> timed = new ArrayDeque<>();
 
   private final SequencedMap<Long, Aside> asides = new LinkedHashMap<>();
+  private long added;
   private Turn next;
   private long timeMillis;
   private boolean mayMoveTime = true;
@@ -84,6 +85,7 @@ final class Plan {
 
   void add(Attempt attempt, long nowMillis) {
     open++;
+    attempt.order = added++;
     if (CommitFormat.hasQueries(attempt.sent)) {
       attempt.needsItsTime = Verdicts.readClockIn(attempt.sent);
       attempt.isDecidedHere =

@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logged the commit as the log is to hold it
  * @param reads the keys that it rests on, or null if it rests on all the data
+ * @param trailAt where {@code logged} has its trail, if it has one
  * @param timeMillis the only time at which it holds, if the run read the clock
  */
 @SuppressWarnings("ArrayRecordComponent") // They are never compared.
 record Ruling(
-    byte[] logged, Content content, @Nullable LongArrayList reads, OptionalLong timeMillis) {}
+    byte[] logged,
+    Content content,
+    @Nullable LongArrayList reads,
+    int trailAt,
+    OptionalLong timeMillis) {}

@@ -6,6 +6,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.apply.CommitParts;
+import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -27,11 +28,17 @@ final class Settler {
 
   private static final int OVERLAY_GROWTH = 4;
 
+  /** What a conflict adds to the contention, and how much of it starts a forecast. */
+  private static final int CONFLICT = 32;
+
+  private static final int FREQUENT = Scale.of(1024, 64);
+
   /** A number in the sequence. The last place is empty, and waits for the next commit. */
   private static final class Place {
     final long number;
     byte @Nullable [] logged;
     @Nullable Content content;
+    @Nullable Premise premise;
     long timeMillis;
 
     /** What the overlay expects the trail to be when this commit's turn comes. */
@@ -65,6 +72,13 @@ final class Settler {
   private Place unnoted;
   private Place uncovered;
   private @Nullable Overlay overlay;
+  private long overlays;
+
+  /** It is kept only while conflicts are frequent, since it costs every worker something. */
+  private volatile @Nullable Forecast forecast;
+
+  /** Rises with each conflict, and falls with each commit that has none. */
+  private int contention;
 
   /** The first commit that the snapshot of a long run lacks, until that has been settled. */
   private volatile long longSnapshotEnd = Long.MAX_VALUE;
@@ -106,7 +120,45 @@ final class Settler {
       attempt.snapshotEnd = numberAt(newest);
       if (attempt.snapshotEnd >= 0) {
         attempt.ruling = own.decide(attempt.sent, footing, attempt.timeMillis, true);
+        announce(attempt);
       }
+    }
+    // By now, the workers with earlier commits have probably announced theirs.
+    Forecast hints = forecast;
+    for (int i = 0; hints != null && i < attempts.size(); i++) {
+      runOnPremises(attempts.get(i), hints, own);
+    }
+  }
+
+  private void announce(Attempt attempt) {
+    Forecast hints = forecast;
+    Content content = attempt.ruling == null ? Content.OPAQUE : attempt.ruling.content();
+    boolean isPremise = hints != null && content.isChecked() && !content.isRefused();
+    attempt.own = isPremise ? new Premise(attempt.order, content) : null;
+    if (hints != null) {
+      hints.expect(attempt.order, attempt.own);
+    }
+  }
+
+  /** Runs a commit again, on a snapshot and the few commits that it seems to conflict with. */
+  private void runOnPremises(Attempt attempt, Forecast hints, Decider own) {
+    LongArrayList reads = attempt.ruling == null ? null : attempt.ruling.reads();
+    if (reads == null
+        || attempt.voids >= MOST_GUESSES
+        || hints.writersOf(reads, attempt.order, attempt.snapshotEnd).isEmpty()) {
+      return;
+    }
+    Standing standing = graph.standing();
+    long snapshotEnd = numberAt(standing);
+    List<Premise> premises = hints.writersOf(reads, attempt.order, snapshotEnd);
+    Footing footing = Footing.on(standing, shared.indexes()).after(premises);
+    Ruling ruling =
+        snapshotEnd < 0 ? null : own.decide(attempt.sent, footing, attempt.timeMillis, true);
+    if (ruling != null) {
+      attempt.ruling = ruling;
+      attempt.snapshotEnd = snapshotEnd;
+      attempt.premises = premises;
+      announce(attempt);
     }
   }
 
@@ -180,7 +232,8 @@ final class Settler {
   /** Settles the next commit, or returns false if it must wait until {@link #isQuiet}. */
   boolean settle(Attempt attempt) {
     Ruling ruling = attempt.ruling;
-    if (attempt.isDecidedHere && (ruling == null || !stands(ruling, attempt))) {
+    boolean mustRun = attempt.isDecidedHere && (ruling == null || !stands(ruling, attempt));
+    if (mustRun) {
       Standing standing = graph.standing();
       long number = numberAt(standing);
       ruling = number < 0 ? null : runAgain(attempt, standing, number);
@@ -190,6 +243,18 @@ final class Settler {
         return false;
       }
     }
+    if (mustRun) {
+      attempt.ruling = ruling;
+      announce(attempt);
+    }
+    if (attempt.isDecidedHere) {
+      noteContention(mustRun || !attempt.premises.isEmpty());
+    }
+    if (attempt.own != null) {
+      attempt.own.number = empty.number;
+      empty.premise = attempt.own;
+    }
+    attempt.premises = List.of();
     attempt.ruling = null;
     if (attempt.wasAside && attempt.snapshotEnd == longSnapshotEnd) {
       longSnapshotEnd = Long.MAX_VALUE;
@@ -208,6 +273,14 @@ final class Settler {
     return true;
   }
 
+  private void noteContention(boolean isConflict) {
+    contention = Math.clamp(contention + (isConflict ? CONFLICT : -1), 0, 2 * FREQUENT);
+    if (contention == 0 ? forecast != null : (contention >= FREQUENT && forecast == null)) {
+      forecast = contention == 0 ? null : new Forecast();
+    }
+  }
+
+  /** Whether a worker's ruling holds at the next place. If it has premises, it gets its trail. */
   private boolean stands(Ruling ruling, Attempt attempt) {
     long snapshotEnd = attempt.snapshotEnd;
     for (; unnoted.next != null; unnoted = unnoted.next()) {
@@ -215,14 +288,38 @@ final class Settler {
       if (content.changes() == null) {
         writes.forgetBelow(unnoted.number + 1);
       }
-      writes.add(unnoted.number, content.writes(), Math.min(snapshotEnd, longSnapshotEnd));
+      writes.add(
+          unnoted.number,
+          content.writes(),
+          unnoted.premise,
+          Math.min(snapshotEnd, longSnapshotEnd));
     }
     LongArrayList reads = ruling.reads();
     if (ruling.timeMillis().orElse(attempt.timeMillis) != attempt.timeMillis) {
       return false;
     }
-    return snapshotEnd == end
-        || (reads != null && (reads.isEmpty() || !writes.touch(reads, snapshotEnd)));
+    List<Premise> premises = attempt.premises;
+    if (premises.isEmpty()) {
+      return snapshotEnd == end
+          || (reads != null && (reads.isEmpty() || !writes.touch(reads, snapshotEnd, premises)));
+    }
+    Standing standing = graph.standing();
+    long number = numberAt(standing);
+    passApplied(number);
+    Overlay pending = number < 0 ? null : cover(standing);
+    long least = snapshotEnd;
+    for (Premise premise : premises) {
+      // This overlay's trail then vouches that they apply, and in this order.
+      if (pending == null || premise.overlay != overlays || premise.number < least) {
+        return false;
+      }
+      least = premise.number + 1;
+    }
+    if (pending == null || reads == null || writes.touch(reads, snapshotEnd, premises)) {
+      return false;
+    }
+    new Bytes(0).wrap(ruling.logged()).setLong(ruling.trailAt(), pending.trail());
+    return true;
   }
 
   private Content contentOf(Place place) {
@@ -256,6 +353,7 @@ final class Settler {
         || !pending.isReadable()
         || pending.count() > OVERLAY_COMMITS + OVERLAY_GROWTH * (end - unapplied.number)) {
       pending = new Overlay(standing, shared.indexes());
+      overlays++;
       uncovered = unapplied;
       uncovered.trail = pending.trail();
     }
@@ -263,6 +361,9 @@ final class Settler {
     for (; uncovered.next != null; uncovered = uncovered.next()) {
       if (!pending.add(contentOf(uncovered), uncovered.number, uncovered.timeMillis)) {
         return null;
+      }
+      if (uncovered.premise != null && pending.trail() != uncovered.trail) {
+        uncovered.premise.overlay = overlays;
       }
       uncovered.next().trail = pending.trail();
     }

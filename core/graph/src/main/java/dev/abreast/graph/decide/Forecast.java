@@ -1,0 +1,81 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.graph.memory.Scale;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a worker which earlier commits will probably write what it has read, so that it can run
+ * again on top of those, and spare the one thread that settles. It is only a hint: it forgets, and
+ * its threads race. Any thread may call it.
+ */
+final class Forecast {
+  private static final int SLOTS = Scale.of(1 << 14, 1 << 8);
+  private static final int COMMITS = Scale.of(1 << 11, 1 << 6);
+
+  /** A commit that depends on more is in a long chain, which only one thread can follow. */
+  private static final int MOST_PREMISES = 8;
+
+  /** A slot holds the high bits of a key over the low bits of its writer's order. */
+  private static final long ORDER_MASK = (1 << 24) - 1;
+
+  /** Each slot has its last two writers, since a commit often writes what it reads. */
+  private final AtomicLongArray writers = new AtomicLongArray(2 * SLOTS);
+
+  private final AtomicReferenceArray<@Nullable Premise> byOrder =
+      new AtomicReferenceArray<>(COMMITS);
+
+  /** Says what a commit is now expected to do, which is nothing if that is null. */
+  void expect(long order, @Nullable Premise premise) {
+    byOrder.setRelease(placeOf(order), premise);
+    if (premise == null) {
+      return;
+    }
+    LongArrayList keys = premise.content.writes();
+    for (int i = 0; i < keys.size(); i++) {
+      int slot = slotOf(keys.getLong(i));
+      long entry = (keys.getLong(i) & ~ORDER_MASK) | (order & ORDER_MASK);
+      long last = writers.getOpaque(slot);
+      if (last != entry) {
+        writers.setOpaque(slot + 1, last);
+        writers.setOpaque(slot, entry);
+      }
+    }
+  }
+
+  /**
+   * The commits before this one that a snapshot lacks and that write one of the keys, in order. It
+   * is empty if they are too many.
+   */
+  List<Premise> writersOf(LongArrayList keys, long order, long snapshotEnd) {
+    List<Premise> found = new ArrayList<>(0);
+    for (int i = 0; i < 2 * keys.size() && found.size() <= MOST_PREMISES; i++) {
+      long key = keys.getLong(i / 2);
+      long entry = writers.getOpaque(slotOf(key) + i % 2);
+      Premise premise =
+          ((entry ^ key) & ~ORDER_MASK) == 0 ? byOrder.getAcquire(placeOf(entry)) : null;
+      if (premise != null
+          && ((premise.order ^ entry) & ORDER_MASK) == 0
+          && premise.order < order
+          && premise.number >= snapshotEnd
+          && !found.contains(premise)) {
+        found.add(premise);
+      }
+    }
+    found.sort(Comparator.comparingLong(premise -> premise.order));
+    return found.size() > MOST_PREMISES ? List.of() : found;
+  }
+
+  private static int slotOf(long key) {
+    return 2 * ((int) key & (SLOTS - 1));
+  }
+
+  private static int placeOf(long order) {
+    return (int) order & (COMMITS - 1);
+  }
+}
