@@ -298,6 +298,21 @@ final class SequencerTest {
     assertThat(counts.secondRuns.sum() - before).isLessThan(pairs / 4);
   }
 
+  @Test
+  void aCommitMayDependOnALinkToAVertexThatIsStillPending() {
+    IntStream.range(0, COMMITS).forEach(_ -> leader.submit(cypher(COUNT)));
+    leader.finish();
+    leader.submit(cypher("CREATE (:Load {id: 1})"));
+    leader.runTasks();
+    leader.submit(cypher("MATCH (t:Truck {id: 1}), (l:Load {id: 1}) CREATE (t)-[:HAS]->(l)"));
+    leader.runTasks();
+    List<Outcome> loads =
+        leader.submit(cypher("MATCH (:Truck {id: 1})-[r:HAS]->() RETURN count(r)"));
+    leader.finish();
+
+    assertThat(returned(loads)).isEqualTo(1L);
+  }
+
   private static Object returned(List<Outcome> answer) {
     return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
   }

@@ -4,9 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.apply.QueryIndexes;
+import dev.abreast.graph.apply.QueryShare;
+import dev.abreast.graph.apply.Refusal;
 import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.model.AbreastException;
+import dev.abreast.transaction.Budget;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a commit is decided on.
@@ -29,14 +34,22 @@ record Footing(
         standing.heapBytes());
   }
 
-  /** The same after some commits. Its trail is left to be filled in. */
-  Footing after(List<Premise> premises) {
+  /**
+   * The same after some commits, with a trail that is left to be filled in. It is null if they
+   * depend on others, as when one links a vertex that these data lack.
+   */
+  @Nullable Footing after(List<Premise> premises) {
     if (premises.isEmpty()) {
       return this;
     }
     Layer layer = new Layer(data);
-    for (Premise premise : premises) {
-      requireNonNull(premise.content.changes()).forEach(layer::applyUnchecked);
+    layer.chargeTo(new Budget(QueryShare.FREE_STEPS));
+    try {
+      for (Premise premise : premises) {
+        requireNonNull(premise.content.changes()).forEach(layer::apply);
+      }
+    } catch (Budget.Exhausted | AbreastException | Refusal _) {
+      return null;
     }
     // Other commits come between them, so the data are those of no revision.
     return new Footing(layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(0), heapBytes);

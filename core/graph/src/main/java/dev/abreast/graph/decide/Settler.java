@@ -153,7 +153,9 @@ final class Settler {
     List<Premise> premises = hints.writersOf(reads, attempt.order, snapshotEnd);
     Footing footing = Footing.on(standing, shared.indexes()).after(premises);
     Ruling ruling =
-        snapshotEnd < 0 ? null : own.decide(attempt.sent, footing, attempt.timeMillis, true);
+        snapshotEnd < 0 || footing == null
+            ? null
+            : own.decide(attempt.sent, footing, attempt.timeMillis, true);
     if (ruling != null) {
       attempt.ruling = ruling;
       attempt.snapshotEnd = snapshotEnd;
