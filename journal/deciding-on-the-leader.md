@@ -18,6 +18,9 @@ It also made Cypher's meaning a stored format, which had cost [four feature leve
 in their order of arrival. If a commit between the snapshot and this place may write one of those keys, the queries run again, on an overlay of the pending commits.
 The log gets the plain changes and a `Decision`. Apply keeps retries, order, deadlines, plain guards, stages and the graph's limit.
 
+While conflicts are frequent, a `Forecast` tells a worker which few earlier commits write what it read. It then runs the commit a second time itself, on its snapshot with
+those **premises** laid over it. In a control room of 6M edges with 96 commits pending, that took the runs on the settling thread from 30% of commits to 4%.
+
 A prototype had compared three ways on one hot counter, in thousands of commits a second:
 
 | Share of commits on the counter | Apply at once, and undo if deposed | Overlay | Wait for the log on a conflict |
@@ -44,7 +47,9 @@ Take a commit that is not void.
 2. If a worker's decision stood, no commit between its snapshot and its place writes what it read. Those writes are counted whether or not the commit applies,
    so their fates don't matter, and the queries would read the same here.
 3. If it was decided on the overlay, the trail says that just those commits applied which the overlay held. So the overlay was the graph.
-4. A decided commit's write keys rest on what it read, such as that a vertex exists. By 2 and 3, they are right whenever it applies.
+4. If it was decided on premises, they are the only commits since its snapshot that write what it read, and they were settled as it saw them. It takes the trail of an overlay that
+   held them all, so they applied. A statement's changes do the same on any data, provided that the ends of its edges are there, which the worker checks.
+5. A decided commit's write keys rest on what it read, such as that a vertex exists. By 2 to 4, they are right whenever it applies.
 
 So each outcome is that of running the commit at its place, refusals included, and it is answered only once its entry has applied. The one exception is `too_expensive`,
 which stands on any snapshot that has all earlier commits of its connection. Void commits are planned again in their order, and nothing planned behind them has applied, so order holds.
@@ -54,6 +59,7 @@ Positions, trails and made-up ids rest on 62 to 64 random bits. Keys that collid
 Without that, each resend after a failover would cost a round trip. What depends on data, such as `graph_full`, could upset every plan, so a commit that has been void twice waits for the log and guesses nothing.
 
 `RacingLeadersTest` runs two leaders into one log that loses and mixes their entries, with resends, deadlines, a full graph and restarts. It compares each outcome with level 6's, one commit at a time.
+It fails when we take out the check of the position, of the trail, of a premise's fate or of its earlier writers, or the key of a far end. The key of an index's value shows only in its shrunk run.
 
 ## Options that we turned down
 
@@ -75,10 +81,12 @@ These were reasoned, and not built.
 - **Long statements.** Past 25,000 steps, a commit steps out of line with its lane, runs on a snapshot, and joins the end. A node gives its WebSockets 63 lanes, and HTTP one.
   If it then conflicts, or has read the clock, it runs again while all wait, as it always did in the log.
 - **The share.** Steps within the free 2,000 now earn as many for statements of up to 25,000. In the replay above, that alone took the refusals from 7,334 to none.
-- **Overload.** Workers lead the log by at most 2,048 commits. When as many again have waited 400 ms, more are refused, and so are those that follow a refused one, before they cost a run.
+- **Overload.** Workers lead the log by at most 2,048 commits, and the settling thread by 192. When as many again have waited 400 ms, more are refused, and so are those that follow a refused one, before they cost a run.
 
 ## Wrong guesses
 
-- We expected under 1% of conflicts, as in the prototype. A control room of 200 depots has 38% with 96 commits pending, since its counters and queues are hot.
+- We expected under 1% of conflicts, as in the prototype. A control room has 38% at 1M edges and 30% at 6M, with 96 commits pending. Size hardly helps, because one action
+  prompts the next: a delivery is archived a few commits later. Those second runs took 47 µs a commit on a loaded host, which capped it near 20,000 a second.
+- We first laid premises over a snapshot unchecked. One that linked a vertex which was still pending then gave a false `missing_vertex`. The random test missed that, and the written argument found it.
 - The plan was a linked list whose dead end stayed linked. A node promotes whatever survives one collection, so one dead place kept all later ones alive, and the collector took 76 µs a commit.
 - We meant to treat a plain commit's fate as unknown. Optimistic guards fail often, so the overlay checks them.
