@@ -62,8 +62,8 @@ subqueries and sorts were up to twice as slow at first. Three changes took most 
 | a row alone in its bag stays out of the hash index | OPTIONAL MATCH | 1.7 | 1.3 |
 | many rows are sorted by each key's ranks in turn | a first key with three values | 1.9 | 1.3 |
 
-Most such queries are still 10 to 40% slower, and a one-off `min` or `max` by 40 to 65%. A plain scan is 10% slower too.
-The workloads' first evaluations are within about 20% of the old ones, on either side.
+Most such queries are still 10 to 40% slower, a one-off `min` or `max` by 35 to 65%, and a one-off `UNION` by 60 to 100%.
+A plain scan is 10% slower too. The workloads' first evaluations are within about 20% of the old ones, on either side.
 
 ## What didn't work
 
@@ -73,8 +73,8 @@ It saved 3 to 5% under ZGC on small pages, and nothing under G1 on huge ones.
 ## What is left
 
 On retail, views are now 58% of the engine's time, or about 6 µs an advance. The rest is routing, cuts and pushes, so free views would
-give only 2.4 times. No method has over 4%, and those at the top are each the first touch of some object. An advance passes through
-about 25 objects and arrays, which at 150 ns each is most of its time. Going further takes fewer objects for each view, not faster operators.
+give only 2.4 times. No method has over 4%, and those at the top are each the first touch of some object. We estimate that an advance passes
+through 25 objects and arrays, which at 150 ns each would be most of its time. Going further takes fewer objects for each view, not faster operators.
 
 A group with an extreme or a first row still has three objects. A query that returns whole vertices keeps each as a map.
 
