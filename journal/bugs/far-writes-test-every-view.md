@@ -17,7 +17,8 @@ region tells them apart without asking each.
 ## Fix
 
 A first evaluation counts the elements that a view's own tests reject. Past eight for each match, it starts over with the chain
-broken after that step, and so keeps and watches the few rows that pass. It notices after about 32 elements.
+broken after that step, and so keeps and watches the few rows that pass. It notices after about 32 elements. Behind a ranking, the
+shortlist's pass counts them too, until it has a bound.
 
 A rule in the plan was the other choice. It can't tell `state <> 'done'`, which passes most rows and should stay in a chain, from a search.
 

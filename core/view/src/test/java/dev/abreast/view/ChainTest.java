@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a view keeps and does where one lookup follows several hops. */
 final class ChainTest {
@@ -105,9 +107,29 @@ final class ChainTest {
   }
 
   @Test
-  void aViewThatWantsFewOfItsSourcesElementsHearsNothingOfWhatLiesBehindTheOthers() {
+  void aViewOfARangeDoesNotKeepReadingAllThatLeadsToAHub() {
+    addMakers();
+    String query = "MATCH (i:Item)-[:BY]->(m:Maker) WHERE i.price < 40 RETURN i.id, m.land";
+    Watched watched = warehouse.watch(query);
+    long work = watched.workWithParts();
+
+    for (int i = 0; i < 100; i++) {
+      warehouse.commit(put(maker(i % MAKERS), Map.of("land", "isle " + i)));
+      watched.catchUp();
+    }
+
+    assertAgrees(watched, query);
+    assertThat(watched.workWithParts() - work).isLessThan(2L * ITEMS);
+    watched.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ORDER BY i.due LIMIT 20"})
+  void aViewThatWantsFewOfItsSourcesElementsHearsNothingOfWhatLiesBehindTheOthers(String order) {
+    warehouse.commit(put(item(7), Map.of("note", "fragile")));
     for (String start : List.of(OF_THE_SITE, "MATCH (i:Item {kind: 'k1'})")) {
-      String query = start + "-[:IN]->(b:Bin) WHERE i.price % 1000 = 7 RETURN i.id, b.size";
+      String query =
+          start + "-[:IN]->(b:Bin) WHERE i.note CONTAINS 'rag' RETURN i.id, b.size" + order;
       Watched watched = warehouse.watch(query);
 
       for (int i = 0; i < 100; i++) {
@@ -117,7 +139,7 @@ final class ChainTest {
       }
 
       assertAgrees(watched, query);
-      assertThat(watched.watchesReached()).as(start).isBetween(1L, 5L);
+      assertThat(watched.watchesReached()).as(start).isBetween(1L, 10L);
       watched.close();
     }
   }

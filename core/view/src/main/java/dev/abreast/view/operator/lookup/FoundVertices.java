@@ -45,6 +45,9 @@ final class FoundVertices extends FlatTable {
   /** How many ways lead to a vertex, over all of them. */
   long ways;
 
+  /** How many edges its searches have lately walked beyond what the ways found were worth. */
+  long wastedEdges;
+
   private final @Nullable Name label;
   private final long mask;
   private final int sieve;
@@ -92,6 +95,14 @@ final class FoundVertices extends FlatTable {
   long soleElement(int vertex) {
     int row = find(vertex);
     return row != NONE && word(row, STATE) >> COUNT_SHIFT == 1 ? word(row, ELEMENTS) : UNKNOWN;
+  }
+
+  /** About how many ways lead to a vertex, to which so many of all first elements lead. */
+  long waysTo(int vertex, long elements, long allElements) {
+    int row = find(vertex);
+    return row != NONE
+        ? word(row, STATE) >> COUNT_SHIFT
+        : elements * ways / Math.max(1, allElements);
   }
 
   /** Visits the first elements of the ways to a vertex, or returns false if it hasn't kept them. */

@@ -11,6 +11,7 @@ import dev.abreast.view.operator.SparedTests;
 import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.walk.Walk;
+import dev.abreast.view.watch.Sieve;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,20 +88,19 @@ final class LookupTask extends Task {
 
   @Override
   public void work(Run run) {
-    matches = matches == null ? new Matches(run, lookup) : matches;
     if (suspects != null) {
       if (!suspects.hasCandidate() && !suspects.isDone()) {
         suspects.takeTouch(run);
       }
       if (suspects.hasCandidate()) {
-        revisit(run, suspects, matches);
+        revisit(run, suspects, matches(run));
       }
       if (suspects.isDone()) {
         suspects.leave(run);
         suspects = null;
       }
     } else {
-      expand(run, requireNonNull(queue), matches);
+      expand(run, requireNonNull(queue), matches(run));
     }
     busy = suspects != null || (queue != null && !queue.isEmpty());
   }
@@ -229,13 +229,24 @@ final class LookupTask extends Task {
       if (!advance(run, own)) {
         return true;
       }
-      if ((admitsAll || lookup.admits(own, graph)) && step.bindForRank(run, own, best.bound())) {
+      boolean isAdmitted = admitsAll || lookup.admits(own, graph);
+      boolean passes = isAdmitted && step.bindForRank(run, own, best.bound());
+      // Until there is a bound, only the tests reject anything.
+      if (isAdmitted && best.bound() == Sieve.NO_BOUND) {
+        matches(run).noteTested(run, passes);
+      }
+      if (passes) {
         best.add(run, done, own.vertex, own.edge, screen.rank(run));
       } else {
         SparedTests.excusePairing(run, 1);
       }
     }
     return false;
+  }
+
+  private Matches matches(Run run) {
+    matches = matches == null ? new Matches(run, lookup) : matches;
+    return matches;
   }
 
   private Walk beginWalk(Run run) {

@@ -129,6 +129,15 @@ final class Matches {
     }
   }
 
+  /** Notes how a first element fared in the head's tests while a shortlist was being made. */
+  void noteTested(Run run, boolean passed) {
+    if (passed) {
+      surplus -= REJECTED_A_MATCH;
+    } else {
+      reject(0, run);
+    }
+  }
+
   private void take(Run run) {
     bound++;
     surplus -= REJECTED_A_MATCH;

@@ -53,12 +53,12 @@ final class Origins {
     } else if (!found.forEachElement(
             run, vertex, each -> lookup.suspect(run, each, false, suspects))
         && lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
-      new Origins(run, lookup, found.link, vertex, suspects).search(found.ways);
+      new Origins(run, lookup, found.link, vertex, suspects).search(found);
     }
   }
 
   /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
-  private void search(long ways) {
+  private void search(FoundVertices found) {
     if (walkBack(EDGES_PER_PROBE) || !suspects.isNewHub(link, vertex)) {
       return;
     }
@@ -72,16 +72,32 @@ final class Origins {
       }
       return;
     }
+    long ways = found.ways;
     long most = EDGES_PER_PROBE * (ways + run.state.setting.tuning().chainEdges());
     boolean isFound =
         lookup.findsEdges()
             ? takeShared(degree, degree, Math.min(ways, degree))
                 || (degree <= most / 4 && walkBack(most))
                 || walkOn(most)
-            : walkBack(most);
+            : walkBackWhileItPays(found, most);
     if (!isFound) {
       lookup.breakAt(link, run);
     }
+  }
+
+  /**
+   * Where the first element is a vertex, each that leads here has to be read, though few may be the
+   * view's. It gives up once all its walks have wasted so many edges.
+   */
+  private boolean walkBackWhileItPays(FoundVertices found, long most) {
+    long allowed = most - found.wastedEdges;
+    if (!walkBack(allowed)) {
+      return false;
+    }
+    long walked = allowed - budget;
+    long ways = found.waysTo(vertex, walked, graph.estimates().vertices(chain.head.label));
+    found.wastedEdges = Math.max(0, found.wastedEdges + walked - EDGES_PER_PROBE * (ways + 1));
+    return true;
   }
 
   /** Returns false if it gave up after so many edges. */
