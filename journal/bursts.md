@@ -27,7 +27,7 @@ So at 30,000 commits/s routing takes 0.5 to 0.75 cores, and lending and cutting 
 
 | Option | Verdict |
 | --- | --- |
-| Shards that each route | built earlier, in [routing.md](routing.md#one-coordinator-or-shards). Making the events once would not save it: that is 7 to 15% of a router's time, and the rest is probing, which each shard would partly repeat |
+| Shards that each route | built earlier, in [routing.md](routing.md#one-coordinator-or-shards). Making the events once would not save it: that is 7 to 27% of a router's time, and the rest is probing, which each shard would partly repeat |
 | One router, with shards that advance and cut | not built. It divides only the smaller column above. A view that two shards need must be duplicated, or be read through a protocol in which a slow view waits for every shard's next revision, and must move between those two states |
 | Shards of views, with cuts across them | not built. Every cut would wait for the slowest shard in each batch |
 | Routing on a thread of its own | not built. It would take 0.1 to 0.3 cores off the busiest thread, for one more hand-off, and every new watch would race with routing |
@@ -58,7 +58,7 @@ These are hot commits of about 4,900 groups on that voter, which shared four cor
 | the coordinator's cores, one quiet run each | 0.37 | 0.35 |
 | `hot_ms` and the p99 of untouched groups, in those runs | 129 and 63 | 132 and 73 |
 
-**The latencies show no gain there.** The sockets and the generator fill those four cores during a hot commit. Noisier runs gave 187 and 188 before, and 232 and 147 after, and 566 and 204 at a load of 127.
+**The latencies show no gain there.** The sockets and the generator fill those four cores during a hot commit. Noisier runs gave 187 and 188, and 1,007 and 964, before. They gave 232 and 147 after, and 566 and 204 at a load of 127.
 The four changes were measured only together. When the thread was starved, later turns still grew to 21 ms of CPU, since a batch of many small commits is no burst.
 
 ## What failed, and wrong guesses
