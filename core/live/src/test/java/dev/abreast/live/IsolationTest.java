@@ -163,6 +163,32 @@ final class IsolationTest {
   }
 
   @Test
+  void aLongPushThatGrewOldWhileItWaitedComesAfterANotice() {
+    try (var node = loaded(TIGHT)) {
+      var many = new Member("MATCH (t:Truck {id: 1}) UNWIND range(1, 60) AS i RETURN i");
+      Map<String, Member> members = Map.of("many", many, "fuel", fuelOf(1));
+      watch(node, members);
+      node.pass(11_000);
+      Screen late = node.connect();
+      late.subscribe(1, members);
+      while (late.read().isEmpty()) {
+        node.threads.step();
+      }
+      node.slowLane.paused = true;
+      node.settle();
+      node.commit(truck(1, 9));
+      assertThat(late.read()).isEmpty();
+
+      node.wallMillis += 1500;
+      node.slowLane.paused = false;
+      node.settle();
+
+      assertThat(late.read())
+          .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Snapshot.class, Delta.class);
+    }
+  }
+
+  @Test
   void aStalledConsoleGetsOneDeltaForAllThatItMissedEvenPastHistory() {
     try (var node = loaded(TestNode.OPTIONS)) {
       Screen screen = watch(node, Map.of("trucks", TRUCKS));

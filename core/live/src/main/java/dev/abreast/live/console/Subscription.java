@@ -368,8 +368,8 @@ final class Subscription {
       return;
     }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
-    tellOfLag(console.lagMillis(from.behindMillis(lane.nowMillis())));
     owedSinceMillis = NOT_OWED;
+    tellOfLag(console.lagMillis(ownLagMillis(from)));
     if (starting && !ended) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
