@@ -64,7 +64,7 @@ public final class RowOrder implements Comparator<PackedRow> {
         row.box != null
             ? Ranks.of(row.box[positions[key]])
             : Records.rankOfValue(row.data, Records.seek(row.data, row.at, positions[key]));
-    return (orders[key] == Order.DESCENDING) == (sign > 0) ? ~rank : rank;
+    return orders[key].descends() == (sign > 0) ? ~rank : rank;
   }
 
   @Override

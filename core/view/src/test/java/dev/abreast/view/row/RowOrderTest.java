@@ -119,6 +119,24 @@ class RowOrderTest {
     assertThat(sorted).isEqualTo(pairs);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void manyRowsAtOnceAreSortedByTheOrder(Order order) {
+    RowOrder forwards = new RowOrder(new int[] {0}, new Order[] {order});
+    for (RowOrder rows : List.of(forwards, forwards.reversed())) {
+      RowBuffer changes = new RowBuffer();
+      VALUES.forEach(value -> changes.add(holding(value), ONE_SLOT, 1));
+      SortedBag bag = new SortedBag();
+
+      bag.apply(changes, rows);
+
+      List<PackedRow> sorted = new ArrayList<>();
+      bag.peek().forEach(sorted::add);
+      assertThat(bag.peek().size()).isEqualTo(VALUES.size());
+      assertThat(sorted).isSortedAccordingTo(rows);
+    }
+  }
+
   @Test
   void aValueComesBackAsItWasPacked() {
     for (Object value : VALUES) {
