@@ -1,5 +1,6 @@
 package dev.abreast.view.watch;
 
+import dev.abreast.graph.Axis;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -39,7 +40,9 @@ public final class Event {
     }
 
     long measure(Measure measure) {
-      return measure.of(values.get(locate(measure.load())));
+      int slot = locate(measure.load());
+      boolean isRank = measure.axis() == Axis.RANK && measure.stem() == 0;
+      return isRank ? values.rank(slot) : measure.of(values.get(slot));
     }
 
     private int locate(Load load) {

@@ -62,7 +62,7 @@ public final class Cutoff implements RankBound {
   @Override
   public boolean excludes(Step ranking, Run run) {
     return screen.sort.equals(ranking)
-        && screen.rankOf(run, run.get(screen.sort.layout[0])) > bound;
+        && screen.rankOf(run, screen.sort.layout[0]) > bound;
   }
 
   public void dropHint() {

@@ -126,7 +126,7 @@ final class IndexSearch {
           if (isFirst && key instanceof String text) {
             cutoff.offerOrigin(run, text);
           }
-          return screen.rankOf(run, key) <= best.bound();
+          return screen.rankOf(run, step.sourceSlot()) <= best.bound();
         };
   }
 

@@ -206,14 +206,15 @@ public final class Screen {
 
   /** Where the frame's row would come in the ranking, as far as its first key tells. */
   long rank(Frame frame) {
-    return succeeds(foreseen, frame) ? rankOf(frame, frame.get(key)) : ALWAYS;
+    return succeeds(foreseen, frame) ? rankOf(frame, key) : ALWAYS;
   }
 
-  long rankOf(Frame frame, @Nullable Object firstKey) {
+  /** The same for a first key that is in a slot. */
+  long rankOf(Frame frame, int slot) {
     long rank =
-        firstKey instanceof String text && frame.get(origin) instanceof String near
+        frame.get(origin) instanceof String near && frame.get(slot) instanceof String text
             ? TextRanks.around(near, text)
-            : Ranks.of(firstKey);
+            : frame.rank(slot);
     return descends ? ~rank : rank;
   }
 
