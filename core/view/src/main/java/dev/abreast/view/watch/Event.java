@@ -1,8 +1,8 @@
 package dev.abreast.view.watch;
 
-import dev.abreast.graph.Axis;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Axis;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;

@@ -61,8 +61,7 @@ public final class Cutoff implements RankBound {
   /** The screen lets such a row through only because it might have failed, and not its like. */
   @Override
   public boolean excludes(Step ranking, Run run) {
-    return screen.sort.equals(ranking)
-        && screen.rankOf(run, screen.sort.layout[0]) > bound;
+    return screen.sort.equals(ranking) && screen.rankOf(run, screen.sort.layout[0]) > bound;
   }
 
   public void dropHint() {
