@@ -58,7 +58,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.7.0
+          image: abreast:0.8.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -114,7 +114,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.7.0
+          image: abreast:0.8.0
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
