@@ -12,7 +12,7 @@
 
   <modules>
     <module>core/model</module>
-    <module>node/protocol</module>
+    <module>core/protocol</module>
     <module>core/cypher</module>
     <module>core/transaction</module>
     <module>core/graph</module>

@@ -4,7 +4,7 @@ import { connect, unchanged } from "../src/index.js";
 import { encode } from "../src/json.js";
 import { FakeSocket } from "./fake-socket.js";
 
-const CASES = new URL("../../../node/protocol/cases/", import.meta.url);
+const CASES = new URL("../../../core/protocol/cases/", import.meta.url);
 const SEEDS = 20;
 const LISTENER_FAULT = new Error("the listener's own fault");
 const { queueMicrotask } = globalThis;

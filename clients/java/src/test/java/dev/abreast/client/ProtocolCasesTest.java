@@ -35,7 +35,7 @@ import java.util.logging.Logger;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
-/** Plays the cases in node/protocol/cases, whose README gives their format. */
+/** Plays the cases in core/protocol/cases, whose README gives their format. */
 @SuppressWarnings("unchecked") // The cases are untyped JSON.
 class ProtocolCasesTest {
   private static final int SEEDS = 20;
@@ -50,7 +50,7 @@ class ProtocolCasesTest {
   @TestFactory
   List<DynamicTest> cases() throws IOException {
     var tests = new ArrayList<DynamicTest>();
-    try (var files = Files.newDirectoryStream(Path.of("../../node/protocol/cases"), "*.json")) {
+    try (var files = Files.newDirectoryStream(Path.of("../../core/protocol/cases"), "*.json")) {
       for (Path file : files) {
         for (var each : (List<Map<String, Object>>) ValueJson.decode(Files.readAllBytes(file))) {
           tests.add(dynamicTest((String) each.get("name"), () -> play(each)));
