@@ -192,10 +192,14 @@ final class ListUses {
     return new Expr.Or(List.of(exists, unknown));
   }
 
-  /** A subquery that finds the rows in which the collected value is equal to this one. */
+  /**
+   * A subquery that finds the rows in which the collected value is equal to this one. It keeps
+   * something for each value sought, so a short list is better searched as it is.
+   */
   private @Nullable Expr exists(Expr sought) {
-    Division division = Division.atKeys(block, index, value, context);
+    Division division = context.isTuning() ? Division.atKeys(block, index, value, context) : null;
     if (division == null
+        || !(isRanked() || new Sizes(context).areMany(division.branch(), total.keys()))
         || facts.canFail(division.branch())
         || Trees.isGuarded(division.branch())
         || !division.branch().stream().allMatch(ListUses::isPlain)
@@ -206,6 +210,14 @@ final class ListUses {
     List<Clause> clauses = new ArrayList<>(copy.clauses(division.branch()));
     clauses.add(Trees.filter(total.stage(), List.of(Trees.equal(copy.variable(value), sought))));
     return new Expr.Exists(Trees.block(clauses, List.of()));
+  }
+
+  /** Whether a ranking comes next, so that only the rows near its top are tested. */
+  private boolean isRanked() {
+    int end = Trees.endOfRun(block.clauses(), index);
+    return end < block.clauses().size()
+        && block.clauses().get(end) instanceof Clause.Slice ranking
+        && ranking.limit() != null;
   }
 
   /** Whether a later condition can come to be one of its own. */
