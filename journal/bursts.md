@@ -61,6 +61,8 @@ These are hot commits of about 4,900 groups on that voter, which shared four cor
 **The latencies show no gain there.** The sockets and the generator fill those four cores during a hot commit. Noisier runs gave 187 and 188, and 1,007 and 964, before. They gave 232 and 147 after, and 566 and 204 at a load of 127.
 The four changes were measured only together. When the thread was starved, later turns still grew to 21 ms of CPU, since a batch of many small commits is no burst.
 
+On one thread, `scripts/cliffs --batch 45` shows no change beyond the noise. Retail took 164, 202 and 168 µs a commit before, and 185, 159 and 176 after. Freight took 60, 67 and 107, and then 44, 84 and 91.
+
 ## What failed, and wrong guesses
 
 - We expected making events to be a large part of routing, and shards to be the way to the tail.
