@@ -107,6 +107,9 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
       branch.add(new Clause.Match(match.stage(), List.copyOf(nodes), hops, tests));
       return !Trees.isGuarded(match)
           && !Trees.searches(match)
+          // An edge that is a pivot stays with the others, and needs both of its ends there.
+          && otherHops.stream()
+              .noneMatch(hop -> own.contains(hop.left()) || own.contains(hop.right()))
           && !Trees.mayShareEdge(hops, otherHops);
     } else {
       branch.add(clause);
