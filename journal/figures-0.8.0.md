@@ -1,0 +1,61 @@
+# The figures of 0.7.0 and 0.8.0 at full size
+
+Three voters and a replica shared 24 cores of a quiet 32-core AMD EPYC virtual machine, and the generator had the other 8. Full size is 20M edges, 40,000 consoles and
+30,000 commits/s. Retail has a tenth of the edges and consoles, on 16 cores. Bookings has 2M edges, one console and no replica. The control room, the help desk, the arena and
+bookings come from generators that are not in the repository. Times are in ms. No run that gave a report had a violation.
+
+## With names, tokens and TLS
+
+These are single runs of `SECURE=1 WARMUP=12 MEASURE=30 PATIENCE=45 bench/run`, and the two builds did not take turns. "Without" counts the consoles that had no snapshot after 45 s, or were ended.
+Where there are any, the other figures are of a lighter load, so they can't be compared between builds.
+
+`SECURE=1` makes a claim of every integer and string parameter. The planner then takes each such condition for a permission, and holds most rewrites and reorderings back.
+That is harsher than an application that has only its user's id in the token.
+
+| Workload | Build | `fresh` p50 | `fresh` p99 | `ack` p50 | `ack` p99 | Commits/s | Worst hot | Untouched p99 | Connecting, s | Without | Cores | GiB |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| freight | 0.7.0 | 6.1 | 25 | 4.3 | 15 | 30,004 | 228 | 148 | 11.3 | 0 | 14.0 | 3.4 |
+| | `1a3f8c17` | 5.2 | 20 | 3.9 | 14 | 30,001 | 250 | 104 | 11.8 | 0 | 13.3 | 3.4 |
+| payments | 0.7.0 | 5.6 | 20 | 4.1 | 12 | 30,001 | 170 | 123 | 10.6 | 0 | 13.3 | 4.0 |
+| social | 0.7.0 | 4.6 | 108 | 3.6 | 15 | 30,000 | 305 | 300 | 10.9 | 0 | 7.5 | 4.8 |
+| | `1a3f8c17` | 4.6 | 118 | 3.6 | 15 | 29,999 | 349 | 281 | 12.3 | 0 | 7.9 | 3.6 |
+| retail | 0.7.0 | 123 | 685 | 29 | 134 | 29,925 | 1,795 | | 3.7 | 0 | 15.3 | 2.6 |
+| | `1a3f8c17` | 59 | 190 | 19 | 71 | 30,007 | 463 | | 2.7 | 0 | 15.0 | 1.9 |
+| help desk | 0.7.0 | 4.6 | 14 | 3.4 | 9.3 | 29,999 | 145 | 84 | over 45 | **32,247** | 9.3 | 10.0 |
+| | `1a3f8c17` | 5.9 | 18 | 3.8 | 11 | 30,001 | 307 | 83 | over 45 | **31,833** | 10.2 | 10.0 |
+| arena | 0.7.0 | 21 | 62 | 5.6 | 15 | 30,002 | 122 | 112 | over 45 | **14,233** | 16.5 | 8.9 |
+| | `1a3f8c17` | 3,865 | **10,207** | 25 | 100 | 30,001 | 17,662 | 9,413 | over 45 | **6,716** | 22.7 | 10.1 |
+| control room, plain | 0.7.0 | 44 | 144 | 7.6 | 28 | 30,006 | 214 | 189 | over 45 | **9,716** | 19.0 | 9.3 |
+| control room, Cypher | 0.7.0 | | no report in time | | | | | | | | 16.9 | 9.1 |
+| | `1a3f8c17` | 21,676 | **32,391** | 18,432 | 31,588 | 18,452 | 22,774 | 34,931 | over 45 | **13,698** | 20.5 | 8.8 |
+| bookings, at its peak | 0.7.0 | | | | | 25,714 | | | | | 5.7 | 1.7 |
+| | `1a3f8c17` | | | | | 77,784 | | | | | 15.5 | 2.3 |
+
+The arena got worse for those who were served. Smaller views let more consoles in, and the nodes then ran out of CPU with their heaps full. Nothing yet refuses a group for want of CPU.
+
+These are the cores that each kind of thread took in all nodes together, at `1a3f8c17`:
+
+| Workload | Sockets | Coordinators | View workers | Deciders | Feed | Apply | Collector |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| freight | 6.0 | 2.6 | 0.7 | | 0.9 | 1.0 | 0.7 |
+| social | 3.3 | 0.8 | 0.1 | | 0.9 | 1.0 | 0.1 |
+| retail | 3.7 | 1.9 | 5.2 | | 0.5 | 1.8 | 1.1 |
+| arena | 3.6 | 2.3 | 8.7 | | 0.5 | 1.5 | 4.7 |
+| control room, Cypher | 6.6 | 2.3 | 3.2 | 2.3 | 1.5 | 1.1 | 0.6 |
+| bookings | 2.7 | 0.2 | 0.2 | 3.1 | 1.6 | 2.2 | 4.1 |
+
+Only each run's eleven busiest kinds were recorded. Under TLS the socket threads are the largest cost wherever views are cheap. We had expected the views to be.
+
+## The other scenes, on 0.7.0
+
+These are single runs too, with names, tokens and TLS, at 20M edges.
+
+| Scene | Result |
+| --- | --- |
+| freight, while 4,000 panels change and 400 consoles are replaced each second | p99 of a changed panel 190, of a joining console 231, and of other pushes 167, on 19.4 cores |
+| the control room in Cypher at 5,000 commits/s, with that churn | p99 of a changed panel 1,220, and of other pushes 7,516. There were 117,351 moves, and 9,823 consoles went without |
+| freight, with the leader killed | all fresh after 3.7 s. The node was ready 15 s after its start |
+| freight, with the leader frozen | all fresh after 4.8 s |
+| 2,500 of freight's consoles on a one-core replica | p50 15 and p99 54. They took 19 s to connect |
+
+At 200M edges, without names or TLS, earlier runs of 0.7.0 had all consoles fresh 3.0 s after a kill and 3.6 s after a freeze.
