@@ -393,21 +393,7 @@ public final class Sequencer {
         return;
       }
     }
-    Settler settler = requireNonNull(of.settler);
-    settler.run(attempts);
-    if (!settler.expectsConflicts()) {
-      finishWork(attempts);
-      return;
-    }
-    // By its turn, the workers with earlier commits have probably run those.
-    host.execute(
-        () -> {
-          settler.revise(attempts);
-          finishWork(attempts);
-        });
-  }
-
-  private void finishWork(List<Attempt> attempts) {
+    requireNonNull(of.settler).run(attempts);
     synchronized (this) {
       attempts.forEach(attempt -> attempt.isRunning = false);
     }

@@ -123,16 +123,7 @@ final class Settler {
         announce(attempt);
       }
     }
-    }
-
-  /** Whether conflicts are so frequent that workers should {@link #revise} what they have run. */
-  boolean expectsConflicts() {
-    return forecast != null;
-  }
-
-  /** For a worker: runs those commits again that seem to conflict with a few earlier ones. */
-  void revise(List<Attempt> attempts) {
-    Decider own = new Decider(shared);
+    // By now, the workers with earlier commits have probably announced theirs.
     Forecast hints = forecast;
     for (int i = 0; hints != null && i < attempts.size(); i++) {
       runOnPremises(attempts.get(i), hints, own);
