@@ -83,6 +83,25 @@ These were reasoned, and not built.
 - **The share.** Steps within the free 2,000 now earn as many for statements of up to 25,000. In the replay above, that alone took the refusals from 7,334 to none.
 - **Overload.** Workers lead the log by at most 2,048 commits, and the settling thread by 192. When as many again have waited 400 ms, more are refused, and so are those that follow a refused one, before they cost a run.
 
+## Measured
+
+These are single runs of three voters on a host that other work kept overloaded. The last two rows ran on 8 cores that were shared with the generator and with that work.
+
+| Load | 0.7.0 | Now |
+| --- | ---: | ---: |
+| named bookings at their peak, with TLS, on 24 cores | 25,714 a second | 77,784 |
+| the control room at 20M edges with its consoles, before the forecast | no report | 18,452 of 30,000 |
+| named bookings at 1M edges, with 1,000 in flight | not run | 45,082 |
+| the control room at 1M edges, with three consoles and 600 in flight | not run | 21,303 |
+
+A booking took 23 µs on the leader's workers, and 7 to 8 µs to apply on each voter. A control room's commit took about 100 µs on the workers, and 13 to 16 to apply. Its profile is flat:
+listing edges takes 23%, reading properties 16% and writing 22%, so the next gain is in an evaluator that makes fewer objects. On real nodes at their peak, the settling thread
+still ran 13% of its commits at 6M edges, and 28% at 1M, where chains are longer.
+
+Offered 60,000 of those commits a second on the 8 cores, the cluster kept 15,400, near its peak there, and answered the rest with `overloaded`. The longest gap in answers was 128 ms.
+
+Leaving a worker's second runs to a later task, so that more of the earlier commits would have run, gained nothing: 27.5% still went to the settling thread, against 27.7%.
+
 ## Wrong guesses
 
 - We expected under 1% of conflicts, as in the prototype. A control room has 38% at 1M edges and 30% at 6M, with 96 commits pending. Size hardly helps, because one action
