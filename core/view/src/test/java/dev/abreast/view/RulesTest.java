@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each rule of the rewriter, alone and among the others, on queries that are made to tempt it: the
@@ -68,6 +69,27 @@ final class RulesTest {
       }
     }
     assertThat(rewritten).as("queries that it changed").isGreaterThanOrEqualTo((int) seeds);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Missing) MATCH (a:A) WITH collect(a.id) AS all MATCH (b:A) WHERE NOT b.id IN all",
+        "MATCH (:Missing), (a:A) WITH collect(a) AS all MATCH (b:A) WHERE b IN all OR b.id < 0",
+        "UNWIND [] AS x WITH DISTINCT x MATCH (a) WITH collect(a) AS all MATCH (b) WHERE NOT b IN all",
+        "MATCH (:Missing) MATCH (a:A) WITH collect(a) AS all, count(*) AS n UNWIND all AS b"
+      })
+  void aListIsEmptyIfAnUnjoinedClauseGivesNoRow(String clauses) {
+    var member = new Member(clauses + " RETURN count(b)");
+    var naive = new NaiveStore();
+    var planner = new Planner(ViewLimits.DEFAULT, Tuning.DEFAULT, new Interest());
+    try (Graph graph = new Graph()) {
+      Commit commit = new RandomCommits(0, false).population(0);
+      graph.apply(0, commit);
+      naive.apply(0, commit);
+      assertThat(Watched.read(planner, planner.key(member), graph.pinNewest()).toMemberResult())
+          .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
+    }
   }
 
   /** Returns how many of the queries the rule has changed. */

@@ -45,13 +45,45 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
         : null;
   }
 
-  /** The run of clauses before an aggregation, divided at the keys that it passes on unchanged. */
+  /**
+   * The run of clauses before an aggregation, divided at the keys that it passes on unchanged. Each
+   * group then has every row that the branch gives for its keys.
+   */
   static @Nullable Division atKeys(Block block, int index, Variable seed, Context context) {
     var total = (Clause.Aggregate) block.clauses().get(index);
     Set<Variable> pivots = new HashSet<>(block.imports());
     total.keys().stream().filter(context.facts()::isExact).forEach(pivots::add);
     Division division = of(Trees.runBefore(block, index), seed, pivots);
-    return division != null && Collections.disjoint(division.own, total.keys()) ? division : null;
+    if (division == null || !Collections.disjoint(division.own, total.keys())) {
+      return null;
+    }
+    // With no key, there is a group even if the other clauses give the branch no row to extend.
+    return !total.keys().isEmpty() || hasRow(division.others(block, index)) ? division : null;
+  }
+
+  /** The clauses before the aggregation at an index, without the branch. */
+  List<Clause> others(Block block, int index) {
+    List<Clause> earlier = block.clauses().subList(0, Trees.startOfRun(block.clauses(), index));
+    return Trees.concat(earlier, Trees.concat(head, later));
+  }
+
+  /** Whether the first clauses of a block give a row, whatever the graph holds. */
+  private static boolean hasRow(List<Clause> clauses) {
+    for (Clause clause : clauses.reversed()) {
+      if (clause instanceof Clause.Aggregate total && total.keys().isEmpty()) {
+        return true;
+      }
+      boolean keepsRow =
+          switch (clause) {
+            case Clause.Let _, Clause.Aggregate _ -> true;
+            case Clause.Apply(_, var body, boolean optional) -> optional || hasRow(body.clauses());
+            default -> false;
+          };
+      if (!keepsRow) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Set<Variable> joinedTo(Variable seed, List<Clause> clauses, Set<Variable> pivots) {

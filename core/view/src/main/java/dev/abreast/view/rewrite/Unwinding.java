@@ -123,7 +123,6 @@ final class Unwinding {
   /** The copy has to give each row as often as the list has it. */
   private @Nullable Block beside(Aggregation list) {
     Variable value = requireNonNull(list.argument());
-    List<Clause> clauses = block.clauses();
 
     Division division = Division.atKeys(block, index, value, context);
     if (division == null
@@ -132,8 +131,7 @@ final class Unwinding {
         || Trees.isGuarded(division.branch())) {
       return null;
     }
-    List<Clause> others = new ArrayList<>(clauses.subList(0, Trees.startOfRun(clauses, index)));
-    others.addAll(Trees.concat(division.head(), division.later()));
+    List<Clause> others = division.others(block, index);
     if (!new Dependence(block.imports(), others, context).hasOneRowFor(total.keys())) {
       return null;
     }
