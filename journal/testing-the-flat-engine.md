@@ -11,10 +11,10 @@ All of it ran on real nodes, on a loaded machine.
 
 | What | Result |
 | --- | --- |
-| Random views of to-one hops, with values at the edges of each tag and record. A 0.7.0 node took the same commits, and its reads were the judge of pushes and of `first` | about 140,000 comparisons in the clean runs. One other run met the wrong `max()` below |
+| Random views of to-one hops, with values at the edges of each tag and record. A 0.7.0 node took the same commits, and its reads were the judge of pushes and of `first` | about 150,000 comparisons in the clean runs. One other run met the wrong `max()` below |
 | The same with up to 150 groups a shape, half of them sharing views, so that commits made bursts | no difference |
 | The earlier random rigs: rankings, subqueries, indexes, the clock, searches, and three voters with kills and resumes | the wrong `max()` again, and the query that groups by an edge |
-| 19 large aggregates and subqueries over 200,000 vertices, on both versions | the same rows wherever both answered. None is newly refused, and five that 0.7.0 refused are now read. A `LIMIT 1` or a `COLLECT` for each of 80,000 rows took 19 to 21 MB against 13 |
+| 19 large aggregates and subqueries over 200,000 vertices, on both versions | the same rows wherever both answered. None is newly refused, and five that 0.7.0 refused are now read. A `LIMIT 1` or a `COLLECT` for each of 80,000 rows took 19 to 21 MB against 13, in one noisy reading |
 | The CPU and the sieves that 200 to 300 views of one shape cost, on both versions | the two costs below |
 
 ## What was found
