@@ -16,6 +16,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class LogStackTest {
+  static final String SCENE = "CREATE (:A {id: 1, note: 'fine'})";
+  static final String DEEPEST =
+      "MATCH " + "(:A), ".repeat(990) + "(z:A) WHERE z.note =~ '.{0,1000}' SET z.seen = true";
+
   @Test
   void aStatementNeedsNoNewThread() {
     byte[] commit =
@@ -43,10 +47,8 @@ final class LogStackTest {
 
   @Test
   void theDeepestStatementNeedsNoStackOfWhoeverAppliesTheLog() {
-    String deep =
-        "MATCH " + "(:A), ".repeat(990) + "(z:A) WHERE z.note =~ '.{0,1000}' SET z.seen = true";
     List<byte[]> commits =
-        Stream.of("CREATE (:A {id: 1, note: 'fine'})", deep)
+        Stream.of(SCENE, DEEPEST)
             .map(text -> CommitCodec.encode(Commit.of(new Change.Cypher(new Member(text)))))
             .toList();
     var stamp = new Stamp(FeatureLevel.SIX, 0, 0, Stamp.NO_LIMIT, Stamp.NO_LIMIT);

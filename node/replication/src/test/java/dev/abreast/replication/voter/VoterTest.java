@@ -1,15 +1,18 @@
 package dev.abreast.replication.voter;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.RaftNode;
@@ -59,6 +62,24 @@ class VoterTest extends VotersTestBase {
         .isEqualTo(LongStream.rangeClosed(1, 20_000).boxed().toList());
     assertThat(leader.stats().raft().lastIndex()).isLessThan(10_000);
     assertThat(leader.confirm().join()).isEqualTo(20_000);
+  }
+
+  @Test
+  void theDeepestStatementNeedsNoStackOfWhoeverSubmitsIt() throws IOException {
+    voters.start(3);
+    Voter leader = voters.leader().voter;
+    List<byte[]> commits =
+        Stream.of(LogStackTest.SCENE, LogStackTest.DEEPEST)
+            .map(text -> CommitCodec.encode(Commit.of(new Change.Cypher(new Member(text)))))
+            .toList();
+    var outcomes = new CompletableFuture<List<Outcome>>();
+
+    Thread.ofPlatform()
+        .stackSize(160 << 10)
+        .start(() -> leader.submit(commits, outcomes::complete));
+
+    assertThat(outcomes.orTimeout(1, MINUTES).join()).hasOnlyElementsOfType(Committed.class);
+    voters.awaitAll(2);
   }
 
   @Test
