@@ -17,7 +17,8 @@ An only voter's folder was recovered, copied, and started as one of three. Put b
 A folder that has never run takes another id if it starts as an only voter, before any peer hears of it (`LoneFounding`). The copy is then a separate cluster, as an empty folder
 with that list would be. Nodes and clients of the three refuse it. A new client that dials it first can't tell, as with any stray cluster that has the secret.
 
-The second id follows from the first, so a start that is killed between the new checkpoint and the new identity is finished by the next. No format changes. The commands no longer print an id.
+The second id follows from the first, so a start that is killed between the new checkpoint and the new identity is finished by the next. No format changes.
+At first, a start alone that failed, as on a port in use, bound the folder to that address for good. Now a folder that has still not run takes a further id whenever its only voter changes or it gets several. The commands no longer print an id.
 
 To tell both commands the voters, as `grow` is told, was not built. As an option it would leave the hole as the default, and as a demand it would break every script that restores a backup.
 

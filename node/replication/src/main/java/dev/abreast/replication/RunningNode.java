@@ -101,8 +101,8 @@ final class RunningNode implements Replication {
         new Strikes(folder).requireFewerThanTwo();
         if (config.voters().size() == 1) {
           new FormerVoterMark(folder).requireUnset();
-          LoneFounding.takeOwnId(folder, config.advertise());
         }
+        LoneFounding.settleId(folder, config.voters());
       }
       network.listen(config.listen().feed(), link -> assembled.join().feed().accept(link));
       // The parts call each other through the feed's thread, which waits here until all exist.

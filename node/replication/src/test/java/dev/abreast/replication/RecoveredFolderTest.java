@@ -1,12 +1,15 @@
 package dev.abreast.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.LoneFounding;
 import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.NewCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +45,7 @@ class RecoveredFolderTest extends NodesTestBase {
     Path path = data(only);
     String own;
     try (DataFolder folder = DataFolder.open(path)) {
-      LoneFounding.takeOwnId(folder, only);
+      LoneFounding.settleId(folder, List.of(only));
       own = folder.clusterId();
       folder.reassign(founded);
     }
@@ -52,6 +55,25 @@ class RecoveredFolderTest extends NodesTestBase {
 
     assertThat(alone.clusterId()).isEqualTo(own).isNotEqualTo(founded);
     assertThat(alone.graph().revision()).isEqualTo(10);
+  }
+
+  @Test
+  void aFirstStartAloneThatFailedLeavesTheVotersOpen() throws Exception {
+    recoverFirstVoter();
+    Address first = voters.getFirst();
+    try (var _ = new ServerSocket(first.feed().port(), 1, InetAddress.getLoopbackAddress())) {
+      assertThatIOException().isThrownBy(() -> start(first));
+    }
+    Address moved = Ports.free();
+    copy(data(first), data(moved));
+
+    Replication ofThree = startVoters(2);
+    Replication alone = start(moved, List.of(moved));
+    awaitReady();
+
+    assertThat(ofThree.graph().revision()).isEqualTo(10);
+    assertThat(alone.graph().revision()).isEqualTo(10);
+    assertThat(alone.clusterId()).isNotEqualTo(ofThree.clusterId());
   }
 
   private String recoverFirstVoter() throws Exception {

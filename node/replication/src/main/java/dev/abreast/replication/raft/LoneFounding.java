@@ -25,46 +25,51 @@ public final class LoneFounding {
   private LoneFounding() {}
 
   /**
-   * For a node that starts as the only voter, before any peer can learn its cluster. It changes
-   * only a folder that has never run and names no voters, and finishes a call that was cut short.
+   * For a voter that starts, before any peer can learn its cluster. It changes only a folder that
+   * has never run. An earlier start may have failed after this call, or within it, and binds the
+   * folder to nothing.
    */
-  public static void takeOwnId(DataFolder folder, Address self) throws IOException {
-    String founded = folder.clusterId();
+  public static void settleId(DataFolder folder, List<Address> voters) throws IOException {
+    String id = folder.clusterId();
     Path files = RaftDisk.filesOf(folder);
-    if (founded == null
-        || !Files.isDirectory(files)
-        || !Disk.list(files, Segment.NAMES).isEmpty()) {
+    if (id == null || !Files.isDirectory(files) || !Disk.list(files, Segment.NAMES).isEmpty()) {
       return;
     }
-    String own = loneId(founded);
     try (Checkpoint first = folder.checkpoints().latest()) {
       SnapshotMeta label = first == null ? null : RaftDisk.labelOf(first);
-      if (first == null || label == null || !LogPosition.of(label).equals(LogPosition.FOUNDING)) {
+      if (first == null
+          || label == null
+          || !LogPosition.of(label).equals(LogPosition.FOUNDING)
+          || label.getPeersCount() > 1) {
         return;
       }
-      if (!first.clusterId().equals(own)) {
-        if (!first.clusterId().equals(founded) || label.getPeersCount() > 0 || hasRun(folder)) {
-          return;
-        }
-        byte[] named =
-            label.toBuilder().addAllPeers(Peers.texts(List.of(self))).build().toByteArray();
-        folder
-            .checkpoints()
-            .write(
-                own,
-                named,
-                to -> Channels.newInputStream(first).transferTo(Channels.newOutputStream(to)));
+      if (first.clusterId().equals(nextId(id, label.getPeersList()))) {
+        id = first.clusterId();
+        folder.reassign(id);
       }
+      List<String> alone = voters.size() == 1 ? Peers.texts(voters) : List.of();
+      if (!first.clusterId().equals(id) || label.getPeersList().equals(alone) || hasRun(folder)) {
+        return;
+      }
+      String next = nextId(id, alone);
+      folder
+          .checkpoints()
+          .write(
+              next,
+              label.toBuilder().clearPeers().addAllPeers(alone).build().toByteArray(),
+              to -> Channels.newInputStream(first).transferTo(Channels.newOutputStream(to)));
+      folder.reassign(next);
     } catch (DamagedFileException _) {
       // The voter meets the same damage when it loads the checkpoint, and reports it.
-      return;
     }
-    folder.reassign(own);
   }
 
-  /** It follows from the first, so that a checkpoint which has it shows how far a call came. */
-  private static String loneId(String founded) {
-    UUID hash = UUID.nameUUIDFromBytes(founded.getBytes(UTF_8));
+  /**
+   * It follows from the id before and the only voter, if there is one, so that a checkpoint which
+   * has it shows how far a call came.
+   */
+  private static String nextId(String id, List<String> alone) {
+    UUID hash = UUID.nameUUIDFromBytes((id + " " + String.join("", alone)).getBytes(UTF_8));
     return HexFormat.of().toHexDigits(hash.getLeastSignificantBits());
   }
 
