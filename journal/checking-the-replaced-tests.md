@@ -27,6 +27,24 @@ Three of the earlier forms were weaker than they looked. One did not check that 
 The case of a removed leader that read stale data has no replacement. It needs two voters that shrink to one, which is refused. With three or four it holds,
 but its cut of the network never fired, so that shows little. The deleted scripts for a follower of 0.3.0, a development build and slow uploads were not run.
 
+## Verdicts on the engine's tests
+
+Another model, which wrote none of the engine's changes, compared these with 0.7.0.
+
+| Test | Verdict |
+| --- | --- |
+| `WorkTest` | Its check for leaks had gone from 0 bytes to 7 for every operator. Only `UNWIND` leaves anything, and that is 1 byte, so all others are exact again |
+| `RowTreeTest` | It had stopped counting the comparisons of a change, so a linear search would have passed. `aChangeReadsFewRowsOfALargeTree` counts them again. The rest is stricter |
+| `BurstTest` | New. It accepted a refusal for any group, and so could have checked none. Now most groups must be served |
+| `ViewTest` | As strict. Its runaway `DISTINCT` has as many values as before, as floats |
+| `RowOrderTest`, `FlatBagsTest` for `RowBagsTest` | Stricter, and as strict. A bag's rows now have one width, as the class demands |
+| `AgreementTest` | As strict. `CROWD` went from 8 to 10 as `Shard.FEW` went from 6 to 8, so it still passes that threshold |
+| `SharingTest`, `CheapQueriesTest`, `NewWatchesTest` | As strict. Their queries or data changed so that the new engine still shares a part or makes a watch, and they keep every assertion |
+| `RefusalTest` | As strict. One refusal has a better message, and three forms of `IS ::` replace the one that is now accepted |
+| `CheapPermissionTest` | It keeps its bound, but against the query as written. It no longer shows that a permission costs under twice the same query without claims, since only that one is rewritten |
+| The simulation's `Cluster` | As strict. It skips void commits, which are decided again and checked then, and still dates a revision by when the log reached it |
+| `Voters.files` | As strict. It lists the same files |
+
 ## What the search for losses found
 
 Reading the new code found [one loss, since fixed](bugs/founded-folder-leads-alone.md), and [needless refusals by `recover`](bugs/recover-refuses-plain-histories.md). These suspicions were wrong, by reading:

@@ -161,6 +161,11 @@ final class BurstTest {
       node.threads.pools().forEach(pool -> pool.paused = false);
       node.settle();
 
+      // A group that starts while the coordinator is stalled may be refused, but most must be
+      // checked.
+      assertThat(screens)
+          .filteredOn(screen -> screen.isWatching(1))
+          .hasSizeGreaterThan(DRIVERS / 2);
       for (Screen screen : screens) {
         if (screen.isWatching(1)) {
           node.history.checkUnchangedAt(node.revision(), screen.state(1));

@@ -287,10 +287,10 @@ class WorkTest {
           watched.catchUp();
         }
         Watched fresh = small.watch(operator.query);
-        // A count that was once large leaves its column a few bytes wider.
+        // A count that was once large leaves its column a byte wider.
         assertThat(watched.view.memoryBytes() - fresh.view.memoryBytes())
             .as("%s", operator)
-            .isBetween(0L, 7L);
+            .isBetween(0L, operator == OperatorCase.UNWIND ? 1L : 0L);
         assertThat(watched.watchCount()).as("%s", operator).isEqualTo(fresh.watchCount());
       }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Order;
 import dev.abreast.view.eval.Registers;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,8 +83,8 @@ class RowTreeTest {
     Set<Object> counted = Collections.newSetFromMap(new IdentityHashMap<>());
     long oldBytes = old.bytesBesides(counted);
     rows.clear();
-    add(rows, 7, -1);
-    add(rows, 90_000, 1);
+    add(rows, 7L, -1);
+    add(rows, 90_000L, 1);
     List<Long> positions = new ArrayList<>();
 
     assertThat(bag.apply(rows, ORDER)).isEqualTo(7);
@@ -94,6 +96,39 @@ class RowTreeTest {
   }
 
   @Test
+  void aChangeReadsFewRowsOfALargeTree() {
+    int[] reads = {0};
+    String padding = "x".repeat(1000);
+    // A list that is too long to pack stays in its row, and sees each comparison.
+    LongFunction<List<Object>> counting =
+        value ->
+            new AbstractList<>() {
+              @Override
+              public Object get(int index) {
+                reads[0]++;
+                return index == 0 ? value : padding;
+              }
+
+              @Override
+              public int size() {
+                return 2;
+              }
+            };
+    SortedBag bag = new SortedBag();
+    RowBuffer rows = new RowBuffer();
+    LongStream.range(0, 10_000).forEach(i -> add(rows, counting.apply(i), 1));
+    bag.apply(rows, ORDER);
+    rows.clear();
+    add(rows, List.of(7L, padding), -1);
+    add(rows, List.of(9_000L, padding), 1);
+    reads[0] = 0;
+
+    assertThat(bag.apply(rows, ORDER)).isEqualTo(7);
+
+    assertThat(reads[0]).isBetween(1, 99);
+  }
+
+  @Test
   void aTreeIsEditedInPlaceUntilItIsFrozen() {
     SortedBag bag = new SortedBag();
     RowBuffer rows = new RowBuffer();
@@ -101,12 +136,12 @@ class RowTreeTest {
     bag.apply(rows, ORDER);
     RowTree first = bag.peek();
     rows.clear();
-    add(rows, 3, -1);
+    add(rows, 3L, -1);
     bag.apply(rows, ORDER);
     assertThat(bag.freeze(0, 100)).isSameAs(first);
 
     rows.clear();
-    add(rows, 4, -1);
+    add(rows, 4L, -1);
     bag.apply(rows, ORDER);
 
     assertThat(values(first)).hasSize(19).contains(4L);
@@ -135,9 +170,9 @@ class RowTreeTest {
     assertThat(rows).isEqualTo(values(now));
   }
 
-  private static void add(RowBuffer changes, long value, long weight) {
+  private static void add(RowBuffer changes, Object value, long weight) {
     Registers row = new Registers(1);
-    row.setInteger(0, value);
+    row.set(0, value);
     changes.add(row, new int[] {0}, weight);
   }
 
