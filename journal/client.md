@@ -43,6 +43,14 @@ a time would cap a writer at one commit a round trip, and one that was given up 
 pipelined, each names the open one before it, and the log refuses one that is early. An early commit is sent again only once
 the one before it has been: sending it at once would spin through the log for as long as that one is lost.
 
+## Quick changes of parameters
+
+Each modify waited its turn, so 20 s of changing a costly parameter four times a second left panels up to 42 s behind. Now
+those that wait go as one. Merging all of them was the first plan, but then a faulty query that a later call replaces never
+reaches the node, and its caller hears of success. So only parameters are skipped, and a faulty one that is skipped goes unreported.
+Sending the calls of a refused change singly would bring the queue back, so it is halved. The shared cases count the
+requests; the scene of 42 s was not run again.
+
 ## Decoding
 
 Requests are read with Jackson's streaming parser straight into the model's records. A freight commit (231 bytes, 2.2

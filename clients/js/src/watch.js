@@ -1,8 +1,10 @@
 /** @import { Failure, Message, Operation, Push, Timer } from "./messages.js" */
+/** @import { Change } from "./modifies.js" */
 /** @import { Session } from "./session.js" */
 /** @import { ErrorListener, GroupState, Members } from "./types.js" */
 import { AbreastError, ProtocolViolation, tell } from "./error.js";
 import { byteLength, copy, encode, MOST_GIVEN_BYTES } from "./json.js";
+import { Modifies } from "./modifies.js";
 import { applyPush } from "./pushes.js";
 import { QueryQuarantine } from "./quarantine.js";
 import { CLOSED } from "./session.js";
@@ -23,7 +25,7 @@ export const WATCHES = new WeakMap();
  * The state behind a group.
  *
  * The members, the fingerprint and the mark always describe the state, so a resume names exactly
- * what the client holds. Modifies go one at a time, because a refusal does not say which one it means.
+ * what the client holds.
  * @implements {Operation}
  */
 export class Watch {
@@ -51,8 +53,7 @@ export class Watch {
   #fingerprint;
   /** @type {number | undefined} */
   #revisionMark;
-  /** @type {(Waiter & { set: Members, drop: readonly string[] })[]} */
-  #modifies = [];
+  #modifies = new Modifies();
   /** @type {Set<Waiter & { min: number, timeout: Timer }>} */
   #syncs = new Set();
   /** The modifies that have taken effect in the current attempt. */
@@ -110,7 +111,7 @@ export class Watch {
     } else if (message.op === "error") {
       this.quarantine.answered();
       if (message.code === "overloaded") this.#session.link.report(message);
-      this.#modifies.shift()?.reject(new AbreastError(message));
+      this.#modifies.refused(new AbreastError(message));
       this.#sendModify();
     }
   }
@@ -147,6 +148,7 @@ export class Watch {
   disconnected(reason) {
     this.served = this.#caughtUp = false;
     this.#version = 0;
+    this.#modifies.interrupted();
     this.#lag = undefined;
     this.#mark(reason);
   }
@@ -157,7 +159,8 @@ export class Watch {
     this.#tellUntold();
     this.disconnected(error.message);
     for (const { timeout } of this.#syncs) clearTimeout(timeout);
-    for (const waiter of [...this.#modifies.splice(0), ...this.#syncs]) waiter.reject(error);
+    this.#modifies.failAll(error);
+    for (const { reject } of this.#syncs) reject(error);
     this.#syncs.clear();
     if (this.#mustReport) queueMicrotask(() => this.#onError(error));
   }
@@ -170,8 +173,12 @@ export class Watch {
   modify(set, drop) {
     return new Promise((resolve, reject) => {
       if (this.error) throw this.error;
-      this.#modifies.push({ ...copy({ set, drop }), resolve, reject });
-      if (this.#modifies.length === 1) this.#sendModify();
+      if (!Array.isArray(drop) || Object(set) !== set || Array.isArray(set)) {
+        const message = "modify takes members by name in set, and a list of names in drop";
+        throw new AbreastError({ code: "bad_request", message });
+      }
+      this.#modifies.add({ ...copy({ set, drop }), resolve, reject });
+      this.#sendModify();
     });
   }
 
@@ -238,7 +245,7 @@ export class Watch {
     const { revision, time } = push;
     const isNews = this.#caughtUp && !modify && Object.keys(push.members ?? {}).length > 0;
     const turnsLate = this.#session.delay.onPush(time, isNews, this.#everyMs);
-    if (modify || !this.#modifies[0]) this.quarantine.answered();
+    if (modify || this.#modifies.isEmpty) this.quarantine.answered();
     this.#caughtUp = true;
     this.#wasOverloaded = false;
     const staleReason = this.#staleReason;
@@ -247,7 +254,7 @@ export class Watch {
     const isAwaited = modify !== undefined || this.#syncs.size > 0 || live !== this.state?.live;
     if (modify) {
       this.#version++;
-      this.#modifies.shift()?.resolve(state);
+      this.#modifies.tookEffect(state);
       this.#sendModify();
     }
     for (const sync of this.#syncs) {
@@ -264,11 +271,11 @@ export class Watch {
   /** @param {Push} push */
   #takingEffect({ version = 0 }) {
     if (version <= this.#version) return undefined;
-    if (version === this.#version + 1 && this.#modifies[0]) return this.#modifies[0];
+    if (version === this.#version + 1 && this.#modifies.underWay) return this.#modifies.underWay;
     throw new ProtocolViolation(`no modify was sent for version ${version}`);
   }
 
-  /** @param {{ set: Members, drop: readonly string[] }} modify */
+  /** @param {Change} modify */
   #modified({ set, drop }) {
     const kept = Object.entries(this.#members).filter(([name]) => !drop.includes(name));
     return { ...Object.fromEntries(kept), ...set };
@@ -277,24 +284,26 @@ export class Watch {
   /**
    * A resume sends all the members in one request. Says whether a modify keeps that possible, and
    * refuses it if not.
-   * @param {Waiter & { set: Members, drop: readonly string[] }} modify
+   * @param {Change} modify
    */
   #admit(modify) {
-    const added = bytesOf(modify.set);
+    const added = byteLength(encode({ set: modify.set, drop: modify.drop }));
     if (this.#mostBytes + added > MOST_GIVEN_BYTES) this.#mostBytes = bytesOf(this.#members);
     this.#mostBytes += added;
     const bytes =
-      this.#mostBytes > MOST_GIVEN_BYTES ? bytesOf(this.#modified(modify)) : this.#mostBytes;
+      this.#mostBytes > MOST_GIVEN_BYTES
+        ? Math.max(added, bytesOf(this.#modified(modify)))
+        : this.#mostBytes;
     if (bytes <= MOST_GIVEN_BYTES) return true;
     const message = `the group's members would have ${bytes} bytes, past the limit of ${MOST_GIVEN_BYTES}`;
-    modify.reject(new AbreastError({ code: "too_large", message }));
+    this.#modifies.refused(new AbreastError({ code: "too_large", message }));
     return false;
   }
 
   #sendModify() {
     if (!this.served) return;
-    while (this.#modifies[0] && !this.#admit(this.#modifies[0])) this.#modifies.shift();
-    const next = this.#modifies[0];
+    let next = this.#modifies.begin();
+    while (next && !this.#admit(next)) next = this.#modifies.begin();
     if (!next) return;
     this.quarantine.started();
     this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });

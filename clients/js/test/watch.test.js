@@ -85,6 +85,15 @@ test("a group's state is the one that its listener has heard of, so a guard is o
   expect([group.state.revision, heard.at(-1)]).toEqual([2, 2]);
 });
 
+test.each([{ set: null }, { set: [] }, { drop: "m" }, { drop: null }])(
+  "a modify of %j is refused, and holds back no other",
+  async (change) => {
+    await expect(group.modify(change)).rejects.toMatchObject({ code: "bad_request" });
+    group.modify({ set: { a: { query: "Q" } } }).catch(() => {});
+    expect(socket.sent).toHaveLength(1);
+  },
+);
+
 test("a modify is refused if a resume could not name all the members", async () => {
   const large = { query: "Q", params: { text: "x".repeat(9 << 20) } };
   void group.modify({ set: { a: large } });

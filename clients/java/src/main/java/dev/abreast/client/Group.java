@@ -39,7 +39,8 @@ public final class Group implements AutoCloseable {
 
   /**
    * Adds or replaces some members and drops others, all in one state, which the future gives. If it
-   * fails, the group goes on as it was.
+   * fails, the group goes on as it was. Calls that wait for an earlier one are merged, so that
+   * state may already have the parameters of a later call.
    */
   public CompletableFuture<GroupState> modify(Map<String, Member> set, List<String> drop) {
     var request = new Request.Modify(0, Parameters.detach(set), List.copyOf(drop));

@@ -10,7 +10,6 @@ import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,20 +24,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link #members}, {@link #fingerprint} and the mark always describe {@link #state}, so a
  * resume names exactly what the client holds. A modify joins them only with the push in which it
- * takes effect. Modifies go one at a time, because a refusal does not say which one it means.
+ * takes effect.
  */
 final class Watch extends Subscription {
   /** A lagging group is told so each second, and never that it has caught up. */
   private static final long LAG_OVER_MILLIS = 1500;
 
-  private record Modify(
-      Map<String, Member> set, List<String> drop, CompletableFuture<GroupState> done) {}
-
   private record Sync(long min, CompletableFuture<GroupState> done, Environment.Timer timeout) {}
 
   private final long everyMillis;
   private final Consumer<GroupState> listener;
-  private final ArrayDeque<Modify> modifies = new ArrayDeque<>();
+  private final Modifies modifies = new Modifies();
   private final List<Sync> syncs = new ArrayList<>();
   private Map<String, Member> members;
   private @Nullable String fingerprint;
@@ -105,7 +101,7 @@ final class Watch extends Subscription {
       if (refused.failure().code() == ErrorCode.OVERLOADED) {
         session.link.report(refused.failure());
       }
-      modifies.remove().done().completeExceptionally(new AbreastException(refused.failure()));
+      modifies.onRefused(new AbreastException(refused.failure()));
       sendModify();
     }
   }
@@ -127,7 +123,7 @@ final class Watch extends Subscription {
     // If the push proves faulty, the next attempt must start from a snapshot.
     String heldFingerprint = fingerprint;
     fingerprint = null;
-    Modify modify = takingEffect(push);
+    Modifies.Change modify = takingEffect(push);
     Map<String, Member> next = modify == null ? members : modified(modify);
     Set<String> replaced = modify == null ? Set.of() : modify.set().keySet();
     var results = Pushes.apply(state, push, next.keySet(), replaced);
@@ -153,7 +149,7 @@ final class Watch extends Subscription {
     }
     if (modify != null) {
       version++;
-      modifies.remove().done().complete(now);
+      modifies.onTookEffect(now);
       sendModify();
     }
     if (!syncs.isEmpty()) {
@@ -161,17 +157,17 @@ final class Watch extends Subscription {
     }
   }
 
-  private @Nullable Modify takingEffect(Response.Push push) {
+  private Modifies.@Nullable Change takingEffect(Response.Push push) {
     if (push.version() <= version) {
       return null;
     }
-    if (push.version() != version + 1 || modifies.isEmpty()) {
+    if (push.version() != version + 1 || modifies.underWay() == null) {
       throw new ProtocolViolation("no modify was sent for version " + push.version());
     }
-    return modifies.element();
+    return modifies.underWay();
   }
 
-  private Map<String, Member> modified(Modify modify) {
+  private Map<String, Member> modified(Modifies.Change modify) {
     var next = new LinkedHashMap<>(members);
     modify.drop().forEach(next::remove);
     next.putAll(modify.set());
@@ -192,43 +188,44 @@ final class Watch extends Subscription {
       done.completeExceptionally(new AbreastException(failure));
       return;
     }
-    modifies.add(new Modify(set, drop, done));
-    if (modifies.size() == 1) {
-      sendModify();
-    }
+    modifies.add(set, drop, done);
+    sendModify();
   }
 
   /**
    * A resume sends all the members in one request. Says whether a modify keeps that possible, and
    * refuses it if not.
    */
-  private boolean admit(Modify modify) {
-    long added = bytesOf(modify.set());
+  private boolean admit(Modifies.Change modify) {
+    long added = bytesOf(modify.set(), modify.drop());
     if (mostBytes + added > Client.MOST_GIVEN_BYTES) {
-      mostBytes = bytesOf(members);
+      mostBytes = bytesOf(members, List.of());
     }
     mostBytes += added;
-    long bytes = mostBytes > Client.MOST_GIVEN_BYTES ? bytesOf(modified(modify)) : mostBytes;
+    long bytes =
+        mostBytes > Client.MOST_GIVEN_BYTES
+            ? Math.max(added, bytesOf(modified(modify), List.of()))
+            : mostBytes;
     if (bytes <= Client.MOST_GIVEN_BYTES) {
       return true;
     }
     String message =
         "the group's members would have %d bytes, past the limit of %d"
             .formatted(bytes, Client.MOST_GIVEN_BYTES);
-    modify.done().completeExceptionally(new AbreastException(ErrorCode.TOO_LARGE, message));
+    modifies.onRefused(new AbreastException(ErrorCode.TOO_LARGE, message));
     return false;
   }
 
-  private static long bytesOf(Map<String, Member> members) {
-    return RequestJson.encode(new Request.Modify(0, members, List.of())).length;
+  private static long bytesOf(Map<String, Member> set, List<String> drop) {
+    return RequestJson.encode(new Request.Modify(0, set, drop)).length;
   }
 
   private void sendModify() {
-    while (isServed() && !modifies.isEmpty() && !admit(modifies.element())) {
-      modifies.remove();
+    Modifies.Change next = isServed() ? modifies.begin() : null;
+    while (next != null && !admit(next)) {
+      next = modifies.begin();
     }
-    Modify next = modifies.peek();
-    if (next != null && isServed()) {
+    if (next != null) {
       markWorking();
       session.send(new Request.Modify(id, next.set(), next.drop()));
     }
@@ -288,6 +285,7 @@ final class Watch extends Subscription {
   @Override
   void onInterrupted(String reason) {
     version = 0;
+    modifies.onInterrupted();
     caughtUp = false;
     lag = null;
     mark(reason);
@@ -298,8 +296,7 @@ final class Watch extends Subscription {
     failure = reason;
     super.onFailed(reason);
     var error = new AbreastException(reason);
-    modifies.forEach(modify -> modify.done().completeExceptionally(error));
-    modifies.clear();
+    modifies.failAll(error);
     for (Sync sync : syncs) {
       sync.timeout().cancel();
       sync.done().completeExceptionally(error);
