@@ -43,6 +43,12 @@ a time would cap a writer at one commit a round trip, and one that was given up 
 pipelined, each names the open one before it, and the log refuses one that is early. An early commit is sent again only once
 the one before it has been: sending it at once would spin through the log for as long as that one is lost.
 
+That still sent the whole line again after each refusal: about 120 `out_of_order` for each acknowledgement in an overload. A fixed
+window would cap a healthy writer, and halving one wastes most of a long line before it bites. So a refusal narrows it to 16
+at once, and each answer widens it by one. The back-off is that of the refused commit, since the others wait for it. Against
+a fake node that takes 50 commits every 10 ms, 5,000 commits from the JavaScript client got 2.1 `out_of_order` each, down from 49, in 2.2 s
+against 2.5 s. That is one run, and the overload of real nodes was not run again.
+
 ## Quick changes of parameters
 
 Each modify waited its turn, so 20 s of changing a costly parameter four times a second left panels up to 42 s behind. Now

@@ -59,10 +59,12 @@ export function call(session, request, answerOp, turn) {
       session.fail(operation, lastRefusal ?? { code: "unavailable", message });
     }, session.timeoutMs);
 
-    function finish() {
+    /** @param {boolean} answered */
+    function finish(answered) {
       clearTimeout(timeout);
-      turn?.leave();
+      const held = turn?.leave(answered);
       session.start(operation.next);
+      session.start(held);
     }
 
     /** @type {Operation} */
@@ -82,12 +84,12 @@ export function call(session, request, answerOp, turn) {
       receive(message) {
         if (message.op !== answerOp) return;
         session.remove(operation);
-        finish();
+        finish(true);
         resolve(/** @type {Extract<Message, { op: Op }>} */ (message));
       },
       refused(failure) {
         inFlight = false;
-        turn?.attemptEnded(failure.code === "out_of_order");
+        turn?.refused(failure.code === "out_of_order");
         if (failure.code === "out_of_order") return false;
         inDoubt ||= failure.code === "unknown_outcome";
         lastRefusal = failure;
@@ -99,11 +101,11 @@ export function call(session, request, answerOp, turn) {
         inDoubt ||= inFlight;
         inFlight = false;
         firstSentHere = undefined;
-        turn?.attemptEnded(false);
+        turn?.disconnected();
         if (lastRefusal) moveAfterMs = LATER_MOVE_AFTER_MS;
       },
       failed(error, answered) {
-        finish();
+        finish(answered);
         const mayApply = answered ? inDoubt && !settles(error) : inDoubt || inFlight;
         if (request.op !== "commit" || !mayApply) return reject(error);
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;

@@ -82,15 +82,16 @@ final class Call<T extends Response> extends Operation {
   private void finish() {
     timeout.cancel();
     if (turn != null) {
-      turn.leave();
+      Operation held = turn.leave();
       session.start(turn.next());
+      session.start(held);
     }
   }
 
-  private void endAttempt(boolean wasEarly) {
+  private void noteAnswer() {
     inFlight = false;
     if (turn != null) {
-      turn.onAttemptEnded(wasEarly);
+      turn.onAnswered();
     }
   }
 
@@ -104,13 +105,14 @@ final class Call<T extends Response> extends Operation {
     }
     session.remove(this);
     session.link.confirmWorking();
+    noteAnswer();
     finish();
     answer.complete(answerType.cast(response));
   }
 
   /** A node has refused the current attempt for good. */
   void onAnswered(Failure failure) {
-    inFlight = false;
+    noteAnswer();
     lastRefusal = failure;
     // These come from the log, which looks up the retry key first, so they settle every attempt.
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
@@ -127,7 +129,10 @@ final class Call<T extends Response> extends Operation {
   @Override
   void onRefused(Failure failure) {
     boolean wasEarly = failure.code() == ErrorCode.OUT_OF_ORDER;
-    endAttempt(wasEarly);
+    inFlight = false;
+    if (turn != null) {
+      turn.onRefused(wasEarly);
+    }
     inDoubt |= failure.code() == ErrorCode.UNKNOWN_OUTCOME;
     if (!wasEarly) {
       lastRefusal = failure;
@@ -144,7 +149,10 @@ final class Call<T extends Response> extends Operation {
   @Override
   void onDisconnected(String reason) {
     inDoubt |= inFlight;
-    endAttempt(false);
+    inFlight = false;
+    if (turn != null) {
+      turn.onDisconnected();
+    }
     firstSentHereMillis = null;
     if (lastRefusal != null) {
       moveAfterMillis = LATER_MOVE_AFTER_MILLIS;

@@ -9,17 +9,51 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Commits are pipelined. Each attempt names the open commit before it, and the log turns it away
  * with {@code out_of_order} until that one has an outcome. It is then sent again behind that one.
+ *
+ * <p>One refusal thus wastes every attempt behind it. So it narrows the line to a window at its
+ * front, which each answer widens by one, until the line is empty.
  */
 final class OpenCommit {
+  /** How many commits are sent after a refusal, until one of them is answered. */
+  private static final long FIRST_WINDOW = 16;
+
+  private static final long NO_WINDOW = Integer.MAX_VALUE;
+
   /** Names a client's commits, and keeps the line of those that are open. */
   static final class Writer {
     private final String name;
     private long lastSeq;
     private long attempts;
+    private @Nullable OpenCommit first;
     private @Nullable OpenCommit last;
+
+    /** How far past the first open commit's {@code seq} others may be sent. */
+    private long window = NO_WINDOW;
+
+    /** The first commit that the window has held back since it last moved. */
+    private @Nullable OpenCommit held;
 
     Writer(String name) {
       this.name = name;
+    }
+
+    private boolean admits(OpenCommit commit) {
+      if (first == null || commit.key.seq() - first.key.seq() < window) {
+        return true;
+      }
+      if (held == null || commit.key.seq() < held.key.seq()) {
+        held = commit;
+      }
+      return false;
+    }
+
+    private @Nullable Operation moveWindow() {
+      if (first == null) {
+        window = NO_WINDOW;
+      }
+      Operation waiting = held == null ? null : held.operation;
+      held = null;
+      return waiting;
     }
   }
 
@@ -43,6 +77,8 @@ final class OpenCommit {
     before = writer.last;
     if (before != null) {
       before.after = this;
+    } else {
+      writer.first = this;
     }
     writer.last = this;
   }
@@ -50,6 +86,9 @@ final class OpenCommit {
   /** Begins an attempt, unless the log would only turn it away, and says whether it did. */
   boolean take() {
     if (before != null && (!before.inFlight || (wasEarly && before.attempt < attempt))) {
+      return false;
+    }
+    if (!writer.admits(this)) {
       return false;
     }
     inFlight = true;
@@ -64,9 +103,20 @@ final class OpenCommit {
   }
 
   /** {@code early} says that the attempt reached the log before the one that it follows. */
-  void onAttemptEnded(boolean early) {
+  void onRefused(boolean early) {
     inFlight = false;
     wasEarly = early;
+    writer.window = FIRST_WINDOW;
+  }
+
+  void onDisconnected() {
+    inFlight = false;
+    wasEarly = false;
+  }
+
+  /** A node has given its outcome. */
+  void onAnswered() {
+    writer.window++;
   }
 
   /** The commit behind this one. */
@@ -74,14 +124,18 @@ final class OpenCommit {
     return after == null ? null : after.operation;
   }
 
-  void leave() {
+  /** Gives the commit that was waiting for the window to move. */
+  @Nullable Operation leave() {
     if (before != null) {
       before.after = after;
+    } else {
+      writer.first = after;
     }
     if (after != null) {
       after.before = before;
     } else {
       writer.last = before;
     }
+    return writer.moveWindow();
   }
 }
