@@ -16,11 +16,11 @@ The next group took in every panel that was wanted, and showed nothing until it 
 
 The panels that a node has refused for want of room are added after the others are shown. Our first form put off every panel that had no rows. A tester of the fix, a model, showed that this blanked a panel whose parameter had just changed.
 
-**One form remains a known issue,** which the same tester found. If the waiting panel's parameter changes just after the group ends, no node has refused its new query yet, so the page waits for it. To try: await only the panels that had rows, and keep a changed panel's old rows in its hook.
+The same tester found that the page still waited if that panel's parameter changed just after the group ended. [A later fix](group-ends-while-an-unfit-panel-is-added.md) covers that.
 
 ## Test
 
-`react.test.js`, "a group that ends first takes back what it showed" and "a panel whose parameter has just changed". `testing/known-issues/staying-up/changed-waiting-panel-keeps-page-stale.js` shows what is left.
+`react.test.js`, "a group that ends first takes back what it showed" and "a panel whose parameter has just changed".
 
 ## Cost
 

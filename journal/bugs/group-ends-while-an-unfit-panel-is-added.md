@@ -1,4 +1,4 @@
-# A React page stays stale if its group ends while a panel with no room is added
+# A React page stayed stale if its group ended while a panel with no room was added
 
 ## Who found it
 
@@ -14,12 +14,12 @@ A panel that never fits had just been mounted when another's query ended the gro
 
 ## Fix
 
-**None; it is a known issue.** To try: put off the panels with no rows once the next group finds no room, and start over. On a copy of the client, that passed the script once.
+Once the next group finds no room, it puts off every query that had no rows, and starts over if it has one.
 
 ## Test
 
-`testing/known-issues/staying-up/group-ends-while-an-unfit-panel-is-added.js` shows it.
+`react.test.js`, "a group that ends comes back without a panel that finds no room".
 
 ## Cost
 
-None.
+Such a page is stale for a second longer than one whose panel had already been refused.

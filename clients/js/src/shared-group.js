@@ -58,8 +58,8 @@ export class SharedGroup {
    */
   #awaited = [];
   /**
-   * The keys that were waiting for room when that group ended. They may never find any, so they
-   * come after the awaited ones.
+   * The keys that were waiting for room when that group ended, or that were new when its successor
+   * found none. They may never find any, so they come after the awaited ones.
    * @type {Set<string>}
    */
   #postponed = new Set();
@@ -158,6 +158,9 @@ export class SharedGroup {
     if (this.#snapshot.error) return;
     const wanted = this.#wanted();
     if (this.#awaited.length > 0) {
+      for (const key of this.#needsRoom ? wanted.keys() : []) {
+        if (!this.#snapshot.results.has(key)) this.#postponed.add(key);
+      }
       this.#awaited = [...wanted.keys()].filter((key) => !this.#postponed.has(key));
       if (this.#group?.state) this.#show(this.#group.state);
     }
@@ -263,15 +266,16 @@ export class SharedGroup {
 
   /**
    * A group that finds no room takes no change, so members that have gone could keep it out for
-   * good. It then starts over without them.
+   * good, and so could new ones while the old rows wait. It then starts over without them.
    */
   #awaitChange() {
     this.#retry = setTimeout(() => {
       const wanted = new Set([...this.#wants].flatMap((want) => [...want.values()]));
       const lacksRoom = this.#group && WATCHES.get(this.#group)?.lacksRoom;
-      if (!lacksRoom || [...this.#names.keys()].every((key) => wanted.has(key))) {
-        return this.#awaitChange();
-      }
+      /** @param {string} key */
+      const isNeeded = (key) =>
+        wanted.has(key) && (this.#awaited.length === 0 || this.#snapshot.results.has(key));
+      if (!lacksRoom || [...this.#names.keys()].every(isNeeded)) return this.#awaitChange();
       this.#forgetGroup();
       this.#needsRoom = true;
       this.#schedule();

@@ -252,6 +252,43 @@ test("a group that ends first takes back what it showed, without a panel that wa
   expect([await serve(), shown()]).toEqual([["modify"], ["1@5", "3@5"]]);
 });
 
+test.each([
+  ["has just been mounted", false],
+  ["has just changed its parameter", true],
+])("a group that ends comes back without a panel that finds no room and %s", async (_, changes) => {
+  const panels = (x) => provided(panel(1), h(Panel, { key: "large", x }));
+  await openOther();
+  await show(provided(panel(1)));
+  await serve();
+  await show(panels(2));
+  socket.sent.length = 0;
+  if (changes) {
+    await receive({
+      op: "error",
+      id: group.id,
+      request: "modify",
+      code: "overloaded",
+      message: "",
+    });
+  }
+  await receive({ op: "error", id: group.id, code: "unsupported", message: "" });
+  if (changes) await show(panels(3));
+  for (let ms = 0; ms < 4000; ms += 100) {
+    await receive({ op: "alive" });
+    await act(() => vi.advanceTimersByTimeAsync(100));
+    while (socket.sent.length > 0) {
+      const { op, id, members, set = members ?? {} } = socket.sent[0];
+      if (Object.values(set).every(({ params }) => params.x === 1)) {
+        await serve(1);
+      } else {
+        socket.sent.shift();
+        await receive({ op: "error", id, request: op, code: "overloaded", message: "" });
+      }
+    }
+  }
+  expect(shown()).toEqual(["1@4", "loading"]);
+});
+
 test("a panel whose parameter has just changed keeps its rows when the group ends", async () => {
   const panels = (x) => provided(panel(1), h(Panel, { key: "other", x }));
   await show(panels(2));
