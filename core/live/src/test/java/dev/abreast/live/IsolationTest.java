@@ -54,6 +54,30 @@ final class IsolationTest {
   }
 
   @Test
+  void aGroupWhoseModifiesPileUpSaysThatItLags() {
+    try (var node = loaded(TIGHT)) {
+      Screen once = watch(node, Map.of("fuel", fuelOf(1)));
+      Screen twice = watch(node, Map.of("fuel", fuelOf(1)));
+
+      node.slowLane.paused = true;
+      once.send(new Request.Modify(1, Map.of("fuel", fuelOf(2)), List.of()));
+      twice.send(new Request.Modify(1, Map.of("fuel", fuelOf(2)), List.of()));
+      twice.send(new Request.Modify(1, Map.of("fuel", fuelOf(3)), List.of()));
+      node.pass(2000);
+      assertThat(twice.read()).isEmpty();
+      node.pass(1000);
+      assertThat(twice.read()).hasExactlyElementsOfTypes(Response.Lagging.class);
+      assertThat(once.read()).isEmpty();
+
+      node.slowLane.paused = false;
+      node.settle();
+      assertThat(twice.read()).hasExactlyElementsOfTypes(Delta.class, Delta.class);
+      node.pass(3000);
+      assertThat(twice.read()).noneMatch(Response.Lagging.class::isInstance);
+    }
+  }
+
+  @Test
   void aGroupWithTwoExpensiveMembersKeepsMovingWhileCommitsKeepHittingBoth() {
     try (var node = loaded(TIGHT)) {
       var heavier = new Member(PAIRS.query().replace("count(*)", "sum(a.kg + b.kg)"));

@@ -11,6 +11,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,18 @@ final class Modifies {
   /** Modifies past this many unanswered ones end the group as overloaded. */
   private static final int MOST = 1024;
 
+  /** A modify that has had to queue, and is still unanswered after this long, counts as lag. */
+  private static final long PATIENCE_MILLIS = 2500;
+
+  private static final long NOT_QUEUED = Long.MAX_VALUE;
+
+  /**
+   * A {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one.
+   *
+   * @param queuedMillis when it came, if another was unanswered then
+   */
+  private record Asked(Request request, long queuedMillis) {}
+
   /** The group that a modify would make. */
   record Trial(Roster roster, String fingerprint, Mailbox<Subscription> mailbox) {}
 
@@ -31,13 +44,13 @@ final class Modifies {
   private final Lane lane;
   private final Context context;
 
-  /** Each is a {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one. */
-  private final ArrayDeque<Request> waiting = new ArrayDeque<>(1);
+  private final ArrayDeque<Asked> waiting = new ArrayDeque<>(1);
 
   /** The modify in progress, and the memory that its members hold. */
   private @Nullable Call call;
 
   private long setBytes;
+  private long queuedMillis = NOT_QUEUED;
   private @Nullable Trial trial;
   private boolean measuring;
 
@@ -54,8 +67,23 @@ final class Modifies {
     }
     boolean fits = !(request instanceof Request.Modify m) || subscription.reserve(weigh(m));
     waiting.add(
-        fits ? request : new Request.Invalid(request.id(), "modify", Refusals.outOfMemory()));
+        new Asked(
+            fits ? request : new Request.Invalid(request.id(), "modify", Refusals.outOfMemory()),
+            call == null && waiting.isEmpty() ? NOT_QUEUED : lane.nowMillis()));
     startNext();
+  }
+
+  /**
+   * How far the group is behind what its console has asked for, or 0 if that is not worth a notice.
+   * Each modify waits for the group's slowest member, so they can come faster than they are served.
+   */
+  long lagMillis() {
+    long sinceMillis = queuedMillis;
+    for (Iterator<Asked> rest = waiting.iterator(); sinceMillis == NOT_QUEUED && rest.hasNext(); ) {
+      sinceMillis = rest.next().queuedMillis;
+    }
+    long waitedMillis = lane.nowMillis() - Math.min(sinceMillis, lane.nowMillis());
+    return waitedMillis > PATIENCE_MILLIS ? waitedMillis : 0;
   }
 
   /**
@@ -68,10 +96,11 @@ final class Modifies {
         && !waiting.isEmpty()
         && (at = subscription.cursor()) != null
         && !at.isModified()) {
-      Request request = waiting.remove();
-      if (request instanceof Request.Modify modify) {
+      Asked next = waiting.remove();
+      if (next.request instanceof Request.Modify modify) {
+        queuedMillis = next.queuedMillis;
         plan(modify, at.roster());
-      } else if (request instanceof Request.Invalid invalid) {
+      } else if (next.request instanceof Request.Invalid invalid) {
         subscription.console.send(invalid.answer());
       }
     }
@@ -152,6 +181,7 @@ final class Modifies {
   private void finish(long freedBytes) {
     subscription.release(freedBytes);
     call = null;
+    queuedMillis = NOT_QUEUED;
     trial = null;
     measuring = false;
   }

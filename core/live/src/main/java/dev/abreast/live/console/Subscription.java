@@ -440,7 +440,8 @@ final class Subscription {
 
   /** How late the group's views or its next push are, with the node's and the connection's lag. */
   private long lagMillis() {
-    return mailbox == null ? 0 : console.lagMillis(ownLagMillis(mailbox));
+    long ofModifies = modifies == null ? 0 : modifies.lagMillis();
+    return mailbox == null ? 0 : console.lagMillis(Math.max(ownLagMillis(mailbox), ofModifies));
   }
 
   private long ownLagMillis(Mailbox<Subscription> from) {
