@@ -47,7 +47,17 @@ That still sent the whole line again after each refusal: about 120 `out_of_order
 window would cap a healthy writer, and halving one wastes most of a long line before it bites. So a refusal narrows it to 16
 at once, and each answer widens it by one. The back-off is that of the refused commit, since the others wait for it. Against
 a fake node that takes 50 commits every 10 ms, 5,000 commits from the JavaScript client got 2.1 `out_of_order` each, down from 49, in 2.2 s
-against 2.5 s. That is one run, and the overload of real nodes was not run again.
+against 2.5 s.
+
+Three real voters on four shared cores then got 2,000 writes of 250 rows a second for 15 s, once for each client:
+
+| | `out_of_order` for each acknowledgement | acknowledged | `unknown_outcome` | well again after |
+| --- | ---: | ---: | ---: | ---: |
+| no window | 271 | 1,547 | 29,800 | 45 s |
+| a window | 21 | 5,938 | 25,257 | 45 s |
+
+Recovery is no quicker, because the backlog still waits out its 30 s, and commits then reach the window just as their time ends.
+Even before that there were about 10 `out_of_order` for each acknowledgement, with no other refusal seen, which is not explained.
 
 ## Quick changes of parameters
 
