@@ -77,7 +77,7 @@ final class RulesTest {
         "MATCH (:Missing) MATCH (a:A) WITH collect(a.id) AS all MATCH (b:A) WHERE NOT b.id IN all",
         "MATCH (:Missing), (a:A) WITH collect(a) AS all MATCH (b:A) WHERE b IN all OR b.id < 0",
         "UNWIND [] AS x WITH DISTINCT x MATCH (a) WITH collect(a) AS all MATCH (b) WHERE NOT b IN all",
-        "MATCH (:Missing) MATCH (a:A) WITH collect(a) AS all, count(*) AS n UNWIND all AS b"
+        "MATCH (:Missing {id: 1}) MATCH (a:A) WITH collect(a) AS all, count(*) AS n UNWIND all AS b"
       })
   void aListIsEmptyIfAnUnjoinedClauseGivesNoRow(String clauses) {
     var member = new Member(clauses + " RETURN count(b)");
