@@ -149,6 +149,21 @@ final class TenantsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"max(l.price)", "head(collect(l.price))", "collect(l.price)[0..3]"})
+  void aTotalWalksNoIndexOfOtherTenantsValues(String total) {
+    try (World world = new World(0, false)) {
+      world.write(
+          LongStream.range(0, 1500)
+              .mapToObj(id -> World.put("Load", id, Map.of("price", id)))
+              .toList());
+      String text = "MATCH (l:Load) WHERE l.carrier CONTAINS %s RETURN " + total;
+      assertThat(world.explain(new Member(text.formatted("'bolt'")))).contains("in the order of");
+      assertThat(world.explain(new Member(text.formatted("$auth.sub"), Map.of("auth.sub", "bolt"))))
+          .doesNotContain("in the order of");
+    }
+  }
+
   @Test
   void anIndexAnswersOnlyTheBoundsOfItsProperty() {
     var query =

@@ -51,14 +51,19 @@ final class Anchoring {
   }
 
   /** Whether a match starts from a vertex that its row holds, or from an id. */
-  static boolean isAnchored(Clause.Match match, Expr besides) {
+  static boolean isAnchored(Clause.Match match) {
     return match.nodes().stream().anyMatch(PatternVertex::bound)
         || match.conditions().stream()
             .anyMatch(each ->
-                !each.equals(besides)
-                    && each instanceof Expr.Binary(var operator, _, _)
+                each instanceof Expr.Binary(var operator, _, _)
                     && (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN)
                     && each.children().stream().anyMatch(Trees::isId));
+  }
+
+  /** The same, without one of its conditions. */
+  static boolean isAnchored(Clause.Match match, Expr besides) {
+    return isAnchored(
+        Trees.withConditions(match, Trees.without(match.conditions(), List.of(besides))));
   }
 
   /** An AND that can fail stays whole, since a null operand doesn't save it as it saves a row. */

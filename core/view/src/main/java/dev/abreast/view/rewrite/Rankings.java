@@ -94,7 +94,8 @@ final class Rankings {
     if (total.aggregations().size() != 1
         || !(total.aggregations().getFirst() instanceof Aggregation(_, var kind, Variable value, _))
         || (kind != Aggregation.Kind.MIN && kind != Aggregation.Kind.MAX)
-        || !block.imports().isEmpty()) {
+        || !block.imports().isEmpty()
+        || mayPassHiddenRows()) {
       return null;
     }
     List<Clause> run = Trees.runBefore(block, index);
@@ -142,12 +143,23 @@ final class Rankings {
     if (isAlone
         && fixed.containsAll(total.keys())
         && (block.imports().isEmpty() || !portion.isElement())) {
-      return ofOneGroup(portion, value, fixed);
+      return mayPassHiddenRows() ? null : ofOneGroup(portion, value, fixed);
     }
     if (portion.isElement()) {
       return asFirst(portion, value);
     }
     return isAlone ? ofEachGroup(portion, value, values) : null;
+  }
+
+  /**
+   * Whether a ranking here might walk an index of a whole label under a permission. Its work would
+   * tell how many hidden rows rank above the caller's.
+   */
+  private boolean mayPassHiddenRows() {
+    List<Clause> before = block.clauses().subList(0, index);
+    return Trees.isGuarded(before)
+        && before.stream()
+            .anyMatch(each -> each instanceof Clause.Match match && !Anchoring.isAnchored(match));
   }
 
   /** This ranking is the block's own, which can use an index. */
