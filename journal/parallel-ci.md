@@ -58,3 +58,13 @@ These were weighed, and not built.
 
 Acceptance is the longest job, and most of it is JVMs that start. `ImportRerunTest` alone takes most of that job's time, so split it before
 giving the job more cores.
+
+## Two failures of the audit beside other work
+
+Both came while other builds and benchmarks ran on the audit's four cores, at a load average of over 100, and both concerned its costly group.
+
+- One was [a queue of modifies with no notice](bugs/queued-modifies-look-live.md), which is fixed in the node.
+- In the other, the group had not reached the last revision when the audit hung up, 6.5 s after the last commit. Its notices were true, and its last advances took 2.0 s, 6.6 s and over 2.6 s.
+  On idle cores such an advance takes 0.41 to 0.86 s, and 0.38 to 1.0 s on 0.7.0. We infer that it was starved of CPU, and changed neither the node nor the audit for it.
+
+Run side by side on four cores each, 0.7.0 and 0.8.0 then both passed. During the faults their costly groups lagged by up to 11 and 14 s, so four cores leave that group little slack.
