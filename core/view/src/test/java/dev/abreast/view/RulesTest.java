@@ -78,6 +78,7 @@ final class RulesTest {
         "MATCH (:Missing), (a:A) WITH collect(a) AS all MATCH (b:A) WHERE b IN all OR b.id < 0",
         "UNWIND [] AS x WITH DISTINCT x MATCH (a) WITH collect(a) AS all MATCH (b) WHERE NOT b IN all",
         "MATCH (:Missing {id: 1}) MATCH (a:A) WITH collect(a) AS all, count(*) AS n UNWIND all AS b"
+            + " WITH b, n WHERE n >= 0"
       })
   void aListIsEmptyIfAnUnjoinedClauseGivesNoRow(String clauses) {
     var member = new Member(clauses + " RETURN count(b)");
