@@ -103,6 +103,19 @@ async function connect(node, tok) {
   });
   return c;
 }
+// Finds the lowest number up to 1,024 for which `ask` gives none of these error codes. Any other error breaks the scene.
+async function bisect(codes, ask) {
+  let [low, high] = [0, 1024];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    const answer = await ask(middle);
+    if (answer.code === "overloaded") await H.sleep(100);
+    else if (codes.includes(answer.code)) low = middle + 1;
+    else if (answer.code) throw Error(JSON.stringify(answer));
+    else high = middle;
+  }
+  return low;
+}
 const count = (list) =>
   list.reduce((n, k) => {
     n[k] = (n[k] ?? 0) + 1;
@@ -121,6 +134,7 @@ module.exports = {
   http,
   define,
   connect,
+  bisect,
   count,
   CONTROL: !!H.E("CONTROL", 0),
 };
