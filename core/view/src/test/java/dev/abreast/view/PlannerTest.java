@@ -108,6 +108,20 @@ final class PlannerTest {
   }
 
   @Test
+  void aGroupingKeepsTheClockFromTheRowsAfterIt() {
+    try (Graph graph = new Graph()) {
+      String query =
+          """
+          MATCH (s:Setting {id: 1}) WITH (timestamp() - s.start) / 1000 AS reach, count(*) AS one
+          MATCH (a:Stop), (b:Stop) WHERE (a.x - b.x) % 7 < reach RETURN count(*)
+          """;
+      String plan = planner.explain(planner.key(new Member(query)), graph.pinNewest());
+      assertThat(plan.substring(plan.lastIndexOf("scan (")))
+          .doesNotContain("times that each row reads");
+    }
+  }
+
+  @Test
   void anElementIdIsSought() {
     try (Graph graph = new Graph()) {
       ViewKey key = planner.key(new Member("MATCH (v) WHERE elementId(v) = 'A:1' RETURN v"));

@@ -2,7 +2,9 @@ package dev.abreast.view.rewrite;
 
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -47,6 +49,7 @@ final class Unused {
       case Clause.Aggregate total
           when total.aggregations().isEmpty()
               && !total.keys().isEmpty()
+              && !followsClock(block, index)
               && Dependence.before(block, index, context).hasOneRowFor(total.keys()) ->
           null;
       case Clause.Aggregate total ->
@@ -64,6 +67,14 @@ final class Unused {
           null;
       default -> clause;
     };
+  }
+
+  /**
+   * A grouping makes a plain value of one that comes from the clock. Without it, each later row
+   * that reads the value would be kept with the time at which it changes.
+   */
+  private static boolean followsClock(Block block, int index) {
+    return Parts.of(block.clauses().subList(0, index)).anyMatch(Expr.Timestamp.class::isInstance);
   }
 
   private static boolean copiesAreIgnored(Block block, int index) {
