@@ -4,6 +4,37 @@ Three voters and a replica shared 24 cores of a quiet 32-core AMD EPYC virtual m
 30,000 commits/s. Retail has a tenth of the edges and consoles, on 16 cores. Bookings has 2M edges, one console and no replica. The control room, the help desk, the arena and
 bookings come from generators that are not in the repository. Times are in ms. No run that gave a report had a violation.
 
+## In turn, without names or TLS
+
+The builds took turns at `WARMUP=10 MEASURE=20 PATIENCE=35 bench/run`, on a graph that 0.7.0 had loaded. Every run is listed, in each build's order.
+"Without" counts the consoles that were refused and never got a snapshot.
+
+| Workload | Build | `fresh` p50 | `fresh` p99 | `ack` p99 | Commits/s | Worst hot | Untouched p99 | Connecting, s | Without | Cores | GiB |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| control room, plain | 0.7.0 | 12 | 64 | 27 | 30,019 | 201 | 266 | over 35 | **9,095** | 17.5 | 8.9 |
+| | | 11 | 51 | 32 | 30,009 | 121 | 165 | over 35 | **9,186** | 16.4 | 9.1 |
+| | | 10 | 39 | 21 | 30,001 | 138 | 185 | over 35 | **8,966** | 16.1 | 9.0 |
+| | `a6c8d28b` | 8.5 | 30 | 20 | 30,004 | 336 | 122 | 8.9 | 0 | 16.8 | 4.5 |
+| | | 9.5 | 27 | 17 | 29,998 | 220 | 98 | 7.8 | 0 | 17.3 | 4.3 |
+| | | 8.2 | 26 | 19 | 30,006 | 244 | 110 | 7.7 | 0 | 16.4 | 4.5 |
+| retail | 0.7.0 | 164 | 619 | 110 | 30,012 | 956 | | 2.9 | 0 | 15.5 | 2.8 |
+| | | 60 | 222 | 48 | 30,002 | 451 | | 2.7 | 0 | 14.9 | 2.8 |
+| | | 71 | 216 | 57 | 30,004 | 321 | | 2.6 | 0 | 15.0 | 2.8 |
+| | `a6c8d28b` | 73 | 268 | 72 | 30,003 | 389 | | 2.3 | 0 | 15.2 | 1.8 |
+| | | 79 | 276 | 74 | 30,039 | 302 | | 2.3 | 0 | 15.2 | 1.9 |
+| | | 75 | 241 | 71 | 29,997 | 357 | | 2.3 | 0 | 15.2 | 1.8 |
+| control room, Cypher | 0.7.0 | | no report in time | | | | | | | 13.1 | 8.9 |
+| | | | no report in time | | | | | | | 8.6 | 8.9 |
+| | | | no report in time | | | | | | | 15.8 | 9.0 |
+| | `3ac60731` | 12,607 | **19,120** | 18,924 | **19,838** | 14,442 | 19,743 | 9.1 | 0 | 20.4 | 4.1 |
+| | | 14,098 | **21,004** | 20,873 | **19,242** | 18,711 | 22,217 | 8.7 | 0 | 19.9 | 4.1 |
+
+- The plain control room now fits, in half the memory. Its hot commits are slower in every run, with 30% more consoles to serve.
+- Retail gained memory and no speed. Two of 0.7.0's three runs beat all of the new build's at p50 and p99, so the gain in the single runs below is not confirmed.
+- The control room in Cypher still misses its rate. Its runs were bounded by `LIMIT=100`, the host was busier during them, and there was no time for the new build's third.
+  In the two runs, 175 and 162 commits failed. The one example that each report gave was `query_failed`, for creating an `Event` that exists. We have not found out why.
+- The help desk, the arena and the churn of panels were not timed in this way.
+
 ## With names, tokens and TLS
 
 These are single runs of `SECURE=1 WARMUP=12 MEASURE=30 PATIENCE=45 bench/run`, and the two builds did not take turns. "Without" counts the consoles that had no snapshot after 45 s, or were ended.
