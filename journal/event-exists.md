@@ -37,3 +37,8 @@ three times, with other commits in between:
 
 No commit applied twice, and none that had applied was reported as failed. The original run's record was not kept, so its 109 commits
 were not traced one by one. The load generator sends no `follows`, which is why its resends overtake each other.
+
+## Again, with the leader deciding
+
+Overloaded runs of 0.8.0 showed the same error, so the trial was repeated on it. The first two runs gave exactly the counts of 0.7.0. A third had 30,000 commits in flight, in order,
+which made 289,572 resends, 37,492 `guard_failed` and 109 `query_failed`. For each of the 109, another line had made the Event. Sending all 200,000 again made no new revision.

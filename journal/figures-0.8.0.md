@@ -32,7 +32,7 @@ The builds took turns at `WARMUP=10 MEASURE=20 PATIENCE=35 bench/run`, on a grap
 - The plain control room now fits, in half the memory. Its hot commits are slower in every run, with 30% more consoles to serve.
 - Retail gained memory and no speed. Two of 0.7.0's three runs beat all of the new build's at p50 and p99, so the gain in the single runs below is not confirmed.
 - The control room in Cypher still misses its rate. Its runs were bounded by `LIMIT=100`, the host was busier during them, and there was no time for the new build's third.
-  In the two runs, 175 and 162 commits failed. The one example that each report gave was `query_failed`, for creating an `Event` that exists. We have not found out why.
+  In the two runs, 175 and 162 commits failed. The one example that each report gave was `query_failed`, for creating an `Event` that exists. [Commits that overtake each other](event-exists.md) give that error at a small size, though these were not traced one by one.
 - The help desk, the arena and the churn of panels were not timed in this way.
 
 ## With names, tokens and TLS
