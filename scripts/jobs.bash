@@ -5,6 +5,8 @@ logs=target/test-logs
 declare -A cores_of=() command_of=() cores_held=() name_of=() began=()
 all_jobs=()
 failed_jobs=()
+# How JUnit, Vitest, the audit and the scripts of the known issues begin to tell of a failure.
+failure='<<< (FAILURE|ERROR)!|^ ?(FAIL|BREACH|BLIND|unseen|UNEXPECTED:) '
 
 # The cores that this process may use, but no more than one for each 2 GiB of memory.
 free_cores=()
@@ -34,7 +36,7 @@ run_logged() {
   ) >>"$log" 2>&1 &
   pid=$!
   tail -n +1 -f -s 0.2 --pid=$pid "$log" |
-    sed -nuE "/<<< (FAILURE|ERROR)!|^UNEXPECTED/ s|.*|      FAILING in $log: &|p"
+    sed -nuE "/$failure/ s|.*|      FAILING in $log: &|p"
   wait $pid
 }
 
@@ -90,6 +92,13 @@ run_jobs() {
       kill -0 "$pid" 2>/dev/null || finish_job "$pid"
     done
   done
+}
+
+# Says again why a job failed, for a reader who has only the end of the output.
+recall_failure() {
+  local log=$logs/$1.log
+  say "FAILED  $1: see $log, and run it again with ./test $1"
+  { grep -E -m 4 -A 3 "$failure" "$log" || tail -n 16 "$log"; } | cut -c 1-240
 }
 
 stop_jobs() {
