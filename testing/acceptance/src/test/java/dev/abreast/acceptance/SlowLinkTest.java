@@ -29,6 +29,7 @@ class SlowLinkTest extends InShell {
         last = putNote(i + "x".repeat(4000));
       }
       assertThat(console.skipTo("lagging")).as("pushes and keep-alives before it").isLessThan(50);
+      awaitGroupsAt(last);
 
       console.answersPings = true;
       console.send(frame(RawSocket.PONG, console.lastPing));
@@ -55,6 +56,18 @@ class SlowLinkTest extends InShell {
         whole.append(part.startsWith("{") ? "" : part.substring(1));
       }
       assertThat(json(whole.toString()).at("/members/m/rows/0/0").asString()).isEqualTo(text);
+    }
+  }
+
+  /** A commit is acknowledged before its groups are cut. A newer console's group is cut last. */
+  private void awaitGroupsAt(long revision) throws Exception {
+    try (var newer = new RawSocket(port).upgrade("")) {
+      newer.send(frame(SUBSCRIBE));
+      JsonNode message;
+      do {
+        message = json(newer.next());
+      } while (!message.path("op").asString().equals("snapshot"));
+      assertThat(message.path("revision").asLong()).isEqualTo(revision);
     }
   }
 
