@@ -22,12 +22,6 @@
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
-      <excludes><exclude>io.netty:netty-tcnative-*</exclude></excludes>
-    </dependencySet>
-    <dependencySet>
-      <outputDirectory>lib/bench</outputDirectory>
-      <useProjectArtifact>false</useProjectArtifact>
-      <includes><include>io.netty:netty-tcnative-*</include></includes>
     </dependencySet>
     <!-- All that a program needs to use the Java client. -->
     <dependencySet>

@@ -8,9 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.slf4j.Logger;
@@ -85,12 +83,7 @@ final class Certificates {
 
   /** In memory, with a client that checks only that the key belongs to the certificate. */
   private static boolean canShakeHands(SslContext context) throws IOException {
-    SslHandler dialler =
-        SslContextBuilder.forClient()
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .build()
-            .newHandler(ByteBufAllocator.DEFAULT);
+    SslHandler dialler = TlsFiles.forTrustingClient().build().newHandler(ByteBufAllocator.DEFAULT);
     var client = new EmbeddedChannel(dialler);
     var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
     try {

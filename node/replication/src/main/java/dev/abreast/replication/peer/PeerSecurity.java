@@ -2,9 +2,7 @@ package dev.abreast.replication.peer;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -49,12 +47,7 @@ public final class PeerSecurity {
   public PeerSecurity withTls(Path certificateChain, Path privateKey) throws IOException {
     SslContext accepting =
         TlsFiles.forServer(certificateChain, privateKey).protocols("TLSv1.3").build();
-    SslContext dialling =
-        SslContextBuilder.forClient()
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .protocols("TLSv1.3")
-            .build();
+    SslContext dialling = TlsFiles.forTrustingClient().protocols("TLSv1.3").build();
     return new PeerSecurity(key, new Tls(accepting, dialling));
   }
 

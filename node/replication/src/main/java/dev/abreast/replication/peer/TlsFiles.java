@@ -2,13 +2,18 @@ package dev.abreast.replication.peer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -16,6 +21,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Reads a certificate chain and its key. Netty's own reader knows only RSA, DSA and EC keys. */
@@ -43,10 +49,28 @@ public final class TlsFiles {
     var encoded = new PKCS8EncodedKeySpec(blocks(privateKey, "PRIVATE KEY").getFirst());
     try {
       var keys = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
-      return SslContextBuilder.forServer(keys.generatePrivate(encoded), chain);
+      PrivateKey key = keys.generatePrivate(encoded);
+      return SslContextBuilder.forServer(key, chain)
+          .sslProvider(providerFor(key))
+          .option(OpenSslContextOption.USE_TASKS, false);
     } catch (GeneralSecurityException e) {
       throw notAPair(certificateChain, privateKey);
     }
+  }
+
+  /** BoringSSL's handshakes are far cheaper, but Netty gives it only RSA and EC keys. */
+  private static SslProvider providerFor(PrivateKey key) {
+    return OpenSsl.isAvailable() && Set.of("RSA", "EC").contains(key.getAlgorithm())
+        ? SslProvider.OPENSSL
+        : SslProvider.JDK;
+  }
+
+  /** Starts the settings of a client that takes any certificate, with any kind of key. */
+  public static SslContextBuilder forTrustingClient() {
+    return SslContextBuilder.forClient()
+        .sslProvider(SslProvider.JDK)
+        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+        .endpointIdentificationAlgorithm(null);
   }
 
   public static IllegalArgumentException notAPair(Path certificateChain, Path privateKey) {

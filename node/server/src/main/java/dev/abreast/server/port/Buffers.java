@@ -1,5 +1,7 @@
 package dev.abreast.server.port;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -20,7 +22,17 @@ final class Buffers {
   private static final int BYTES = 4 << 10;
   private static final int MOST_SPARE = 64;
 
+  /** More than TLS makes of 16 KiB. */
+  private static final int RECORD_BYTES = 32 << 10;
+
   private final ArrayDeque<ByteBuf> spare = new ArrayDeque<>();
+  private @Nullable ByteBuf record;
+
+  /** Empty room for one TLS record, until the next call. */
+  ByteBuf record() {
+    record = record == null ? ALLOCATOR.directBuffer(RECORD_BYTES) : record;
+    return record.clear();
+  }
 
   ByteBuf take(int leastBytes) {
     return leastBytes <= BYTES && !spare.isEmpty()
@@ -40,16 +52,21 @@ final class Buffers {
   void close() {
     spare.forEach(ByteBuf::release);
     spare.clear();
+    ReferenceCountUtil.release(record);
+    record = null;
   }
 
   /** The same bytes, in a buffer that a stalled connection may keep: one with little spare room. */
   ByteBuf fit(ByteBuf buffer) {
-    int length = buffer.readableBytes();
-    if (length >= BYTES / 2) {
+    if (buffer.readableBytes() >= BYTES / 2) {
       return buffer;
     }
-    ByteBuf copy = ALLOCATOR.directBuffer(length).writeBytes(buffer);
+    ByteBuf copy = copy(buffer);
     giveBack(buffer);
     return copy;
+  }
+
+  static ByteBuf copy(ByteBuf buffer) {
+    return ALLOCATOR.directBuffer(buffer.readableBytes()).writeBytes(buffer);
   }
 }

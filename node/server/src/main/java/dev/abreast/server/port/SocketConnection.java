@@ -107,6 +107,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             backend,
             thread,
             readControl);
+    pipeline.addFirst(connection.outlet);
     pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);

@@ -6,19 +6,24 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frames messages straight into one buffer, so that a run of them costs one write. While Netty
  * holds nothing of the connection's, that write goes straight to the socket, and touches none of
- * the channel's many objects. Only the connection's socket thread calls it.
+ * the channel's many objects. It stands first in the pipeline, to learn of all that Netty is given.
+ * Only the connection's socket thread calls it.
  */
-final class SocketOutlet implements Outlet {
+final class SocketOutlet extends ChannelOutboundHandlerAdapter implements Outlet {
   private static final int FINAL_TEXT_FRAME = 0x81;
   private static final int PING_FRAME = 0x89;
   private static final int PONG_FRAME = 0x8a;
@@ -37,8 +42,8 @@ final class SocketOutlet implements Outlet {
   private final boolean inParts;
   private final Receipts receipts = new Receipts(System.nanoTime());
 
-  /** Null under TLS, where every byte must pass through the pipeline. */
-  private final @Nullable Socket socket;
+  private final Socket socket;
+  private final @Nullable SSLEngine tls;
 
   /** Whether Netty may hold bytes, which nothing may overtake. The first are the handshake's. */
   private boolean queued = true;
@@ -67,12 +72,20 @@ final class SocketOutlet implements Outlet {
     this.channel = encoder.channel();
     this.encoder = encoder;
     this.thread = thread;
-    boolean isPlain = channel.pipeline().get(SslHandler.class) == null;
-    socket = isPlain ? (Socket) ((UnixChannel) channel).fd() : null;
+    socket = (Socket) ((UnixChannel) channel).fd();
+    Tls records = channel.pipeline().get(Tls.class);
+    tls = records == null ? null : records.engine();
     this.timerSlot = timerSlot;
     this.memory = memory;
     this.inParts = inParts;
     this.onNoRoom = onNoRoom;
+  }
+
+  /** TLS writes records of its own, such as the answer to a change of keys. */
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    queued = true;
+    var _ = context.write(message, promise);
   }
 
   @Override
@@ -207,21 +220,48 @@ final class SocketOutlet implements Outlet {
   private boolean writeStraight() {
     ByteBuf frames = gathered;
     // A closed descriptor's number may already be another connection's.
-    if (frames == null || socket == null || !socket.isOpen() || nettyHoldsBytes()) {
+    if (frames == null || !socket.isOpen() || nettyHoldsBytes()) {
       return false;
     }
-    try {
-      ByteBuffer bytes = frames.internalNioBuffer(0, frames.writerIndex());
-      frames.skipBytes(socket.send(bytes, bytes.position(), bytes.limit()));
-    } catch (IOException lost) {
-      return false;
-    }
-    if (frames.isReadable()) {
+    if (!(tls == null ? sendAll(frames) : sendRecord(tls, frames)) || frames.isReadable()) {
       return false;
     }
     gathered = null;
     thread.buffers().giveBack(frames);
     return true;
+  }
+
+  /** Encrypts as much as one record holds, and says whether the socket took that. */
+  private boolean sendRecord(SSLEngine engine, ByteBuf frames) {
+    ByteBuf record = thread.buffers().record();
+    try {
+      SSLEngineResult result =
+          engine.wrap(readable(frames), record.internalNioBuffer(0, record.capacity()));
+      frames.skipBytes(result.bytesConsumed());
+      record.writerIndex(result.bytesProduced());
+    } catch (SSLException broken) {
+      return false;
+    }
+    if (sendAll(record)) {
+      return true;
+    }
+    ChannelHandlerContext pastTls = channel.pipeline().context(Tls.class);
+    var _ = pastTls.write(Buffers.copy(record), pastTls.voidPromise());
+    return false;
+  }
+
+  /** Consumes what the socket takes, and says whether that was all. */
+  private boolean sendAll(ByteBuf buffer) {
+    try {
+      ByteBuffer bytes = readable(buffer);
+      return !buffer.skipBytes(socket.send(bytes, bytes.position(), bytes.limit())).isReadable();
+    } catch (IOException lost) {
+      return false;
+    }
+  }
+
+  private static ByteBuffer readable(ByteBuf buffer) {
+    return buffer.internalNioBuffer(buffer.readerIndex(), buffer.readableBytes());
   }
 
   private boolean nettyHoldsBytes() {
