@@ -1,11 +1,11 @@
 package dev.abreast.server.port;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.util.ReferenceCountUtil;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The buffers in which one socket thread's messages wait for their flush. Most come back within

@@ -1,6 +1,6 @@
 package dev.abreast.server.port;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static dev.abreast.server.port.Silences.SWEEP_NANOS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -22,19 +22,13 @@ final class IdleTimers {
     long onTimer(boolean silent);
   }
 
-  private static final long SWEEP_NANOS = MILLISECONDS.toNanos(20);
   private static final int SWEEPS_A_CALL = 40;
-
-  /** Silences vary in length, or all that a hot commit reached would speak again at once. */
-  private static final long LEAST_NANOS = MILLISECONDS.toNanos(780);
-
-  private static final long MOST_NANOS = MILLISECONDS.toNanos(920);
 
   private final SessionThread thread;
   private final LongSupplier epoch;
+  private final Silences silences = new Silences();
   private final IntArrayList freeSlots = new IntArrayList();
   private @Nullable Listener[] listeners = new Listener[16];
-  private long[] silentAtNanos = new long[16];
   private long[] calmUntilNanos = new long[16];
   private long seenEpoch;
   private long scheduledNanos;
@@ -52,7 +46,6 @@ final class IdleTimers {
     int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
     if (slot == listeners.length) {
       listeners = Arrays.copyOf(listeners, slot * 2);
-      silentAtNanos = Arrays.copyOf(silentAtNanos, slot * 2);
       calmUntilNanos = Arrays.copyOf(calmUntilNanos, slot * 2);
     }
     listeners[slot] = listener;
@@ -66,6 +59,7 @@ final class IdleTimers {
 
   void remove(int slot) {
     listeners[slot] = null;
+    silences.forget(slot, thread.nanoTime());
     freeSlots.add(slot);
   }
 
@@ -74,7 +68,7 @@ final class IdleTimers {
   }
 
   void spoke(int slot) {
-    silentAtNanos[slot] = thread.nanoTime() + thread.random().nextLong(LEAST_NANOS, MOST_NANOS);
+    silences.begin(slot, thread.nanoTime());
   }
 
   private void sweep() {
@@ -87,11 +81,12 @@ final class IdleTimers {
       Arrays.fill(calmUntilNanos, now);
     }
     boolean visitAll = thread.lane().isSweepLate();
+    silences.startSweep(now);
     for (int slot = 0; slot < slots; slot++) {
       boolean due =
           Math.floorMod(phase - slot, SWEEPS_A_CALL) < shares
               && (visitAll || now - calmUntilNanos[slot] >= 0);
-      boolean silent = now - silentAtNanos[slot] >= 0;
+      boolean silent = silences.isToBeBroken(slot);
       Listener listener = listeners[slot];
       if (listener != null && (silent || due)) {
         if (silent) {

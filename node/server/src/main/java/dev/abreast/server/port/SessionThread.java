@@ -2,7 +2,6 @@ package dev.abreast.server.port;
 
 import dev.abreast.live.console.Lane;
 import java.util.concurrent.Executor;
-import java.util.random.RandomGenerator;
 
 /**
  * What a {@link Session} and its timers take from the thread that owns them. They read no other
@@ -18,6 +17,4 @@ interface SessionThread extends Executor {
   long nanoTime();
 
   long unixMillis();
-
-  RandomGenerator random();
 }

@@ -17,9 +17,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,11 +121,6 @@ final class SocketThread implements SessionThread {
   @Override
   public long unixMillis() {
     return System.currentTimeMillis();
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return ThreadLocalRandom.current();
   }
 
   private Future<?> startTimer(long delayNanos, Runnable task) {

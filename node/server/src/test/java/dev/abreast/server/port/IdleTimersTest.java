@@ -9,11 +9,13 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.LiveOptions;
-import java.util.SplittableRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +51,34 @@ class IdleTimersTest implements SessionThread {
     assertThat(visits).containsOnly(2);
   }
 
+  @Test
+  void aCrowdThatSpokeAtOnceIsSpreadOutAndThenKeepsItsLongestSilences() {
+    var timers = new IdleTimers(this, () -> 0);
+    long[] spokeMillis = new long[4600];
+    List<Long> silences = new ArrayList<>();
+    for (int i = 0; i < spokeMillis.length; i++) {
+      int slot = i;
+      timers.add(silent -> {
+        if (silent) {
+          silences.add(unixMillis() - spokeMillis[slot]);
+          spokeMillis[slot] = unixMillis();
+        }
+        return 0;
+      });
+    }
+
+    while (unixMillis() < 5000) {
+      int before = silences.size();
+      nanos += MILLISECONDS.toNanos(20);
+      sweep.run();
+      assertThat(silences.size() - before).isLessThanOrEqualTo(spokeMillis.length / 20);
+    }
+
+    assertThat(silences).allMatch(millis -> millis >= 500 && millis <= 940);
+    assertThat(silences.reversed().subList(0, spokeMillis.length)).allMatch(millis -> millis > 900);
+    assertThat(LongStream.of(spokeMillis)).allMatch(millis -> millis > 4000);
+  }
+
   @Override
   public void schedule(long delayNanos, Runnable task) {
     sweep = task;
@@ -77,10 +107,5 @@ class IdleTimersTest implements SessionThread {
   @Override
   public long unixMillis() {
     return NANOSECONDS.toMillis(nanos);
-  }
-
-  @Override
-  public RandomGenerator random() {
-    return new SplittableRandom(1);
   }
 }

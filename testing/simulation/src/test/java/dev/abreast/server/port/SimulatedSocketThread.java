@@ -60,8 +60,7 @@ public final class SimulatedSocketThread implements SessionThread {
     return unixMillis.getAsLong();
   }
 
-  @Override
-  public RandomGenerator random() {
+  RandomGenerator random() {
     return process.random();
   }
 }
