@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Date;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -54,7 +55,7 @@ public final class Tokens {
   /** A backend's clock may be ahead of the node's. There is no leeway on {@code exp}. */
   private static final int NOT_BEFORE_LEEWAY_SECONDS = 60;
 
-  private final Secret secret;
+  private final Map<Role, String> signingKeys = new EnumMap<>(Role.class);
   private final @Nullable Provider provider;
   private final InstantSource clock;
   private final DefaultJWTProcessor<SecurityContext> own = new DefaultJWTProcessor<>();
@@ -70,7 +71,10 @@ public final class Tokens {
    */
   public Tokens(
       Secret secret, @Nullable String audience, @Nullable Provider provider, InstantSource clock) {
-    this.secret = secret;
+    for (Role role : Role.values()) {
+      signingKeys.put(
+          role, HexFormat.of().formatHex(secret.derive("abreast token 1 " + role.claim())));
+    }
     this.provider = provider;
     this.clock = clock;
     own.setJWSTypeVerifier((_, _) -> {});
@@ -95,7 +99,7 @@ public final class Tokens {
 
   /** The key for one role. Its text, as it stands, is the HS256 secret. */
   public String signingKey(Role role) {
-    return HexFormat.of().formatHex(secret.derive("abreast token 1 " + role.claim()));
+    return requireNonNull(signingKeys.get(role));
   }
 
   /** A token that has {@code others} besides the three claims that each needs. */

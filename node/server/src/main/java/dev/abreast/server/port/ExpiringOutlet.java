@@ -1,19 +1,18 @@
 package dev.abreast.server.port;
 
 import dev.abreast.live.console.Outlet;
-import java.util.function.LongSupplier;
 
 /** Carries pushes, results and changes only until the token expires. A timer would be too late. */
 final class ExpiringOutlet implements Outlet {
   private final Outlet outlet;
-  private final LongSupplier unixMillis;
+  private final SessionThread thread;
   private final Runnable onExpired;
   private long expiresMillis = Long.MAX_VALUE;
 
   /** {@code onExpired} must end the connection, since a message has been dropped. */
-  ExpiringOutlet(Outlet outlet, LongSupplier unixMillis, Runnable onExpired) {
+  ExpiringOutlet(Outlet outlet, SessionThread thread, Runnable onExpired) {
     this.outlet = outlet;
-    this.unixMillis = unixMillis;
+    this.thread = thread;
     this.onExpired = onExpired;
   }
 
@@ -23,7 +22,7 @@ final class ExpiringOutlet implements Outlet {
 
   @Override
   public void send(byte[] bytes, int offset, int length) {
-    if (expiresMillis < unixMillis.getAsLong()) {
+    if (expiresMillis < thread.unixMillis()) {
       onExpired.run();
     } else {
       outlet.send(bytes, offset, length);

@@ -106,9 +106,7 @@ final class Session {
     openedNanos = thread.nanoTime();
     untilExpiry =
         new ExpiringOutlet(
-            outlet,
-            thread::unixMillis,
-            () -> fail(Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION));
+            outlet, thread, () -> fail(Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION));
     console = thread.lane().open(untilExpiry);
     feeds = new ChangeFeeds(untilExpiry, backend, thread);
   }

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 /** A node without a network, whose work runs on the test's thread. */
 abstract class WithBackend {
   private final Executor idle = _ -> {};
-  private final PortCounters traffic = new PortCounters(100, 100, new PrometheusRegistry());
+  final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final PortCounters traffic = new PortCounters(100, 100, metrics);
   private final ReplicationBridge bridge =
       new ReplicationBridge(LiveOptions.forHeap(16 << 20), traffic);
   private final ScratchCluster cluster = new ScratchCluster(bridge, Runnable::run);
