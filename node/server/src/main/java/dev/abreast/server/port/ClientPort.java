@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -25,6 +27,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -48,6 +54,8 @@ public final class ClientPort implements AutoCloseable {
   private static final int TIMEOUT_STEPS = 100;
 
   private final Backend backend;
+  private final ThreadFactory threadFactory = new DefaultThreadFactory("socket", true);
+  private final ExecutorService standIn = Executors.newSingleThreadExecutor(threadFactory);
   private final EventLoopGroup group;
   private final Map<EventLoop, SocketThread> threads = new LinkedHashMap<>();
 
@@ -73,8 +81,14 @@ public final class ClientPort implements AutoCloseable {
   public ClientPort(Backend backend, int threadCount) {
     this.backend = backend;
     group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
+        new MultiThreadIoEventLoopGroup(threadCount, threadFactory, EpollIoHandler.newFactory()) {
+          @Override
+          protected IoEventLoop newChild(Executor own, IoHandlerFactory sockets, Object... rest) {
+            return threadCount == 1
+                ? super.newChild(own, sockets, rest)
+                : new SocketLoop(this, own, sockets, standIn);
+          }
+        };
     group.forEach(executor ->
         threads.put((EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
   }
@@ -156,6 +170,7 @@ public final class ClientPort implements AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    standIn.close();
     threads.values().forEach(thread -> thread.buffers().close());
   }
 }
