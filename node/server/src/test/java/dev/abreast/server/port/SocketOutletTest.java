@@ -29,6 +29,9 @@ class SocketOutletTest extends WithBackend {
   private static final int PINGS = 5000;
   private static final int PING_BYTES = 125;
 
+  /** These fit the buffers. The JDK's client can't change keys while another thread reads. */
+  private static final int EARLY_PINGS = 500;
+
   @TempDir private Path folder;
 
   @ParameterizedTest
@@ -48,7 +51,13 @@ class SocketOutletTest extends WithBackend {
       for (int lastFour = 0; lastFour != 0x0d0a0d0a; ) {
         lastFour = (lastFour << 8) | input.readUnsignedByte();
       }
-      var pings = new FutureTask<>(() -> ping(client, version.equals("TLSv1.3")));
+      for (int number = 0; number < EARLY_PINGS; number += 50) {
+        if (version.equals("TLSv1.3")) {
+          client.startHandshake();
+        }
+        ping(client, number, number + 50);
+      }
+      var pings = new FutureTask<>(() -> ping(client, EARLY_PINGS, PINGS));
       Thread.ofPlatform().daemon().start(pings);
       while (!hasPaused()) {
         Thread.sleep(1);
@@ -90,16 +99,13 @@ class SocketOutletTest extends WithBackend {
     return client;
   }
 
-  private static int ping(SSLSocket client, boolean changesKeys) throws IOException {
-    for (int number = 0; number < PINGS; number++) {
-      if (changesKeys && number % 100 == 0) {
-        client.startHandshake();
-      }
+  private static int ping(SSLSocket client, int from, int to) throws IOException {
+    for (int number = from; number < to; number++) {
       ByteBuffer frame = ByteBuffer.allocate(6 + PING_BYTES);
       frame.put((byte) 0x89).put((byte) (0x80 | PING_BYTES)).putInt(0).putInt(number);
       client.getOutputStream().write(frame.array());
     }
-    return PINGS;
+    return to;
   }
 
   private static int nextPong(DataInputStream input) throws IOException {
