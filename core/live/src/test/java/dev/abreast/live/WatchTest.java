@@ -24,6 +24,8 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The life of a group. Closing the node checks every push against the oracle as well. */
 final class WatchTest {
@@ -76,6 +78,23 @@ final class WatchTest {
 
     node.pass(20_000);
     assertThat(screen.read()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 2000", "6000, 0"})
+  void aPushThatWaitsForTheSocketDoesNotPutOffTheEmptyDelta(long stalledMillis, long laterMillis) {
+    screen.setWritable(false);
+    node.commit(truck(2, 61));
+    node.commit("{'put':['Depot',1]}");
+    node.pass(stalledMillis);
+    screen.setWritable(true);
+    node.settle();
+    node.pass(laterMillis);
+
+    assertThat(screen.read())
+        .filteredOn(Delta.class::isInstance)
+        .map(push -> ((Delta) push).revision())
+        .containsExactly(2L, 3L);
   }
 
   @Test

@@ -71,6 +71,10 @@ final class Subscription {
 
   private long reservedBytes;
   private long pushedMillis;
+
+  /** When the last push could have gone out. Its revision may be as old as that. */
+  private long pushDueMillis;
+
   private boolean starting = true;
   private boolean behind;
   private boolean ended;
@@ -94,6 +98,7 @@ final class Subscription {
     context.counters.groups.incrementAndGet();
     context.counters.groupsStarting.incrementAndGet();
     pushedMillis = context.nowMillis();
+    pushDueMillis = pushedMillis;
   }
 
   void open(Request.Subscribe request) {
@@ -376,6 +381,8 @@ final class Subscription {
     }
     if (cut.revision() > at.revision()) {
       push(cut, bodies, at);
+      pushDueMillis = throttle == null ? from.takenSinceMillis() : pushedMillis;
+      askForHeartbeatIfDue(at, from);
     } else {
       at.recognize(cut);
       if (at.isOwedPush()) {
@@ -413,10 +420,15 @@ final class Subscription {
     noteBehind(!starting && mailbox.behindMillis(nowMillis) > LAGGING_MILLIS);
     if (nodeRevision == cursor.revision() && cursor.isOwedPush()) {
       context.requestRevision(nodeRevision + 1);
-    } else if (!blocked
-        && nodeRevision > cursor.revision()
-        && nowMillis - pushedMillis >= HEARTBEAT_MILLIS) {
-      coordinator.want(mailbox, cursor.revision() + 1);
+    } else if (!blocked) {
+      askForHeartbeatIfDue(cursor, mailbox);
+    }
+  }
+
+  private void askForHeartbeatIfDue(Cursor at, Mailbox<Subscription> from) {
+    if (lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
+        && context.graph.revision() > at.revision()) {
+      coordinator.want(from, at.revision() + 1);
     }
   }
 
