@@ -1,4 +1,5 @@
-# Three voters and two replicas. Untried: it has not been run on Kubernetes.
+# Five voters and two replicas. Untried: it has not been run on Kubernetes.
+# With three voters, a crash while a machine is drained would stop commits.
 # Set each --client-url to the URL by which clients reach the Service, since they may not reach pods.
 # Make the secret first, with a certificate for that name:
 #   openssl rand -hex 32 > secret && kubectl create secret generic abreast --from-file=secret \
@@ -36,7 +37,7 @@ metadata:
   name: voter
 spec:
   serviceName: nodes
-  replicas: 3
+  replicas: 5
   # Voters wait for each other at their first start.
   podManagementPolicy: Parallel
   # With Parallel, a rollout would stop a voter while another is down, and so stop commits. To
@@ -69,7 +70,7 @@ spec:
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).nodes:7400
             - --client-url=https://abreast:7400
-            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
+            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400,voter-3.nodes:7400,voter-4.nodes:7400
             - --secret-file=/secret/secret
             - --tls-cert=/secret/chain.pem
             - --tls-key=/secret/key.pem
@@ -125,7 +126,7 @@ spec:
             - --listen=0.0.0.0:7400
             - --advertise=$(POD).nodes:7400
             - --client-url=https://abreast:7400
-            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400
+            - --voters=voter-0.nodes:7400,voter-1.nodes:7400,voter-2.nodes:7400,voter-3.nodes:7400,voter-4.nodes:7400
             - --secret-file=/secret/secret
             - --tls-cert=/secret/chain.pem
             - --tls-key=/secret/key.pem
