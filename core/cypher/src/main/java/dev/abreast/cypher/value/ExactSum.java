@@ -12,6 +12,18 @@ import org.jspecify.annotations.Nullable;
  * which values came and went leaves no trace. For one thread at a time.
  */
 public final class ExactSum {
+  /** The state of most sums is so many longs. */
+  public static final int WORDS = 5;
+
+  /** The word that counts its numbers, and the one with the sum of its integers. */
+  public static final int NUMBERS = 0;
+
+  public static final int INTEGERS = 1;
+
+  private static final int FLOATS = 2;
+  private static final int HIGH = 3;
+  private static final int LOW = 4;
+
   private static final int FRACTION_BITS = 52;
 
   /** Every integer that is no further from 0 is also a float. */
@@ -67,43 +79,28 @@ public final class ExactSum {
     return numbers == 0 && others == 0 && (durations == null || durations.count() == 0);
   }
 
-  /** The state of most sums is a few words. */
-  public enum Word {
-    /** How many numbers are in it. */
-    NUMBERS,
-    /** The sum of its integers. */
-    INTEGERS,
-    FLOATS,
-    HIGH,
-    LOW
-  }
-
-  /** Whether its {@link Word}s are all of its state. */
+  /** Whether its {@link #WORDS} are all of its state. */
   public boolean fitsWords() {
     return large.signum() == 0
         && (nans | positiveInfinities | negativeInfinities | others) == 0
         && durations == null;
   }
 
-  public long word(Word word) {
-    return switch (word) {
-      case NUMBERS -> numbers;
-      case INTEGERS -> small;
-      case FLOATS -> floats;
-      case HIGH -> Double.doubleToRawLongBits(high);
-      case LOW -> Double.doubleToRawLongBits(low);
-    };
+  public void writeWords(long[] words, int at) {
+    words[at + NUMBERS] = numbers;
+    words[at + INTEGERS] = small;
+    words[at + FLOATS] = floats;
+    words[at + HIGH] = Double.doubleToRawLongBits(high);
+    words[at + LOW] = Double.doubleToRawLongBits(low);
   }
 
   /** Changes a sum that {@link #fitsWords}. */
-  public void setWord(Word word, long value) {
-    switch (word) {
-      case NUMBERS -> numbers = value;
-      case INTEGERS -> small = value;
-      case FLOATS -> floats = value;
-      case HIGH -> high = Double.longBitsToDouble(value);
-      case LOW -> low = Double.longBitsToDouble(value);
-    }
+  public void readWords(long[] words, int at) {
+    numbers = words[at + NUMBERS];
+    small = words[at + INTEGERS];
+    floats = words[at + FLOATS];
+    high = Double.longBitsToDouble(words[at + HIGH]);
+    low = Double.longBitsToDouble(words[at + LOW]);
   }
 
   /**

@@ -126,6 +126,11 @@ public class Frame extends Registers implements GraphReader {
     return arguments;
   }
 
+  /** Puts the value of one into a slot. */
+  public void loadArgument(int index, int slot) {
+    set(slot, arguments[index]);
+  }
+
   /** The revision that is being advanced to. */
   public final Snapshot graph() {
     return graph;

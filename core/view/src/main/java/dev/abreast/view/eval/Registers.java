@@ -24,6 +24,8 @@ public class Registers implements ValueSink {
   /** A slot with another tag may still have the last object that it held. */
   private @Nullable Object[] objects;
 
+  private boolean hasHadObjects;
+
   /** All hold null. */
   public Registers(int width) {
     tags = new byte[width];
@@ -81,6 +83,7 @@ public class Registers implements ValueSink {
   public final void setObject(int slot, Object value) {
     setBits(slot, Tag.OBJECT, 0);
     objects[slot] = value;
+    hasHadObjects = true;
   }
 
   public final void setNull(int slot) {
@@ -111,6 +114,7 @@ public class Registers implements ValueSink {
     setBits(slot, tag, source.bits[sourceSlot]);
     if (tag == Tag.OBJECT) {
       objects[slot] = source.objects[sourceSlot];
+      hasHadObjects = true;
     }
   }
 
@@ -235,7 +239,19 @@ public class Registers implements ValueSink {
   public final void clear(int from, int to) {
     Arrays.fill(tags, from, to, Tag.NULL);
     Arrays.fill(bits, from, to, 0);
-    Arrays.fill(objects, from, to, null);
+    dropObjects(from, to);
+  }
+
+  private void dropObjects(int from, int to) {
+    if (hasHadObjects) {
+      Arrays.fill(objects, from, to, null);
+    }
+  }
+
+  /** Lets go of all objects, which are in the first so many slots. Those must be set anew. */
+  public final void dropAllObjects(int count) {
+    dropObjects(0, count);
+    hasHadObjects = false;
   }
 
   /** An estimate of the heap that its objects take. */

@@ -60,7 +60,7 @@ public interface Scalar {
 
     @Override
     public int locate(Frame frame) {
-      frame.set(frame.result(), frame.arguments()[index]);
+      frame.loadArgument(index, frame.result());
       return frame.result();
     }
   }

@@ -64,7 +64,9 @@ public final class RowQueue {
   /** Appends all the rows of a bag. */
   public void addAll(FlatBags bags, int bag) {
     for (int row = bags.first(bag); row != FlatTable.NONE; row = bags.next(row)) {
-      add(bags, row, bags.weight(row));
+      if (bags.weight(row) != 0) {
+        add(bags, row, bags.weight(row));
+      }
     }
   }
 
@@ -139,7 +141,7 @@ public final class RowQueue {
     if (cells.width() > KEPT_SLOTS) {
       cells = new Registers(0);
     } else {
-      cells.clear(0, used);
+      cells.dropAllObjects(used);
     }
     head = 0;
     tail = 0;

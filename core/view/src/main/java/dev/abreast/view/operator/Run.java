@@ -4,7 +4,6 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Frame;
-import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.RowBuffer;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
@@ -40,9 +39,7 @@ public final class Run extends Frame {
   /** Null for a one-off read, which keeps no state for later. */
   public @Nullable Watches watches;
 
-  /**
-   * By the index of their operators. Null for those that have had nothing to do, and past the last.
-   */
+  /** By the index of their steps. Null for those that have had nothing to do, and past the last. */
   public @Nullable Task[] tasks = {};
 
   /** Whether the state began empty, so that no row goes and every row that comes is true. */
@@ -155,14 +152,10 @@ public final class Run extends Frame {
     return work() + state.setting.tuning().slice();
   }
 
-  public Operator operator(Step step) {
-    return state.operators[step.stateIndex];
-  }
-
-  public Task task(Step step) {
+  public Task task(StatefulStep step) {
     Task task = tasks[step.stateIndex];
     if (task == null) {
-      task = operator(step).newTask(this);
+      task = step.newTask(this);
       tasks[step.stateIndex] = task;
     }
     return task;
@@ -195,10 +188,14 @@ public final class Run extends Frame {
     tables = null;
   }
 
-  /** Counts what a table has taken on or given up since the last call. */
-  public void holdGrowth(FlatTable rows) {
-    state.holdRounding(rows.takeSpareGrowth());
-    hold(rows.takeGrowth());
+  /** Throws if the view has outgrown its limit. Tables count themselves, but don't ask that. */
+  public void checkMemory() {
+    state.hold(0);
+  }
+
+  @Override
+  public void loadArgument(int index, int slot) {
+    state.loadArgument(index, this, slot);
   }
 
   /** Counts state that an operator takes on or, if negative, gives up. */

@@ -1,16 +1,26 @@
 package dev.abreast.view.operator;
 
-/** A step whose rows go to an operator of the view. */
-public abstract class StatefulStep extends Step {
-  /** The empty state of this step, for one view. */
-  public abstract Operator start(Run run);
+import dev.abreast.view.row.Shelf;
+import dev.abreast.view.watch.Watches;
 
-  /**
-   * Whether the run's touches or its clock could give the operator work, as far as the plan knows.
-   */
-  public boolean mayBeWoken(Run run) {
-    return false;
+/** A step whose rows go to a {@link Task}, and which may keep things on each view's shelf. */
+public abstract class StatefulStep extends Step {
+  /** Takes the positions of all that it keeps. This ends planning. */
+  public void layOut(Shelf.Layout layout) {}
+
+  /** An advance begins, with the touches in {@code run}. Not called for the first. */
+  public void begin(Run run) {}
+
+  /** Its share of an advance. A step that has nothing to do is never asked. */
+  public abstract Task newTask(Run run);
+
+  /** The first time at which the clock alone gives it work in a view. */
+  public long nextThresholdMillis(ViewState state) {
+    return Long.MAX_VALUE;
   }
+
+  /** Ends every watch that it has for a view. It may come at any point of an advance. */
+  public void release(ViewState state, Watches watches) {}
 
   @Override
   public final void accept(Run run, long weight) {

@@ -15,7 +15,7 @@ public abstract class Step {
 
   private Step[] next = {};
 
-  /** Where a view keeps this step's operator. */
+  /** Its position among the plan's stateful steps. */
   public int stateIndex = -1;
 
   /** The slots that hold the row as it arrives. */

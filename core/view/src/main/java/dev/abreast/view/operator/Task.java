@@ -1,8 +1,8 @@
 package dev.abreast.view.operator;
 
 /**
- * The work of one operator in one advance. Queues live here and not in the operator, so that a
- * small advance neither fetches idle operators nor makes old objects point to new ones.
+ * The work of one step in one advance. It opens what the step keeps on the view's shelf, and has
+ * the queues. None of that outlasts the advance, so an idle view has no object for a step.
  */
 public abstract class Task {
   /** Whether there are rows to emit before those from upstream. The pipeline reads it. */

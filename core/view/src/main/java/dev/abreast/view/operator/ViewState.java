@@ -1,20 +1,35 @@
 package dev.abreast.view.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.Tag;
+import dev.abreast.view.row.RowTree;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Watches;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** What one view keeps between advances: its operators and errors, and the memory they hold. */
-public abstract class ViewState {
-  private static final Operator[] NO_OPERATORS = {};
-  private static final int OPERATOR_BYTES = 200;
+/**
+ * What one view keeps between advances: what its steps have put on its shelf, its errors and its
+ * rows. The shelf also has a copy of each argument that needs no object.
+ */
+public abstract class ViewState extends Shelf {
+  /** What the objects of a view take, and those of a step that has any. */
+  private static final int OWN_BYTES = 400;
+
+  private static final int RESIDENT_BYTES = 400;
+
+  /** An argument is its tag as an int, and its bits. */
+  private static final int ARGUMENT_BYTES = Integer.BYTES + Long.BYTES;
+
   private static final int SPARE_GROWTH = 4;
 
-  /** The steps of its plan that have operators. */
   final StatefulStep[] steps;
+  private final Layout layout;
 
   /** How many slots a frame has. */
   public final int width;
@@ -27,8 +42,8 @@ public abstract class ViewState {
 
   public final @Nullable RankBound rankBound;
 
-  /** Empty until the first advance. */
-  public Operator[] operators = NO_OPERATORS;
+  /** Those that its last step shows. */
+  public RowTree rows = RowTree.empty();
 
   public long spareRows;
 
@@ -40,8 +55,6 @@ public abstract class ViewState {
 
   private @Nullable BitSet looseSteps;
   private @Nullable Errors errors;
-  private long heldBytes;
-  private long roundingBytes;
 
   /** Within a surge: the size up to which its growth is known to the node. */
   private long reportedBytes = Long.MAX_VALUE;
@@ -50,12 +63,14 @@ public abstract class ViewState {
 
   protected ViewState(
       StatefulStep[] steps,
+      Layout layout,
       int width,
       @Nullable Object[] arguments,
       Setting setting,
       @Nullable Watches watches,
       @Nullable RankBound rankBound) {
     this.steps = steps;
+    this.layout = layout;
     this.width = width;
     this.arguments = arguments;
     this.setting = setting;
@@ -82,26 +97,49 @@ public abstract class ViewState {
     throw new IllegalArgumentException("slot " + scope + " holds no scope");
   }
 
-  public final void startOperators(Run run) {
-    Operator[] fresh = new Operator[steps.length];
-    for (int i = 0; i < fresh.length; i++) {
-      fresh[i] = steps[i].start(run);
+  /** Gives it the state in which no step has had a row. */
+  public final void start(Run run) {
+    reset(argumentAt(arguments.length));
+    for (int i = 0; i < arguments.length; i++) {
+      run.set(run.result(), arguments[i]);
+      setInt(argumentAt(i), run.tag(run.result()));
+      setLong(argumentAt(i) + Integer.BYTES, run.bits(run.result()));
     }
-    operators = fresh;
-    hold((long) OPERATOR_BYTES * fresh.length);
+    for (StatefulStep step : steps) {
+      count(step instanceof ResidentStep ? RESIDENT_BYTES : 0);
+    }
+    hold((long) OWN_BYTES + argumentAt(arguments.length));
   }
 
-  /** Drops the operators, and ends their watches. */
-  public final void dropOperators() {
-    if (watches != null) {
-      for (Operator operator : operators) {
-        operator.release(watches);
+  /** Tidies its shelf, once an advance has ended. */
+  public final void tidy() {
+    tidy(layout);
+  }
+
+  final void loadArgument(int index, Registers target, int slot) {
+    int at = argumentAt(index);
+    int tag = intAt(at);
+    if (tag == Tag.OBJECT) {
+      target.setObject(slot, requireNonNull(arguments[index]));
+    } else {
+      target.setBits(slot, (byte) tag, longAt(at + Integer.BYTES));
+    }
+  }
+
+  private int argumentAt(int index) {
+    return layout.length() + index * ARGUMENT_BYTES;
+  }
+
+  /** Drops all that its steps keep, and ends their watches. */
+  public final void drop() {
+    if (watches != null && !isBare()) {
+      for (StatefulStep step : steps) {
+        step.release(this, watches);
       }
     }
-    operators = NO_OPERATORS;
+    reset(0);
+    rows = RowTree.empty();
     errors = null;
-    heldBytes = 0;
-    roundingBytes = 0;
   }
 
   /** A ranking has run out of spares, so that the view has to start over. */
@@ -109,7 +147,7 @@ public abstract class ViewState {
     spareRows = Math.min(Integer.MAX_VALUE, spareRows * SPARE_GROWTH);
   }
 
-  /** The indexes of the steps that this view runs in no chain with the steps before them. */
+  /** The indexes of the steps that keep their own input in this view, though others need not. */
   public final @Nullable BitSet looseSteps() {
     return looseSteps;
   }
@@ -130,26 +168,14 @@ public abstract class ViewState {
     return errors == null ? null : errors.least();
   }
 
-  public final long heldBytes() {
-    return heldBytes;
-  }
-
-  /** What the collector adds to large tables. It takes the node's room, but not the view's. */
-  public final long roundingBytes() {
-    return roundingBytes;
-  }
-
   /** How much more it may hold. */
   public final long bytesLeft() {
-    return setting.limits().memoryBytes() - heldBytes;
-  }
-
-  final void holdRounding(long bytes) {
-    roundingBytes += bytes;
+    return setting.limits().memoryBytes() - heldBytes();
   }
 
   final void hold(long bytes) {
-    heldBytes += bytes;
+    count(bytes);
+    long heldBytes = heldBytes();
     if (heldBytes > setting.limits().memoryBytes()) {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE,
@@ -166,7 +192,7 @@ public abstract class ViewState {
 
   /** From now on, large growth is reported to the node's {@link Surges}. */
   public final void beginSurge() {
-    reportedBytes = heldBytes;
+    reportedBytes = heldBytes();
   }
 
   public final void endSurge() {

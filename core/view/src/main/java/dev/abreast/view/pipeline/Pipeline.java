@@ -7,7 +7,6 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
@@ -19,8 +18,8 @@ import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.lookup.Cutoff;
 import dev.abreast.view.operator.nested.PartJoin;
-import dev.abreast.view.operator.sort.Sort;
 import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.watch.ReadAhead;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import java.util.List;
@@ -69,13 +68,13 @@ public final class Pipeline extends ViewState {
   private boolean mayHaveChanged;
 
   /** The large values that an advance which has paused still has in its row. */
-  private long rowBytes;
+  private long pausedBytes;
 
   /** With no {@code watches} it is a one-off read, and can be advanced only from scratch. */
   public Pipeline(
       Plan plan, @Nullable Object[] arguments, Setting setting, @Nullable Watches watches) {
     Cutoff own = plan.screen == null ? null : new Cutoff(plan.screen);
-    super(plan.stateful, plan.width, arguments, setting, watches, own);
+    super(plan.stateful, plan.layout, plan.width, arguments, setting, watches, own);
     this.plan = plan;
     this.cutoff = own;
   }
@@ -87,12 +86,13 @@ public final class Pipeline extends ViewState {
       long clockMillis,
       PendingChanges touches,
       Map<ViewKey, ? extends Output> parts) {
+    ReadAhead.keep(fetch() + rows.size());
     // What has expired is forgotten, so the state is of no use at an earlier time.
     boolean exact =
         from != null
             && watches != null
             && run == null
-            && operators.length > 0
+            && !isBare()
             && clockMillis >= lastClockMillis;
     lastClockMillis = clockMillis;
     work = work();
@@ -108,9 +108,7 @@ public final class Pipeline extends ViewState {
     }
     if (!next.mustStartOver) {
       for (StatefulStep step : plan.stateful) {
-        if (step.mayBeWoken(next)) {
-          next.operator(step).begin(next);
-        }
+        step.begin(next);
       }
     }
   }
@@ -127,12 +125,13 @@ public final class Pipeline extends ViewState {
     try {
       while (workOneSlice(current)) {
         current.beginSlice();
+        current.checkMemory();
         current.charge(1);
         if (current.work() - current.excusedWork > mostWork(current.graph())) {
           throw tooMuchWork(current.graph());
         }
         if (current.work() - startWork >= budget) {
-          rowBytes = current.leaveScratch() ? current.bytes() : rowBytes;
+          pausedBytes = current.leaveScratch() ? current.bytes() : pausedBytes;
           return false;
         }
       }
@@ -239,9 +238,7 @@ public final class Pipeline extends ViewState {
   }
 
   private @Nullable PartJoin partJoin() {
-    return plan.part == null || operators.length == 0
-        ? null
-        : (PartJoin) operators[plan.part.stateIndex];
+    return plan.part == null ? null : (PartJoin) plan.part.residentOf(this);
   }
 
   /** A query that takes far more work than reading the whole graph has run away. */
@@ -263,13 +260,13 @@ public final class Pipeline extends ViewState {
 
   /** As of the advance that has just ended. */
   public Output output() {
-    return ((Sort) operators[operators.length - 1]).output(leastError());
+    return new Output(leastError(), rows, plan.last.columns);
   }
 
   public long nextThresholdMillis() {
     long millis = Long.MAX_VALUE;
-    for (Operator operator : operators) {
-      millis = Math.min(millis, operator.nextThresholdMillis());
+    for (StatefulStep step : plan.stateful) {
+      millis = Math.min(millis, step.nextThresholdMillis(this));
     }
     return millis;
   }
@@ -284,12 +281,12 @@ public final class Pipeline extends ViewState {
   }
 
   public long memoryBytes() {
-    return heldBytes() + roundingBytes() + rowBytes;
+    return heldBytes() + spareBytes() + pausedBytes;
   }
 
   /** Drops the state, and ends its watches. */
   public void clear() {
-    dropOperators();
+    drop();
     mostMemoryBytes = 0;
   }
 
@@ -351,7 +348,7 @@ public final class Pipeline extends ViewState {
       cutoff.reset(current);
     }
     current.dropTasks();
-    startOperators(current);
+    start(current);
     plan.start.accept(current, 1);
   }
 
@@ -368,6 +365,7 @@ public final class Pipeline extends ViewState {
         task.end(current);
       }
     }
+    tidy();
     mayHaveChanged |= current.fromScratch || current.hasNewRows;
     mostMemoryBytes = Math.max(mostMemoryBytes, heldBytes());
     fullWork = current.fromScratch ? current.work() : fullWork;
@@ -378,6 +376,6 @@ public final class Pipeline extends ViewState {
     current.end();
     isBurdened = false;
     isRunning |= isWhole();
-    rowBytes = 0;
+    pausedBytes = 0;
   }
 }

@@ -10,6 +10,7 @@ import dev.abreast.view.operator.lookup.Screen;
 import dev.abreast.view.operator.lookup.SortKey;
 import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.operator.sort.SortStep;
+import dev.abreast.view.row.Shelf;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Plan {
 
   final Step start;
   final StatefulStep[] stateful;
+  final Shelf.Layout layout = new Shelf.Layout();
   final SortStep last;
   final @Nullable Screen screen;
   final @Nullable PartStep part;
@@ -64,6 +66,9 @@ public final class Plan {
       stateful[i].stateIndex = i;
     }
     Chain.linkAll(steps);
+    for (StatefulStep step : stateful) {
+      step.layOut(layout);
+    }
     this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
     this.extent = new Extent(steps);
     this.bytes =

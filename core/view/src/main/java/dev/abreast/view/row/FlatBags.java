@@ -1,46 +1,77 @@
 package dev.abreast.view.row;
 
 import dev.abreast.view.eval.Registers;
-import java.util.Arrays;
 
 /**
- * A bag of rows for each number from 0, as a rule those of another {@link FlatTable}. A row has a
- * weight, which may be negative, and is gone once that reaches 0. All bags share one table, in
- * which a row's key is its bag, so a bag costs no object. Change it only through its own methods.
+ * A bag of rows for each row of another {@link FlatTable}, which is known by that one's number. A
+ * row has a weight, which may be negative, and is gone once that reaches 0. All bags share one
+ * table, in which a row's key is its bag, so a bag costs no object. Change it only through its own
+ * methods.
  */
 public final class FlatBags extends FlatTable {
+  /** A word that is free for other uses. */
+  public static final int NOTE = 3;
+
   private static final int WEIGHT = 0;
 
   /** A bag's rows are a list, linked both ways by their numbers plus 1. */
   private static final int NEXT = 1;
 
   private static final int PREVIOUS = 2;
-  private static final int ARRAY_BYTES = 16;
-  private static final int[] NO_BAGS = {};
 
-  /** The first row of each bag, plus 1. */
-  private int[] firsts = NO_BAGS;
+  private final FlatTable owners;
+  private final int firstWord;
 
-  /** Each row has so many values. */
-  public FlatBags(int values) {
-    super(values, 3);
+  /**
+   * Each row has so many values.
+   *
+   * @param firstWord the word in which each of the owners has the start of its list
+   */
+  public FlatBags(FlatTable owners, int firstWord, int place, int values) {
+    super(owners.shelf, place, values, NOTE + 1);
+    this.owners = owners;
+    this.firstWord = firstWord;
+  }
+
+  @Override
+  protected boolean isRare(int word) {
+    return word != WEIGHT;
   }
 
   /** Adds copies of the row in these slots to a bag, or takes them out. */
   public void add(int bag, Registers row, int[] slots, long weight) {
-    int number = rowOf(bag, row, slots);
-    if (number == NONE) {
-      int first = first(bag);
-      number = addUnlisted(bag, row, slots);
-      if (first != NONE) {
-        list(first);
-        list(number);
-      }
-      putInFront(bag, number);
-    }
+    add(open(bag, row, slots), weight);
+  }
+
+  /** The same for a row that is known by its number. */
+  public void add(int number, long weight) {
     if (addToWord(number, WEIGHT, weight) == 0) {
       discard(number);
     }
+  }
+
+  /** The number of a row in a bag. One that is new has a weight of 0 until it is added to. */
+  public int open(int bag, Registers row, int[] slots) {
+    int first = first(bag);
+    if (first == NONE) {
+      int number = addUnlisted(bag, row, slots);
+      owners.setWord(bag, firstWord, number + 1L);
+      return number;
+    }
+    if (next(first) == NONE) {
+      if (matches(first, bag, row, slots)) {
+        return first;
+      }
+      list(first);
+    }
+    int size = size();
+    int number = findOrAdd(bag, row, slots);
+    if (size() > size) {
+      setWord(number, NEXT, first + 1L);
+      setWord(first, PREVIOUS, number + 1L);
+      owners.setWord(bag, firstWord, number + 1L);
+    }
+    return number;
   }
 
   /**
@@ -60,7 +91,7 @@ public final class FlatBags extends FlatTable {
 
   /** The number of one of a bag's rows, or {@link #NONE}. A row that comes goes in front. */
   public int first(int bag) {
-    return bag < firsts.length ? firsts[bag] - 1 : NONE;
+    return (int) owners.word(bag, firstWord) - 1;
   }
 
   /** The next row of the same bag, or {@link #NONE}. */
@@ -77,7 +108,7 @@ public final class FlatBags extends FlatTable {
     int next = next(number);
     int previous = (int) word(number, PREVIOUS) - 1;
     if (previous == NONE) {
-      firsts[(int) key(number)] = next + 1;
+      owners.setWord((int) key(number), firstWord, next + 1L);
     } else {
       setWord(previous, NEXT, next + 1L);
     }
@@ -85,7 +116,6 @@ public final class FlatBags extends FlatTable {
       setWord(next, PREVIOUS, previous + 1L);
     }
     remove(number);
-    firsts = size() == 0 ? NO_BAGS : firsts;
   }
 
   /** Empties a bag. */
@@ -93,22 +123,5 @@ public final class FlatBags extends FlatTable {
     while (!isEmpty(bag)) {
       discard(first(bag));
     }
-  }
-
-  @Override
-  long otherBytes() {
-    return ARRAY_BYTES + (long) Integer.BYTES * firsts.length;
-  }
-
-  private void putInFront(int bag, int number) {
-    if (bag >= firsts.length) {
-      firsts = Arrays.copyOf(firsts, Math.addExact(bag, 1 + bag / 2));
-    }
-    int next = first(bag);
-    if (next != NONE) {
-      setWord(number, NEXT, next + 1L);
-      setWord(next, PREVIOUS, number + 1L);
-    }
-    firsts[bag] = number + 1;
   }
 }

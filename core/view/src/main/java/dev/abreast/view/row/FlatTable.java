@@ -2,10 +2,10 @@ package dev.abreast.view.row;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.Tag;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
  * number, and some <b>words</b>: longs that start at 0. A number stays until its row is removed,
  * and is then given again before any higher one is.
  *
- * <p>All rows lie in one array, in columns that are only as wide as their values need. Beyond a few
- * rows that array also holds a hash index. An empty table has no array.
+ * <p>The rows lie on a {@link Shelf}, which counts their memory, in columns that are only as wide
+ * as their values need. Beyond a few rows there is a hash index too. This object is only a way to
+ * them, and can be made anew for each advance. One place has one such object in use at a time.
  */
-public class FlatTable extends Cells {
+public class FlatTable extends ObjectCells {
   public static final int NONE = -1;
-
-  /** Up to this many rows are searched one by one. */
-  private static final int FEW = Scale.of(8, 1);
 
   /**
    * The first column has the next row of the same bucket, plus 1. In a row that was removed, it has
@@ -31,6 +29,15 @@ public class FlatTable extends Cells {
 
   private static final int KEY = 1;
   private static final int FIRST_WORD = 2;
+
+  /** A table of a few rows with no more room for packed values keeps its bytes when it empties. */
+  private static final int SMALL_ROOM = 128;
+
+  /** Columns of handles and of objects begin wide enough for these, as they would soon be. */
+  private static final int USUAL_HANDLE = 1 << 20;
+
+  private static final int USUAL_OBJECT = 1 << 10;
+
   private static final int[] NO_SLOTS = {};
   private static final Registers NO_VALUES = new Registers(0);
 
@@ -39,30 +46,28 @@ public class FlatTable extends Cells {
   /** The column after the values that a row is known by. */
   private final int firstCarried;
 
-  private int size;
-
-  /** Every number in use is below this. */
-  private int limit;
-
-  private int lastRemoved = NONE;
-  private @Nullable ObjectStore objects;
-  private long reportedBytes;
-  private long reportedSpareBytes;
-
   /** Each row has so many values and so many words. */
-  public FlatTable(int values, int words) {
-    this(values, 0, words);
+  public FlatTable(Shelf shelf, int place, int values, int words) {
+    this(shelf, place, values, 0, words);
   }
 
-  /** After its values, each row carries so many more, which it is not known by. */
-  public FlatTable(int values, int carried, int words) {
-    super(FIRST_WORD + words + values + carried);
+  /**
+   * After its values, each row carries so many more, which it is not known by. Those that it is not
+   * added with are for {@linkplain #attach attachments}.
+   */
+  public FlatTable(Shelf shelf, int place, int values, int carried, int words) {
+    super(shelf, place, FIRST_WORD + words + values + carried);
     firstValue = FIRST_WORD + words;
     firstCarried = firstValue + values;
   }
 
+  /** Whether a word stays 0 in all the rows of many tables, and so should begin with no bytes. */
+  protected boolean isRare(int word) {
+    return false;
+  }
+
   public final int size() {
-    return size;
+    return fact(SIZE);
   }
 
   /** The number of the row in these slots, or {@link #NONE}. */
@@ -76,19 +81,7 @@ public class FlatTable extends Cells {
   }
 
   public final int find(long key, Registers row, int[] slots) {
-    if (capacity() <= FEW) {
-      for (int number = 0; number < limit; number++) {
-        if (number(number, LINK) >= 0 && matches(number, key, row, slots)) {
-          return number;
-        }
-      }
-      return NONE;
-    }
-    int number = extra(bucket(key, hash(row, slots))) - 1;
-    while (number != NONE && !matches(number, key, row, slots)) {
-      number = (int) number(number, LINK) - 1;
-    }
-    return number;
+    return findIn(hash(key, row, slots), key, row, slots);
   }
 
   /** The number of the row in these slots. It is new if {@link #size} has grown. */
@@ -101,35 +94,50 @@ public class FlatTable extends Cells {
   }
 
   public final int findOrAdd(long key, Registers row, int[] slots) {
-    int number = find(key, row, slots);
-    return number != NONE ? number : add(key, row, slots);
+    return findOrAdd(key, row, slots, slots);
   }
 
-  /** Adds a row that is not there. The slots hold its values, and then those that it carries. */
-  public final int add(long key, Registers row, int[] slots) {
-    int number = addUnlisted(key, row, slots);
-    list(number);
+  /** The same, where a new row takes its values and then those that it carries from more slots. */
+  public final int findOrAdd(long key, Registers row, int[] slots, int[] withCarried) {
+    boolean isHashed = capacity() > FEW;
+    long hash = hash(key, row, slots);
+    int number = findIn(hash, key, row, slots);
+    if (number == NONE) {
+      number = addUnlisted(key, row, withCarried);
+      if (isHashed) {
+        link(number, hash);
+      } else {
+        list(number);
+      }
+    }
     return number;
   }
 
-  /** The same, but {@link #find} may miss the row until it is {@linkplain #list listed}. */
+  /**
+   * Adds a row that is not there. {@link #find} may miss it until it is {@linkplain #list listed}.
+   */
   final int addUnlisted(long key, Registers row, int[] slots) {
-    if (size == capacity() || !fits(key, row, slots)) {
-      makeRoomFor(key, row, slots, size == capacity());
+    if (capacity() == 0) {
+      create(key, row, slots);
+    } else if (size() == capacity()) {
+      grow();
     }
-    int number = lastRemoved;
+    int number = fact(LAST_REMOVED) - 1;
     if (number == NONE) {
-      number = limit++;
+      number = fact(LIMIT);
+      setFact(LIMIT, number + 1);
     } else {
-      lastRemoved = (int) ~number(number, LINK) - 1;
-      for (int column = LINK; column < firstValue; column++) {
-        setNumber(number, column, 0);
-      }
+      setFact(LAST_REMOVED, (int) ~number(number, LINK));
+      zero(number);
     }
-    size++;
-    setNumber(number, KEY, key);
-    store(number, row, slots);
+    countRow(1);
     setNumber(number, LINK, number + 1L);
+    if (key != 0) {
+      setNumber(number, KEY, key);
+    }
+    for (int i = 0; i < slots.length; i++) {
+      store(number, firstValue + i, row, slots[i]);
+    }
     return number;
   }
 
@@ -139,23 +147,31 @@ public class FlatTable extends Cells {
       return;
     }
     if (capacity() > FEW) {
-      link(number, bucketOf(number));
+      link(number, hashOfRow(number));
     } else {
       setNumber(number, LINK, 0);
     }
   }
 
-  private boolean isListed(int number) {
-    return number(number, LINK) != number + 1;
+  /** Has a row carry other values. The slots hold its own values first. */
+  public final void replace(int number, Registers row, int[] slots) {
+    for (int i = firstCarried - firstValue; i < slots.length; i++) {
+      if (!matches(number, firstValue + i, row, slots[i])) {
+        dropObject(number, firstValue + i);
+        store(number, firstValue + i, row, slots[i]);
+      }
+    }
   }
 
-  /** Has a row carry other values. The slots are as for {@link #add}. */
-  public final void replace(int number, Registers row, int[] slots) {
-    if (!fits(0, row, slots)) {
-      makeRoomFor(0, row, slots, false);
+  /**
+   * Has a row carry an object in place of one value, or nothing. {@link #get} gives it back, or a
+   * copy if it is an array of bytes, which must be short.
+   */
+  public final void attach(int number, int index, @Nullable Object attachment) {
+    dropObject(number, firstValue + index);
+    if (attachment != null) {
+      setObject(number, firstValue + index, attachment);
     }
-    dropObjects(number);
-    store(number, row, slots);
   }
 
   public final long key(int number) {
@@ -174,7 +190,7 @@ public class FlatTable extends Cells {
     int column = firstValue + index;
     byte tag = tagAt(number, column);
     if (tag == Tag.OBJECT) {
-      row.setObject(slot, objectAt(number, column));
+      row.setObject(slot, requireNonNull(objectAt(number, column)));
     } else {
       row.setBits(slot, tag, bitsAt(number, column, tag));
     }
@@ -196,42 +212,41 @@ public class FlatTable extends Cells {
 
   /** Whether a row has this key and the values in these slots. */
   public final boolean matches(int number, long key, Registers row, int[] slots) {
-    if (key(number) != key) {
-      return false;
-    }
     for (int i = 0; i < slots.length; i++) {
-      int column = firstValue + i;
-      byte tag = row.tag(slots[i]);
-      if (tagAt(number, column) != tag
-          || (tag == Tag.OBJECT
-              ? !objects().holds(place(number, column), row.object(slots[i]))
-              : bitsAt(number, column, tag) != row.bits(slots[i]))) {
+      if (!matches(number, firstValue + i, row, slots[i])) {
         return false;
       }
     }
-    return true;
+    return key(number) == key;
+  }
+
+  private boolean matches(int number, int column, Registers row, int slot) {
+    byte tag = row.tag(slot);
+    return tag == Tag.OBJECT
+        ? holdsObject(number, column, row.object(slot))
+        : holds(number, column, tag, row.bits(slot));
   }
 
   public final void remove(int number) {
-    if (--size == 0) {
+    if (size() == 1 && (capacity() > FEW || fact(ROOM) > SMALL_ROOM)) {
       clear();
       return;
     }
     if (capacity() > FEW && isListed(number)) {
       unlink(number);
     }
-    dropObjects(number);
-    setNumber(number, LINK, ~(lastRemoved + 1));
-    lastRemoved = number;
+    for (int column = hasObjects() ? firstValue : columns; column < columns; column++) {
+      dropObject(number, column);
+    }
+    countRow(-1);
+    setNumber(number, LINK, ~fact(LAST_REMOVED));
+    setFact(LAST_REMOVED, number + 1);
   }
 
   /** Removes all rows. */
   public final void clear() {
+    dropKept();
     drop();
-    size = 0;
-    limit = 0;
-    lastRemoved = NONE;
-    objects = null;
   }
 
   public final long word(int number, int word) {
@@ -239,13 +254,7 @@ public class FlatTable extends Cells {
   }
 
   public final void setWord(int number, int word, long value) {
-    int column = FIRST_WORD + word;
-    if (!fits(column, Tag.INTEGER, value)) {
-      int[] forms = forms();
-      forms[column] = formOf(Tag.INTEGER, value);
-      reshape(forms, limit, capacity(), buckets(capacity()));
-    }
-    setNumber(number, column, value);
+    setNumber(number, FIRST_WORD + word, value);
   }
 
   /** Returns the sum, and throws an {@link ArithmeticException} if that overflows. */
@@ -257,7 +266,7 @@ public class FlatTable extends Cells {
 
   /** The least number in use above this one, or {@link #NONE}, which also begins the round. */
   public final int after(int number) {
-    for (int next = number + 1; next < limit; next++) {
+    for (int next = number + 1, limit = fact(LIMIT); next < limit; next++) {
       if (number(next, LINK) >= 0) {
         return next;
       }
@@ -265,156 +274,104 @@ public class FlatTable extends Cells {
     return NONE;
   }
 
-  /** By how much the heap that its rows take has changed since the last call. */
-  public final long takeGrowth() {
-    long before = reportedBytes;
-    reportedBytes = usedArrayBytes() + (objects == null ? 0 : objects.valueBytes());
-    return reportedBytes - before;
+  private int findIn(long hash, long key, Registers row, int[] slots) {
+    if (capacity() <= FEW) {
+      int number = fact(LIMIT) - 1;
+      while (number != NONE && !(matches(number, key, row, slots) && number(number, LINK) >= 0)) {
+        number--;
+      }
+      return number;
+    }
+    int number = bucket(indexOf(hash)) - 1;
+    while (number != NONE && !matches(number, key, row, slots)) {
+      number = (int) number(number, LINK) - 1;
+    }
+    return number;
   }
 
-  /** The same for the rest of its arrays: room for more rows, and what the collector adds. */
-  public final long takeSpareGrowth() {
-    long before = reportedSpareBytes;
-    long ofObjects = objects == null ? 0 : objects.spareBytes();
-    reportedSpareBytes = size == 0 ? 0 : arrayBytes() + otherBytes() + ofObjects - usedArrayBytes();
-    return reportedSpareBytes - before;
+  private boolean isListed(int number) {
+    return number(number, LINK) != number + 1;
   }
 
-  /** What a subclass keeps beside the rows, while there are any. */
-  long otherBytes() {
-    return 0;
+  private void store(int number, int column, Registers row, int slot) {
+    byte tag = row.tag(slot);
+    if (tag == Tag.OBJECT) {
+      setObject(number, column, row.object(slot));
+    } else {
+      setCell(number, column, tag, row.bits(slot));
+    }
   }
 
-  private long usedArrayBytes() {
-    return (long) size * rowBytes();
-  }
-
-  private ObjectStore objects() {
-    return requireNonNull(objects);
-  }
-
-  private int place(int number, int column) {
-    return (int) number(number, column);
-  }
-
-  private Object objectAt(int number, int column) {
-    return objects().get(place(number, column));
-  }
-
-  private void store(int number, Registers row, int[] slots) {
+  /** Makes the bytes for a first row. */
+  private void create(long key, Registers row, int[] slots) {
+    int[] forms = new int[columns];
+    forms[LINK] = formOf(Tag.INTEGER, 1);
+    forms[KEY] = formOf(Tag.INTEGER, key);
+    for (int column = FIRST_WORD; column < firstValue; column++) {
+      forms[column] = formOf(Tag.INTEGER, isRare(column - FIRST_WORD) ? 0 : 1);
+    }
+    Arrays.fill(forms, firstValue + slots.length, columns, formOf(Tag.OBJECT, 0));
+    int room = 0;
     for (int i = 0; i < slots.length; i++) {
       byte tag = row.tag(slots[i]);
-      long bits = row.bits(slots[i]);
-      if (tag == Tag.OBJECT) {
-        objects = objects == null ? new ObjectStore() : objects;
-        bits = objects.add(row.object(slots[i]));
-      }
-      setCell(number, firstValue + i, tag, bits);
+      long usual = tag == Tag.OBJECT ? USUAL_OBJECT : tag == Tag.HANDLE ? USUAL_HANDLE : 0;
+      forms[firstValue + i] = formOf(tag, row.bits(slots[i]) | usual);
+      room += tag == Tag.OBJECT ? packedBytes(row.object(slots[i])) : 0;
     }
-    if (objects != null && objects.isWasteful((long) limit * (columns - firstValue))) {
-      moveObjects(objects);
-    }
+    create(forms, room);
   }
 
-  private void moveObjects(ObjectStore old) {
-    var fresh = new ObjectStore();
-    for (int number = after(NONE); number != NONE; number = after(number)) {
-      for (int column = firstValue; column < columns; column++) {
-        if (tagAt(number, column) == Tag.OBJECT) {
-          setCell(number, column, Tag.OBJECT, fresh.takeOver(old, place(number, column)));
-        }
-      }
-    }
-    objects = fresh;
-  }
-
-  private void dropObjects(int number) {
-    for (int column = firstValue; objects != null && column < columns; column++) {
-      if (tagAt(number, column) == Tag.OBJECT) {
-        objects.remove(place(number, column));
-      }
-    }
-  }
-
-  /** Bits that are as wide as those that a value's cell will have. */
-  private static long widest(Registers row, int slot) {
-    return row.tag(slot) == Tag.OBJECT ? Integer.MAX_VALUE : row.bits(slot);
-  }
-
-  private boolean fits(long key, Registers row, int[] slots) {
-    boolean fits = fits(KEY, Tag.INTEGER, key);
-    for (int i = 0; fits && i < slots.length; i++) {
-      fits = fits(firstValue + i, row.tag(slots[i]), widest(row, slots[i]));
-    }
-    return fits;
-  }
-
-  private void makeRoomFor(long key, Registers row, int[] slots, boolean grows) {
-    int wanted = grows ? size + 1 + Math.min(2 * size, 2 + size / 2) : capacity();
-    int[] forms = size == 0 ? new int[columns] : forms();
-    for (int column = 0; column < columns; column++) {
-      int form =
-          column >= firstValue
-              ? formOf(row.tag(slots[column - firstValue]), widest(row, slots[column - firstValue]))
-              : formOf(Tag.INTEGER, column == LINK ? wanted : column == KEY ? key : 1);
-      forms[column] = size == 0 ? form : widerForm(forms[column], form);
-    }
-    reshape(forms, limit, wanted, buckets(wanted));
-    for (int number = 0; grows && wanted > FEW && number < limit; number++) {
+  private void grow() {
+    int size = size();
+    int wanted = size < FEW ? Math.min(FEW, 4 * size) : size + 4 + size / 2;
+    int room = Math.toIntExact((long) fact(USED) * wanted / size);
+    reshape(LINK, formOf(Tag.INTEGER, wanted), wanted, Math.max(room, fact(ROOM)));
+    for (int number = 0; wanted > FEW && number < size; number++) {
       if (isListed(number)) {
-        link(number, bucketOf(number));
+        link(number, hashOfRow(number));
       }
     }
   }
 
-  private int[] forms() {
-    int[] forms = new int[columns];
-    for (int column = 0; column < columns; column++) {
-      forms[column] = form(column);
-    }
-    return forms;
-  }
-
-  private static int buckets(int capacity) {
-    return capacity > FEW ? capacity : 0;
-  }
-
-  private int bucket(long key, long hashOfValues) {
-    long hash = HashCommon.mix(HashCommon.mix(key) + hashOfValues);
+  private int indexOf(long hash) {
     return (int) (((hash >>> Integer.SIZE) * capacity()) >>> Integer.SIZE);
   }
 
-  private static long hash(Registers row, int[] slots) {
-    long hash = 0;
+  /** It means nothing while the table has no index. */
+  private long hash(long key, Registers row, int[] slots) {
+    if (capacity() <= FEW) {
+      return 0;
+    }
+    long hash = HashCommon.murmurHash3(key);
     for (int slot : slots) {
       boolean isObject = row.tag(slot) == Tag.OBJECT;
-      hash = Registers.fold(hash, isObject ? ObjectStore.hashOf(row.object(slot)) : row.bits(slot));
+      hash = Registers.fold(hash, isObject ? hashOf(row.object(slot)) : row.bits(slot));
     }
     return hash;
   }
 
-  private int bucketOf(int number) {
-    long hash = 0;
+  private long hashOfRow(int number) {
+    long hash = HashCommon.murmurHash3(key(number));
     for (int column = firstValue; column < firstCarried; column++) {
       byte tag = tagAt(number, column);
-      long word =
-          tag == Tag.OBJECT ? objects().hash(place(number, column)) : bitsAt(number, column, tag);
+      long word = tag == Tag.OBJECT ? hashAt(number, column) : bitsAt(number, column, tag);
       hash = Registers.fold(hash, word);
     }
-    return bucket(key(number), hash);
+    return hash;
   }
 
-  private void link(int number, int bucket) {
-    setNumber(number, LINK, extra(bucket));
-    setExtra(bucket, number + 1);
+  private void link(int number, long hash) {
+    int index = indexOf(hash);
+    setNumber(number, LINK, bucket(index));
+    setBucket(index, number + 1);
   }
 
   private void unlink(int number) {
-    int bucket = bucketOf(number);
+    int index = indexOf(hashOfRow(number));
     int next = (int) number(number, LINK);
-    int earlier = extra(bucket) - 1;
+    int earlier = bucket(index) - 1;
     if (earlier == number) {
-      setExtra(bucket, next);
+      setBucket(index, next);
       return;
     }
     while (number(earlier, LINK) != number + 1) {

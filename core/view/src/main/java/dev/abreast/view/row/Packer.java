@@ -35,6 +35,8 @@ final class Packer {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle CHARS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -72,19 +74,27 @@ final class Packer {
   int length;
   private int limit;
 
+  /** The one object that it holds, if any. A table asks for the same one several times. */
+  private @Nullable Object packed;
+
   private Packer() {}
 
   /** This thread's packer with one object and no header, or null if that can't be packed. */
+  @SuppressWarnings("ReferenceEquality") // An equal object is only packed again.
   static @Nullable Packer ofValue(Object value) {
     Packer packer = OWN.get();
-    packer.length = 0;
-    packer.limit = MAX_VALUE_BYTES;
-    return packer.longValue(value) ? packer : null;
+    if (packer.packed != value) {
+      packer.length = 0;
+      packer.limit = MAX_VALUE_BYTES;
+      packer.packed = packer.longValue(value) ? value : null;
+    }
+    return packer.packed == null ? null : packer;
   }
 
   /** This thread's packer, which holds the row's record until the thread packs another. */
   static Packer of(Registers row, int[] slots) {
     Packer packer = OWN.get();
+    packer.packed = null;
     packer.limit = MAX_BYTES;
     packer.start(PACKED + slots.length);
     boolean fits = PACKED + slots.length < WEIGHTED;
@@ -118,7 +128,8 @@ final class Packer {
     length = integer(value, bytes, length);
   }
 
-  private static int integer(long value, byte[] target, int at) {
+  /** Returns where it ends, and may write up to seven bytes past that. */
+  static int integer(long value, byte[] target, int at) {
     if (value < 0 || value >= BYTE_VALUES - SMALL_INTEGER) {
       return number(INTEGER, value, target, at);
     }

@@ -242,7 +242,7 @@ final class Records {
     return Double.longBitsToDouble((long) Packer.LONGS.get(data, at + 1));
   }
 
-  private static long integer(byte[] data, int at) {
+  static long integer(byte[] data, int at) {
     int tag = data[at] & 0xFF;
     return tag >= Packer.SMALL_INTEGER
         ? tag - Packer.SMALL_INTEGER

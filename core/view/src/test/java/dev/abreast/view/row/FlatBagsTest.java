@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Bags, and through them tables and cells, against maps of boxed rows. */
+/** Bags, and through them tables, cells and shelves, against maps of boxed rows. */
 class FlatBagsTest {
   private static final int BAGS = 5;
 
@@ -31,12 +31,24 @@ class FlatBagsTest {
       for (int i = 0; i < distinctRows; i++) {
         rows.add(values(random, slots.length));
       }
-      FlatBags bags = new FlatBags(slots.length);
+      var layout = new Shelf.Layout();
+      int ofOwners = layout.newTable();
+      int ofRows = layout.newTable();
+      var shelf = new Shelf();
+      shelf.reset(layout.length());
+      var owners = new FlatTable(shelf, ofOwners, 0, 1);
+      var bags = new FlatBags(owners, 0, ofRows, slots.length);
       List<Map<List<Object>, Long>> model = new ArrayList<>();
       for (int bag = 0; bag < BAGS; bag++) {
+        assertThat(owners.findOrAdd(bag)).isEqualTo(bag);
         model.add(new HashMap<>());
       }
       for (int step = 0; step < 20 * distinctRows; step++) {
+        if (random.nextInt(4) == 0) {
+          shelf.tidy(layout);
+          owners = new FlatTable(shelf, ofOwners, 0, 1);
+          bags = new FlatBags(owners, 0, ofRows, slots.length);
+        }
         int bag = random.nextInt(BAGS);
         Object[] row = rows.get(random.nextInt(distinctRows));
         Long held = model.get(bag).get(Arrays.asList(row));
@@ -55,15 +67,16 @@ class FlatBagsTest {
         assertThat(taken).isEqualTo(model.get(bag));
         assertThat(bags.isEmpty(bag)).isTrue();
       }
-      assertThat(bags.takeGrowth()).isZero();
-      assertThat(bags.takeSpareGrowth()).isZero();
+      owners.clear();
+      assertThat(shelf.heldBytes()).isZero();
+      assertThat(shelf.spareBytes()).isZero();
     }
   }
 
   @Test
   void aTableKeepsNumbersAndWordsWhileItsColumnsWiden() {
     Random random = new Random(1);
-    var table = new FlatTable(0, 1);
+    var table = new FlatTable(new Shelf(), Shelf.NOWHERE, 0, 1);
     Map<Long, List<Long>> model = new HashMap<>();
     for (int step = 0; step < 200_000; step++) {
       long key = (long) random.nextInt(-300, 300) << random.nextInt(1 + step / 4000);

@@ -5,13 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Reads;
 import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Resident;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Readers;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * reads is touched or expires. Rows that give it the same values share one entry, so a row that
  * changes in anything else costs no calculation. One that read nothing is not kept.
  */
-final class Track extends Operator {
+final class Track extends Resident {
   private static final int ENTRY_BYTES = 80;
   private static final int READ_BYTES = 80;
   private static final long[] NO_READS = {};
@@ -75,10 +77,10 @@ final class Track extends Operator {
     }
   }
 
-  Track(TrackStep step) {
+  Track(TrackStep step, ViewState state) {
     this.step = step;
-    this.keys = new FlatTable(step.given.length, 0);
-    this.rows = new FlatBags(step.carried.length);
+    this.keys = new FlatTable(state, Shelf.NOWHERE, step.given.length, 1);
+    this.rows = new FlatBags(keys, 0, Shelf.NOWHERE, step.carried.length);
   }
 
   @Override
@@ -191,8 +193,6 @@ final class Track extends Operator {
     if (rows.isEmpty(number)) {
       drop(run, entry);
     }
-    run.holdGrowth(keys);
-    run.holdGrowth(rows);
     return outcome;
   }
 
@@ -200,8 +200,6 @@ final class Track extends Operator {
     replaceReads(run, entry, null, new Reads());
     entries.set(entry.number, null);
     keys.remove(entry.number);
-    run.holdGrowth(keys);
-    run.holdGrowth(rows);
   }
 
   private void recalculate(Run run, Entry entry) {

@@ -3,14 +3,14 @@ package dev.abreast.view.operator.calculate;
 import dev.abreast.view.eval.Assignments;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Resident;
+import dev.abreast.view.operator.ResidentStep;
+import dev.abreast.view.operator.ViewState;
 import java.util.BitSet;
 import java.util.List;
 
 /** A calculation that reads the graph or the clock in ways that the plan can't foresee. */
-final class TrackStep extends StatefulStep {
+final class TrackStep extends ResidentStep {
   final int errorScope;
   Calculation calculation;
 
@@ -43,13 +43,8 @@ final class TrackStep extends StatefulStep {
   }
 
   @Override
-  public boolean mayBeWoken(Run run) {
-    return true;
-  }
-
-  @Override
-  public Operator start(Run run) {
-    return new Track(this);
+  protected Resident start(ViewState state) {
+    return new Track(this, state);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.abreast.view.operator.calculate;
 
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.view.eval.Code;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
@@ -18,7 +17,6 @@ public final class UnwindStep extends StatefulStep {
   private final Code list;
   private final int element;
   private int position;
-  private final Operator operator = Operator.keepingNothing(Unwind::new);
 
   /** The list's code neither fails nor is tracked. */
   public UnwindStep(Code list, int element) {
@@ -45,8 +43,8 @@ public final class UnwindStep extends StatefulStep {
   }
 
   @Override
-  public Operator start(Run run) {
-    return operator;
+  public Task newTask(Run run) {
+    return new Unwind(run);
   }
 
   private final class Unwind extends Task {

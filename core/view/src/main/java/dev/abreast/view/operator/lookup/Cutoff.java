@@ -110,8 +110,11 @@ public final class Cutoff implements RankBound {
 
   /** Once an advance has nothing left to do: whether the view has to start over. */
   public boolean isSpent(Run run) {
+    if (!run.fromScratch && run.tasks[screen.sort.stateIndex] == null) {
+      return false;
+    }
     Sort ranking = ranking(run);
-    if (bound == Sieve.NO_BOUND || ranking.isFull()) {
+    if (bound == Sieve.NO_BOUND || ranking.isFull(run)) {
       starvedRows = -1;
       if (run.fromScratch) {
         settle(run, ranking);
@@ -121,7 +124,7 @@ public final class Cutoff implements RankBound {
     if (run.fromScratch) {
       double growth = run.state.isWary ? LEAST_GROWTH : growth(run, ranking);
       run.hasLeapt |= growth > LEAST_GROWTH;
-      starvedRows = ranking.rows();
+      starvedRows = ranking.rows(run);
       yield *= growth;
       screen.yield = Math.min(Math.min(yield, MOST_HINTED), LEAST_GROWTH * screen.yield);
       run.excusedWork = run.work();
@@ -135,20 +138,20 @@ public final class Cutoff implements RankBound {
   private double growth(Run run, Sort ranking) {
     // If more candidates have brought no more rows, there may be none. Each pass may be a scan.
     boolean isStuck =
-        ranking.rows() == starvedRows
+        ranking.rows(run) == starvedRows
             && run.work() > run.state.setting.limits().work() / PATIENT_SHARE;
-    double lack = MARGIN * ranking.capacity(run) / (ranking.rows() + 1);
+    double lack = MARGIN * ranking.capacity(run) / (ranking.rows(run) + 1);
     return isStuck ? MOST_GROWTH : Math.clamp(lack, LEAST_GROWTH, MOST_GROWTH);
   }
 
   private void settle(Run run, Sort ranking) {
     mostAdmitted = CROWDED * Math.max(admitted, wanted(run)) + run.work() / WORK_A_ROW;
-    if (bound != Sieve.NO_BOUND && ranking.rows() > MARGIN * ranking.capacity(run)) {
+    if (bound != Sieve.NO_BOUND && ranking.rows(run) > MARGIN * ranking.capacity(run)) {
       screen.yield = Math.max(1, DECAY * screen.yield);
     }
   }
 
   private Sort ranking(Run run) {
-    return (Sort) run.operator(screen.sort);
+    return (Sort) run.task(screen.sort);
   }
 }

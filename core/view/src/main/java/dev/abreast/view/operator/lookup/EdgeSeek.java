@@ -8,12 +8,13 @@ import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.Terms;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Load;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +22,19 @@ import org.jspecify.annotations.Nullable;
 final class EdgeSeek extends Lookup {
   private final EdgeSeekStep step;
 
-  EdgeSeek(EdgeSeekStep step, Chain chain) {
-    super(chain);
+  EdgeSeek(EdgeSeekStep step, Chain chain, ViewState state) {
+    super(chain, state);
     this.step = step;
   }
 
   @Override
-  void keys(Object source, LongConsumer visitor) {
-    visitor.accept(Keys.type(step.type));
+  int keyCount() {
+    return 1;
+  }
+
+  @Override
+  long key(Registers row, int slot, int index) {
+    return Keys.type(step.type);
   }
 
   @Override

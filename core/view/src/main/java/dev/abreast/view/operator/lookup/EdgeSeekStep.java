@@ -5,6 +5,7 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
@@ -62,7 +63,7 @@ public final class EdgeSeekStep extends LookupStep {
   }
 
   @Override
-  Lookup lookup(Chain chain) {
-    return new EdgeSeek(this, chain);
+  Lookup lookup(Chain chain, ViewState state) {
+    return new EdgeSeek(this, chain, state);
   }
 }

@@ -3,13 +3,14 @@ package dev.abreast.view.operator.lookup;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
-import dev.abreast.graph.Name;
-import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
-import dev.abreast.view.watch.Load;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,25 +38,18 @@ final class FoundVertices extends FlatTable {
   /** The XOR of the first elements of those ways. */
   private static final int ELEMENTS = 1;
 
+  // Its modes. It holds a sieve in all but the first.
+  private static final int UNUSED = 0;
+  private static final int BY_VERTEX = 1;
+  private static final int LISTING = 2;
+  private static final int BY_LABEL = 3;
+
   final int link;
 
-  /** That of another link of the same lookup. */
-  final @Nullable FoundVertices next;
-
-  /** How many ways lead to a vertex, over all of them. */
-  long ways;
-
-  /** How many edges its searches have lately walked beyond what the ways found were worth. */
-  long wastedEdges;
-
-  private final @Nullable Name label;
+  private final ViewState state;
+  private final LookupStep step;
+  private final Places places;
   private final long mask;
-  private final int sieve;
-
-  /** How many vertices it may watch one by one, as of the last look at the label's size. */
-  private int limit;
-
-  private boolean watchesLabel;
 
   /**
    * Behind a ranking's bound, the ways are few and a search for them would be long. So each is
@@ -64,31 +58,65 @@ final class FoundVertices extends FlatTable {
    */
   private @Nullable FlatTable listed;
 
-  /** During an advance: the rows whose watch may have to begin or end when that does. */
-  private @Nullable RowQueue unsettled;
+  /** The rows whose watch may have to begin or end when the advance does. */
+  private int[] unsettled = IntArrays.EMPTY_ARRAY;
 
-  FoundVertices(Run run, LookupStep step, int link, long bound, @Nullable FoundVertices next) {
-    super(0, 2);
-    this.link = link;
-    this.next = next;
-    label = step.label;
-    listed = link > 0 && bound != Sieve.NO_BOUND ? new FlatTable(1, 1) : null;
-    mask = step.mask(Load.Kind.VERTEX_PROPERTY, run.graph());
-    sieve = requireNonNull(run.watches).hold(step.sifterOfFound().sieve(run, bound));
-  }
+  private int unsettledCount;
 
-  /** Whether it watches the label for what has become too small a share of it. */
-  boolean isTooCoarse(Run run) {
-    return watchesLabel && ways < limit(run) / LABEL_SHARE;
-  }
-
-  /** Whether a touch is of a vertex that it may have found, in an aspect that matters. */
-  boolean mayConcern(long key, long aspects, long detail) {
-    if (Keys.concernsEdges(key) || (aspects & mask) == 0) {
-      return false;
+  /**
+   * Where a view has the two tables, and some numbers.
+   *
+   * @param mode one of the modes
+   * @param limit how many vertices it may watch one by one, as of the last look at the label's size
+   * @param ways how many ways lead to a vertex, over all of them
+   * @param wastedEdges how many edges its searches have lately walked beyond what the ways found
+   *     were worth
+   */
+  record Places(
+      int vertices, int listed, int mode, int sieve, int limit, int ways, int wastedEdges) {
+    Places(Shelf.Layout layout) {
+      this(
+          layout.newTable(),
+          layout.newTable(),
+          layout.newInt(),
+          layout.newInt(),
+          layout.newInt(),
+          layout.newLong(),
+          layout.newLong());
     }
-    int row = find(detail);
-    return watchesLabel || (row != NONE && word(row, STATE) >> COUNT_SHIFT != 0);
+  }
+
+  FoundVertices(ViewState state, LookupStep step, int link, long mask) {
+    super(state, requireNonNull(step.foundAt).vertices, 0, 2);
+    this.state = state;
+    this.step = step;
+    this.places = requireNonNull(step.foundAt);
+    this.link = link;
+    this.mask = mask;
+  }
+
+  /** Whether a view watches a step's label for what has become too small a share of it. */
+  static boolean isTooCoarse(Run run, LookupStep step) {
+    Places places = requireNonNull(step.foundAt);
+    return run.state.intAt(places.mode) == BY_LABEL
+        && run.state.longAt(places.ways) < limit(run, step) / LABEL_SHARE;
+  }
+
+  boolean mayHave(long vertex) {
+    int row = find(vertex);
+    return mode() == BY_LABEL || (row != NONE && word(row, STATE) >> COUNT_SHIFT != 0);
+  }
+
+  long ways() {
+    return state.longAt(places.ways);
+  }
+
+  long wastedEdges() {
+    return state.longAt(places.wastedEdges);
+  }
+
+  void setWastedEdges(long edges) {
+    state.setLong(places.wastedEdges, edges);
   }
 
   /** The first element of the only way to a vertex, or else {@link #UNKNOWN}. */
@@ -102,14 +130,15 @@ final class FoundVertices extends FlatTable {
     int row = find(vertex);
     return row != NONE
         ? word(row, STATE) >> COUNT_SHIFT
-        : elements * ways / Math.max(1, allElements);
+        : elements * ways() / Math.max(1, allElements);
   }
 
   /** Visits the first elements of the ways to a vertex, or returns false if it hasn't kept them. */
   boolean forEachElement(Run run, int vertex, LongConsumer visitor) {
-    if (listed == null) {
+    if (mode() != LISTING) {
       return false;
     }
+    FlatTable listed = listed();
     run.charge(listed.size() / WAYS_PER_UNIT);
     for (int way = listed.after(NONE); way != NONE; way = listed.after(way)) {
       if (listed.key(way) == vertex) {
@@ -119,101 +148,114 @@ final class FoundVertices extends FlatTable {
     return true;
   }
 
-  /**
-   * One more or one fewer way leads from a first element to a vertex.
-   *
-   * @param scratch one slot that it may overwrite
-   */
-  void count(Run run, int vertex, long element, int change, int[] scratch) {
-    ways += change;
-    if (watchesLabel) {
-      return;
+  /** One more or one fewer way leads from a first element of a lookup to a vertex. */
+  void count(Run run, int vertex, long element, int change, Lookup lookup) {
+    if (mode() == UNUSED) {
+      long bound = lookup.bound(run);
+      state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound)));
+      state.setInt(places.mode, link > 0 && bound != Sieve.NO_BOUND ? LISTING : BY_VERTEX);
     }
-    if (listed != null) {
+    state.setLong(places.ways, ways() + change);
+    if (mode() == LISTING) {
+      int[] scratch = lookup.chain.head.sourceOnly;
       run.setInteger(scratch[0], element);
-      int way = listed.findOrAdd(vertex, run, scratch);
-      if (listed.addToWord(way, 0, change) == 0) {
-        listed.remove(way);
+      int way = listed().findOrAdd(vertex, run, scratch);
+      if (listed().addToWord(way, 0, change) == 0) {
+        listed().remove(way);
       }
-      run.holdGrowth(listed);
     }
-    int row = findOrAdd(vertex);
-    long state = word(row, STATE) + ((long) change << COUNT_SHIFT);
-    boolean isRight = (state >> COUNT_SHIFT != 0) == ((state & WATCHED) != 0);
-    if ((state & UNSETTLED) == 0 && !(isRight && (state & WATCHED) != 0)) {
-      state |= UNSETTLED;
-      unsettled = unsettled == null ? run.newQueue(0) : unsettled;
-      unsettled.addNulls(row);
+    if (mode() != BY_LABEL) {
+      countWay(findOrAdd(vertex), element, change);
+      if (size() > state.intAt(places.limit)) {
+        reviewLimit(run);
+      }
     }
-    setWord(row, STATE, state);
-    setWord(row, ELEMENTS, word(row, ELEMENTS) ^ element);
-    limit = size() > limit ? limit(run) : limit;
-    if (size() > limit) {
-      Watches watches = requireNonNull(run.watches);
-      watches.watch(Keys.label(label), mask, sieve);
-      unwatch(watches);
-      watchesLabel = true;
-      unsettled = null;
-      clear();
-      dropList(run);
-    }
-    run.holdGrowth(this);
   }
 
   /** Begins and ends watches for the net change of the advance. */
-  void settle(Run run) {
-    RowQueue rows = unsettled;
-    if (rows == null) {
-      return;
-    }
-    unsettled = null;
-    Watches watches = requireNonNull(run.watches);
-    for (int i = 0; i < rows.size(); i++) {
-      int row = (int) rows.weight(i);
-      long key = Keys.vertex((int) key(row));
-      long state = word(row, STATE);
-      boolean isWatched = (state & WATCHED) != 0;
-      if (state >> COUNT_SHIFT == 0) {
-        remove(row);
+  void settle() {
+    for (int i = 0; i < unsettledCount; i++) {
+      int row = unsettled[i];
+      long word = word(row, STATE);
+      boolean isWatched = (word & WATCHED) != 0;
+      if (word >> COUNT_SHIFT == 0) {
         if (isWatched) {
-          watches.unwatch(key, mask, sieve);
+          watches().unwatch(Keys.vertex((int) key(row)), mask, sieve());
         }
+        remove(row);
       } else {
-        setWord(row, STATE, (state & ~UNSETTLED) | WATCHED);
+        setWord(row, STATE, (word & ~UNSETTLED) | WATCHED);
         if (!isWatched) {
-          watches.watch(key, mask, sieve);
+          watches().watch(Keys.vertex((int) key(row)), mask, sieve());
         }
       }
     }
-    run.holdGrowth(this);
+    unsettledCount = 0;
   }
 
-  void release(Watches watches) {
-    unwatch(watches);
-    watches.release(sieve);
-  }
-
-  private void dropList(Run run) {
-    if (listed != null) {
-      listed.clear();
-      run.holdGrowth(listed);
-      listed = null;
+  void release() {
+    if (mode() != UNUSED) {
+      unwatch();
+      watches().release(sieve());
     }
   }
 
-  private void unwatch(Watches watches) {
-    if (watchesLabel) {
-      watches.unwatch(Keys.label(label), mask, sieve);
+  private void countWay(int row, long element, int change) {
+    long word = word(row, STATE) + ((long) change << COUNT_SHIFT);
+    if ((word & UNSETTLED) == 0 && (word >> COUNT_SHIFT == 0 || (word & WATCHED) == 0)) {
+      word |= UNSETTLED;
+      if (unsettledCount == unsettled.length) {
+        unsettled = Arrays.copyOf(unsettled, 2 * unsettledCount + 4);
+      }
+      unsettled[unsettledCount++] = row;
+    }
+    setWord(row, STATE, word);
+    setWord(row, ELEMENTS, word(row, ELEMENTS) ^ element);
+  }
+
+  private void reviewLimit(Run run) {
+    int few = run.state.setting.tuning().fewVertices();
+    state.setInt(places.limit, size() <= few ? few : limit(run, step));
+    if (size() > state.intAt(places.limit)) {
+      watches().watch(Keys.label(step.label), mask, sieve());
+      unwatch();
+      state.setInt(places.mode, BY_LABEL);
+      unsettledCount = 0;
+      clear();
+      listed().clear();
+    }
+  }
+
+  private void unwatch() {
+    if (mode() == BY_LABEL) {
+      watches().unwatch(Keys.label(step.label), mask, sieve());
     }
     for (int row = after(NONE); row != NONE; row = after(row)) {
       if ((word(row, STATE) & WATCHED) != 0) {
-        watches.unwatch(Keys.vertex((int) key(row)), mask, sieve);
+        watches().unwatch(Keys.vertex((int) key(row)), mask, sieve());
       }
     }
   }
 
-  private int limit(Run run) {
-    long share = run.graph().estimates().vertices(label) / LABEL_SHARE;
+  private FlatTable listed() {
+    listed = listed == null ? new FlatTable(state, places.listed, 1, 1) : listed;
+    return listed;
+  }
+
+  private int mode() {
+    return state.intAt(places.mode);
+  }
+
+  private int sieve() {
+    return state.intAt(places.sieve);
+  }
+
+  private Watches watches() {
+    return requireNonNull(state.watches);
+  }
+
+  private static int limit(Run run, LookupStep step) {
+    long share = run.graph().estimates().vertices(step.label) / LABEL_SHARE;
     return Math.clamp(share, run.state.setting.tuning().fewVertices(), VERY_MANY);
   }
 }

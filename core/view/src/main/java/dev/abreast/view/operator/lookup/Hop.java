@@ -2,19 +2,20 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.watch.Load;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of a {@link HopStep}. One watch on a vertex's edges covers their properties too. */
 final class Hop extends Lookup {
   private final HopStep step;
 
-  Hop(HopStep step, Chain chain) {
-    super(chain);
+  Hop(HopStep step, Chain chain, ViewState state) {
+    super(chain, state);
     this.step = step;
   }
 
@@ -32,9 +33,13 @@ final class Hop extends Lookup {
   }
 
   @Override
-  void keys(Object source, LongConsumer visitor) {
-    long bits = ((Number) source).longValue();
-    step.edges.keys(near(bits), far(bits), visitor);
+  int keyCount() {
+    return step.edges.segments();
+  }
+
+  @Override
+  long key(Registers row, int slot, int index) {
+    return step.edges.key(near(row.bits(slot)), far(row.bits(slot)), index);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
@@ -69,7 +70,7 @@ public final class HopStep extends LookupStep {
   @Override
   public List<String> watches() {
     List<String> watches = new ArrayList<>(List.of(edges.toString()));
-    if (!Chain.around(this, null).head.equals(this)) {
+    if (!Chain.around(this).head.equals(this)) {
       watches.set(0, edges + ", by walking back from each");
     }
     watches.addAll(describeLoads(Load.Kind.EDGE_PROPERTY, "those edges"));
@@ -126,7 +127,12 @@ public final class HopStep extends LookupStep {
   }
 
   @Override
-  Lookup lookup(Chain chain) {
-    return new Hop(this, chain);
+  Lookup lookup(Chain chain, ViewState state) {
+    return new Hop(this, chain, state);
+  }
+
+  @Override
+  boolean walksAlikeForAllRows() {
+    return closes || super.walksAlikeForAllRows();
   }
 }

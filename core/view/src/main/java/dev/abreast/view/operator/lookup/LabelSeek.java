@@ -2,26 +2,34 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Load;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The lookup of a {@link LabelSeekStep}. Each first label is a segment of its one source. */
 final class LabelSeek extends Lookup {
   private final LabelSeekStep step;
 
-  LabelSeek(LabelSeekStep step, Chain chain) {
-    super(chain);
+  LabelSeek(LabelSeekStep step, Chain chain, ViewState state) {
+    super(chain, state);
     this.step = step;
   }
 
   @Override
-  void keys(Object source, LongConsumer visitor) {
-    visitor.accept(Keys.label(step.sought));
-    step.carriers.forEach(
-        each -> visitor.accept(Keys.indexValue(each.label(), each.property(), true)));
+  int keyCount() {
+    return 1 + step.carriers.size();
+  }
+
+  @Override
+  long key(Registers row, int slot, int index) {
+    if (index == 0) {
+      return Keys.label(step.sought);
+    }
+    LabelSeekStep.Carrier carrier = step.carriers.get(index - 1);
+    return Keys.indexValue(carrier.label(), carrier.property(), true);
   }
 
   @Override

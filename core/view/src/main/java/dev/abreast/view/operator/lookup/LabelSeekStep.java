@@ -7,6 +7,7 @@ import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.Terms;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import java.util.List;
@@ -78,7 +79,7 @@ public final class LabelSeekStep extends LookupStep {
   }
 
   @Override
-  Lookup lookup(Chain chain) {
-    return new LabelSeek(this, chain);
+  Lookup lookup(Chain chain, ViewState state) {
+    return new LabelSeek(this, chain, state);
   }
 }

@@ -6,14 +6,11 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.PendingChanges;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Sieve;
-import dev.abreast.view.watch.Watches;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,34 +19,45 @@ import org.jspecify.annotations.Nullable;
  * names a few first elements, each of which is joined with the rows of its source at both
  * revisions.
  *
- * <p>A method that takes no source finds it in the frame, in the step's slot for that.
+ * <p>It lasts for one advance, and opens what it needs of the view's shelf. A method that takes no
+ * source finds it in the frame, in the step's slot for that.
  */
-abstract class Lookup extends Operator {
+abstract class Lookup {
   /** Between so many rows, a sieve for each is put off until the lack of them has cost as much. */
   private static final int FEW_ROWS = Scale.of(4, 0);
 
   private static final int MANY_ROWS = Scale.of(1024, 8);
   private static final int SIEVES_A_WAKE = 6;
 
+  private static final int NO_ROW = -1;
+
   final Chain chain;
+  final ViewState state;
 
-  /** Both are null until the first row is kept. */
+  /** Of the last row kept: 1 if it came, -1 if it went, and else 0. The same for its source. */
+  int rowChange;
+
+  int sourceChange;
+
   private @Nullable SourceRows rows;
-
   private @Nullable Listener listener;
 
-  /** The first of a list, with one for each link whose vertices have watches of their own. */
-  @Nullable FoundVertices found;
+  /** By link, for those whose vertices have watches of their own. */
+  private @Nullable FoundVertices @Nullable [] found;
 
-  /** How many needless wakes it will bear before its watches take the bound, or 0 if they have. */
-  private int wakesToBear;
+  /** The sieve of a row that has gone, which stays until the one that replaces it has come. */
+  private int leavingSieve = NO_ROW;
 
-  Lookup(Chain chain) {
+  Lookup(Chain chain, ViewState state) {
     this.chain = chain;
+    this.state = state;
   }
 
-  /** Visits the keys of what a source leads to. */
-  abstract void keys(Object source, LongConsumer visitor);
+  /** How many keys there are for what a source leads to. */
+  abstract int keyCount();
+
+  /** One of them, for the source in a slot. */
+  abstract long key(Registers row, int slot, int index);
 
   /** Whether several sources may have the same keys. */
   abstract boolean sharesKeys();
@@ -113,9 +121,10 @@ abstract class Lookup extends Operator {
     return cutoff == null ? Sieve.NO_BOUND : cutoff.bound;
   }
 
-  /** Only once a row has been kept. */
+  /** Those that it keeps. */
   final SourceRows rows() {
-    return requireNonNull(rows);
+    rows = rows == null ? new SourceRows(state, chain.head) : rows;
+    return rows;
   }
 
   /** The number of the frame's source, or {@link FlatTable#NONE}. */
@@ -130,65 +139,75 @@ abstract class Lookup extends Operator {
 
   /** Whether a touch may name a first element, as far as can be told without reading the graph. */
   final boolean mayName(long key, long mask) {
-    return Keys.concernsEdges(key) == findsEdges() && listener != null && listener.hears(mask);
+    return Keys.concernsEdges(key) == findsEdges() && (hearing().heard & mask) != 0;
   }
 
-  @Override
-  public final void begin(Run run) {
-    PendingChanges touches = run.touches;
-    boolean isConcerned = false;
-    for (int i = 0; i < touches.size() && !isConcerned; i++) {
-      isConcerned = mayName(touches.key(i), touches.mask(i));
-      for (FoundVertices each = found; each != null && !isConcerned; each = each.next) {
-        isConcerned = each.mayConcern(touches.key(i), touches.mask(i), touches.detail(i));
+  /** Whether a touch is of a vertex that a link may have found, in an aspect that matters. */
+  final boolean hasFound(int link, long key, long mask, long detail) {
+    return !Keys.concernsEdges(key)
+        && chain.links[link].watchesFound()
+        && (mask & hearing().foundMask(link)) != 0
+        && found(link).mayHave(detail);
+  }
+
+  /** Only for a link whose vertices have watches of their own, once a row has been kept. */
+  final FoundVertices found(int link) {
+    found = found == null ? new FoundVertices[chain.links.length] : found;
+    FoundVertices own = found[link];
+    if (own == null) {
+      own = new FoundVertices(state, chain.links[link].step(), link, hearing().foundMask(link));
+      found[link] = own;
+    }
+    return own;
+  }
+
+  /** Whether any link watches a label for what has become too small a share of it. */
+  final boolean isTooCoarse(Run run) {
+    for (Chain.Link link : chain.links) {
+      if (link.watchesFound() && FoundVertices.isTooCoarse(run, link.step())) {
+        return true;
       }
     }
-    if (isConcerned) {
-      ((LookupTask) run.task(chain.head)).suspect(run);
-      for (FoundVertices each = found; each != null; each = each.next) {
-        run.mustStartOver |= each.isTooCoarse(run);
+    return false;
+  }
+
+  /** Ends its watches, once a row has been kept. */
+  final void release() {
+    for (int link = 0; link < chain.links.length; link++) {
+      if (chain.links[link].watchesFound()) {
+        found(link).release();
       }
     }
+    new Listener(this, hearing()).stop();
   }
 
-  @Override
-  public final Task newTask(Run run) {
-    return new LookupTask(this);
-  }
-
-  @Override
-  public final void release(Watches watches) {
-    if (listener != null) {
-      release(listener, watches);
+  /**
+   * Adds the frame's row to the state, and sets {@link #rowChange} and {@link #sourceChange}.
+   *
+   * @param isReplaced whether another row of the same source will be kept next
+   */
+  final void keep(Run run, long weight, boolean isReplaced) {
+    if (run.watches == null || !canChange()) {
+      return;
     }
-    for (FoundVertices each = found; each != null; each = each.next) {
-      each.release(watches);
+    Listener own = listener(run);
+    SourceRows all = rows();
+    int sources = all.size();
+    int source = all.findOrAdd(0, run, chain.head.sourceOnly, chain.head.sourceAndKept);
+    int row = all.open(run, source, all.size() > sources);
+    long before = all.weight(source, row);
+    rowChange = before == 0 ? 1 : before == -weight ? -1 : 0;
+    if (own.hearing.isByRow) {
+      listenToRow(run, own, source, row, isReplaced);
     }
-  }
-
-  /** Adds the frame's row to the state. */
-  final SourceRows.Change keep(Run run, long weight) {
-    Watches watches = run.watches;
-    if (watches == null || !canChange()) {
-      return SourceRows.Change.WEIGHT_ONLY;
+    all.add(source, row, weight);
+    if (!isReplaced && rowChange < 0 && all.first(source) == NONE) {
+      all.remove(source);
     }
-    if (listener == null) {
-      rows = new SourceRows(chain.head);
-      listener = new Listener(run, this, wakesToBear > 0 ? Sieve.NO_BOUND : bound(run));
+    sourceChange = all.size() - sources;
+    if (sourceChange != 0 && !own.hearing.isByRow) {
+      own.setSource(run, sourceChange > 0);
     }
-    Listener own = listener;
-    SourceRows.Change change = rows().add(run, chain.head, weight);
-    if (own.isByRow() || change.ofSource != 0) {
-      Object source = requireNonNull(run.get(chain.head.sourceSlot()));
-      if (own.isByRow() || sharesKeys()) {
-        keys(source, key -> own.count(run, key, own.isByRow() ? weight : change.ofSource));
-      } else {
-        keys(source, key -> own.set(watches, key, change.ofSource > 0));
-      }
-    }
-    // Only now, since the view may be over its limit, and is then released as it stands.
-    rows().hold(run);
-    return change;
   }
 
   /**
@@ -200,37 +219,31 @@ abstract class Lookup extends Operator {
     boolean mayWait =
         step instanceof HopStep && step.siftsByRow(bound(run)) && !step.siftsByRow(Sieve.NO_BOUND);
     if (mayWait && rowCount > FEW_ROWS && rowCount <= MANY_ROWS) {
-      wakesToBear = Math.ceilDiv(rowCount, SIEVES_A_WAKE);
+      state.setInt(step.wakesAt, Math.ceilDiv(rowCount, SIEVES_A_WAKE));
     }
   }
 
   /** Ends an advance, in which some touches may have changed nothing. */
   final void endAdvance(Run run, int needlessTouches) {
-    for (FoundVertices each = found; each != null; each = each.next) {
-      each.settle(run);
+    for (int link = 0; found != null && link < found.length; link++) {
+      if (found[link] != null) {
+        found(link).settle();
+      }
     }
-    if (wakesToBear > 0 && listener != null) {
-      wakesToBear = rows().size() > MANY_ROWS ? 0 : Math.max(0, wakesToBear - needlessTouches);
-      if (wakesToBear == 0) {
-        takeBound(run, listener);
+    if (wakesToBear() > 0 && state.get(chain.head.hearingAt) != null) {
+      int left = rows().size() > MANY_ROWS ? 0 : Math.max(0, wakesToBear() - needlessTouches);
+      state.setInt(chain.head.wakesAt, left);
+      if (left == 0) {
+        takeBound(run);
       }
     }
   }
 
   /** Counts one more or fewer way from a first element to a vertex that a link finds. */
   final void countFound(Run run, int link, int vertex, long element, int change) {
-    if (change == 0) {
-      return;
+    if (change != 0) {
+      found(link).count(run, vertex, element, change, this);
     }
-    FoundVertices own = found;
-    while (own != null && own.link != link) {
-      own = own.next;
-    }
-    if (own == null) {
-      own = new FoundVertices(run, chain.links[link].step(), link, bound(run), found);
-      found = own;
-    }
-    own.count(run, vertex, element, change, chain.head.sourceOnly);
   }
 
   /** Has the view start over with a shorter chain, since a link costs more than its rows would. */
@@ -243,30 +256,55 @@ abstract class Lookup extends Operator {
     run.mustStartOver = true;
   }
 
-  private void takeBound(Run run, Listener plain) {
-    Listener sifted = new Listener(run, this, bound(run));
-    listener = sifted;
-    SourceRows all = rows();
-    try {
-      for (int source = all.after(NONE); source != NONE; source = all.after(source)) {
-        for (int row = all.first(source); row != NONE; row = all.next(source, row)) {
-          run.beginSlice();
-          long weight = all.restore(source, row, run, chain.head);
-          keys(requireNonNull(all.get(source, 0)), key -> sifted.count(run, key, weight));
-        }
-      }
-    } finally {
-      // The new sieves may outgrow the view's memory, and then only they are released with it.
-      release(plain, requireNonNull(run.watches));
+  /** How many needless wakes it will bear before its watches take the bound, or 0 if they have. */
+  private int wakesToBear() {
+    return chain.head.screen == null ? 0 : state.intAt(chain.head.wakesAt);
+  }
+
+  /** Only once a row has been kept. */
+  private Hearing hearing() {
+    return (Hearing) requireNonNull(state.get(chain.head.hearingAt));
+  }
+
+  private Listener listener(Run run) {
+    if (listener == null) {
+      listener =
+          state.get(chain.head.hearingAt) instanceof Hearing hearing
+              ? new Listener(this, hearing)
+              : Listener.start(run, this, wakesToBear() > 0 ? Sieve.NO_BOUND : bound(run));
+    }
+    return listener;
+  }
+
+  /** A row often has the same sieve as the one that it replaces, and their watch then stays. */
+  private void listenToRow(Run run, Listener own, int source, int row, boolean isReplaced) {
+    if (rowChange > 0) {
+      rows().setSieve(source, row, own.addRow(run));
+    }
+    if (leavingSieve != NO_ROW) {
+      own.removeRow(run, leavingSieve);
+      leavingSieve = NO_ROW;
+    }
+    if (rowChange < 0 && isReplaced) {
+      leavingSieve = rows().sieve(source, row);
+    } else if (rowChange < 0) {
+      own.removeRow(run, rows().sieve(source, row));
     }
   }
 
-  private void release(Listener own, Watches watches) {
+  private void takeBound(Run run) {
+    listener(run).stop();
+    Listener sifted = Listener.start(run, this, bound(run));
+    listener = sifted;
     SourceRows all = rows();
-    boolean hasOwn = !own.isByRow() && !sharesKeys();
-    for (int source = all.after(NONE); hasOwn && source != NONE; source = all.after(source)) {
-      keys(requireNonNull(all.get(source, 0)), key -> own.set(watches, key, false));
+    for (int source = all.after(NONE); source != NONE; source = all.after(source)) {
+      all.load(source, run, chain.head.sourceOnly);
+      for (int row = all.first(source); row != NONE; row = all.next(source, row)) {
+        run.beginSlice();
+        var _ = all.restore(source, row, run);
+        all.setSieve(source, row, sifted.addRow(run));
+        run.checkMemory();
+      }
     }
-    own.release(watches);
   }
 }

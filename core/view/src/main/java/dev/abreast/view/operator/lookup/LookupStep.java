@@ -7,18 +7,21 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.nested.Join;
 import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.walk.Condition;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Element;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -32,12 +35,6 @@ import org.jspecify.annotations.Nullable;
  * reads every property of it that later steps need, so that those don't read the graph at all.
  */
 public abstract class LookupStep extends StatefulStep {
-  /** In place of the operator of a step that another's lookup runs. */
-  private static final Operator FOLLOWER =
-      Operator.keepingNothing(_ -> {
-        throw new IllegalStateException("a row came to a step in the middle of a chain");
-      });
-
   public final Offers offers = new Offers();
 
   /** Gives a row's source, or null if the row matches nothing. */
@@ -59,8 +56,22 @@ public abstract class LookupStep extends StatefulStep {
 
   int[] sourceAndKept = NO_SLOTS;
 
+  // Where a view has its rows, and what its Listener keeps. The last two are only for a screen.
+  int hearingAt;
+  int sieveAt;
+  int rowsAt;
+  int othersAt;
+  int sharedAt;
+  int boundAt;
+  int wakesAt;
+
+  /** Null unless the vertices that it finds may need watches of their own. */
+  FoundVertices.@Nullable Places foundAt;
+
   /** Set by {@link Chain#linkAll}. */
   @Nullable Chain longest;
+
+  boolean mayWatchFound;
 
   List<Condition> tests = List.of();
 
@@ -149,29 +160,60 @@ public abstract class LookupStep extends StatefulStep {
   abstract @Nullable Route route();
 
   /** The lookup for a chain that begins here. */
-  abstract Lookup lookup(Chain chain);
+  abstract Lookup lookup(Chain chain, ViewState state);
 
   /** Whether a touch of this kind may name what it finds. */
   abstract boolean mayBeNamed(long key, long mask, long detail, Snapshot graph);
 
   @Override
-  public final Operator start(Run run) {
-    Chain chain =
-        run.watches == null ? longest().shortest() : Chain.around(this, run.state.looseSteps());
-    return chain.head.equals(this) ? lookup(chain) : FOLLOWER;
+  public void layOut(Shelf.Layout layout) {
+    hearingAt = layout.newPlace();
+    sieveAt = layout.newInt();
+    rowsAt = layout.newTable();
+    othersAt = layout.newTable();
+    sharedAt = layout.newTable();
+    if (screen != null) {
+      boundAt = layout.newLong();
+      wakesAt = layout.newInt();
+    }
+    foundAt = mayWatchFound ? new FoundVertices.Places(layout) : null;
   }
 
   @Override
-  public final boolean mayBeWoken(Run run) {
+  public Task newTask(Run run) {
+    Chain chain =
+        run.watches == null ? longest().shortest() : longest().without(run.state.looseSteps());
+    return new LookupTask(lookup(chain, run.state));
+  }
+
+  @Override
+  public void release(ViewState state, Watches watches) {
+    if (state.get(hearingAt) instanceof Hearing hearing) {
+      lookup(hearing.chain, state).release();
+    }
+  }
+
+  @Override
+  public void begin(Run run) {
+    if (!(run.state.get(hearingAt) instanceof Hearing hearing)) {
+      return;
+    }
     PendingChanges touches = run.touches;
     for (int i = 0; i < touches.size(); i++) {
       long key = touches.key(i);
-      if (mayBeNamed(key, touches.mask(i), touches.detail(i), run.graph())
-          || (longest().watchesVertices && !Keys.concernsEdges(key))) {
-        return true;
+      long mask = touches.mask(i);
+      if (((mask & hearing.heard) != 0 && mayBeNamed(key, mask, touches.detail(i), run.graph()))
+          || ((mask & hearing.heardOfFound) != 0
+              && !Keys.concernsEdges(key)
+              && task(run).hasFound(key, mask, touches.detail(i)))) {
+        task(run).suspect(run);
+        return;
       }
     }
-    return false;
+  }
+
+  private LookupTask task(Run run) {
+    return (LookupTask) run.task(this);
   }
 
   final Chain longest() {
@@ -324,6 +366,11 @@ public abstract class LookupStep extends StatefulStep {
     return isConstrained || screen != null;
   }
 
+  /** Whether a walk depends only on its source, and not on the rest of the row. */
+  boolean walksAlikeForAllRows() {
+    return !isSelective();
+  }
+
   /** Whether a row with no source goes on, with nulls. */
   public boolean keepsUnmatched() {
     return false;
@@ -331,9 +378,7 @@ public abstract class LookupStep extends StatefulStep {
 
   /** Whether more rows for the frame's row would change nothing. A live view has to count all. */
   final boolean isDecided(Run run) {
-    return decidedBy != null
-        && run.watches == null
-        && ((Join) run.operator(decidedBy)).hasMatch(run);
+    return decidedBy != null && run.watches == null && ((Join) run.task(decidedBy)).hasMatch(run);
   }
 
   final boolean admits(Snapshot graph, int vertex) {

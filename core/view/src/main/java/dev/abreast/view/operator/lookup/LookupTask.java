@@ -51,16 +51,36 @@ final class LookupTask extends Task {
   private boolean isOpen;
   private long walked;
   private long surprisingAt;
-  private SourceRows.Change change = SourceRows.Change.WEIGHT_ONLY;
+
+  /** How many input rows share the walk: one, or two of which one replaces the other. */
+  private int walkers;
+
+  /** As {@link Lookup#rowChange} for those, and {@link Lookup#sourceChange} for both. */
+  private int firstChange;
+
+  private int secondChange;
+  private int sourceChange;
 
   LookupTask(Lookup lookup) {
     this.lookup = lookup;
     this.step = lookup.chain.head;
   }
 
+  /** Whether a touch is of a vertex that the lookup may have found, in an aspect that matters. */
+  boolean hasFound(long key, long mask, long detail) {
+    for (int link = 0; link < lookup.chain.links.length; link++) {
+      if (lookup.hasFound(link, key, mask, detail)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Has it follow up the run's touches. */
   void suspect(Run run) {
     suspects = new Suspects(run, lookup);
     busy = true;
+    run.mustStartOver |= lookup.isTooCoarse(run);
   }
 
   @Override
@@ -150,7 +170,7 @@ final class LookupTask extends Task {
       }
     }
     for (long end = run.sliceEnd(); run.work() < end && nextRow != NONE; ) {
-      long weight = rows.restore(source, nextRow, run, step);
+      long weight = rows.restore(source, nextRow, run);
       nextRow = rows.next(source, nextRow);
       run.charge(REVISIT_WORK);
       long boundBefore = found.bound;
@@ -171,18 +191,17 @@ final class LookupTask extends Task {
     }
     first.giveBack();
     if (nextRow == NONE) {
-      work.nextCandidate(run);
+      work.nextCandidate();
     }
   }
 
-  /** Joins the first input row with a slice of what its source leads to. */
+  /** Joins the first input row or two with a slice of what their source leads to. */
   private void expand(Run run, RowQueue waiting, Matches found) {
     waiting.load(0, run, step.sourceAndKept);
-    long weight = waiting.weight(0);
     Walk own = walk;
     if (own == null) {
       own = beginWalk(run);
-      change = lookup.keep(run, weight);
+      keep(run, waiting);
       // A vertex that needs a watch of its own needs it beyond the bound too.
       if (shortlist != null && shortlist.isWhole() && !lookup.countsFound(run, own)) {
         own.listed = shortlist.of(done);
@@ -190,14 +209,40 @@ final class LookupTask extends Task {
       }
     }
     isOpen = isOpen || lookup.open(run, own, null);
-    if (isOpen && join(run, own, weight, found)) {
+    if (isOpen && join(run, own, waiting, found)) {
       endWalk(own);
-      waiting.removeFirst(run);
+      waiting.removeFirst(run, walkers);
     }
   }
 
+  /** Keeps the first row, which is in the frame, and one that pairs with it. */
+  private void keep(Run run, RowQueue waiting) {
+    walkers = isPair(waiting) ? 2 : 1;
+    sourceChange = 0;
+    // The row that goes is first, so that the other can take its place.
+    for (int i = 0, row = walkers == 2 && waiting.weight(0) > 0 ? 1 : 0;
+        i < walkers;
+        i++, row ^= 1) {
+      if (walkers == 2) {
+        waiting.load(row, run, step.sourceAndKept);
+      }
+      lookup.keep(run, waiting.weight(row), i + 1 < walkers);
+      sourceChange += lookup.sourceChange;
+      firstChange = row == 0 ? lookup.rowChange : firstChange;
+      secondChange = row == 1 ? lookup.rowChange : secondChange;
+    }
+  }
+
+  /** Whether the first two rows are one that has changed, and are sure to want the same walk. */
+  private boolean isPair(RowQueue waiting) {
+    return waiting.size() > 1
+        && waiting.weight(0) == -waiting.weight(1)
+        && step.walksAlikeForAllRows()
+        && waiting.cells().identical(waiting.start(0), waiting.cells(), waiting.start(1));
+  }
+
   /** Returns whether it came to the end. */
-  private boolean join(Run run, Walk own, long weight, Matches found) {
+  private boolean join(Run run, Walk own, RowQueue waiting, Matches found) {
     Snapshot graph = run.graph();
     boolean admitsAll = lookup.admitsAll(own, graph);
     boolean counts = admitsAll && step.isBlind() && own.listed == null && lookup.canCount();
@@ -207,13 +252,23 @@ final class LookupTask extends Task {
         return true;
       }
       if (admitsAll || lookup.admits(own, graph)) {
-        countFound(run, own, change.ofSource);
+        countFound(run, own, sourceChange);
         long copies = counts ? 1 + own.cursor.skipSome() : 1;
         run.charge(copies / EDGES_PER_UNIT);
-        long boundBefore = found.bound;
-        found.ofNew(run, own, Math.multiplyExact(weight, copies), change.ofRow);
-        if (found.bound == boundBefore) {
-          SparedTests.excusePairing(run, 1);
+        for (int row = 0; row < walkers; row++) {
+          if (walkers == 2) {
+            run.charge(row);
+            waiting.load(row, run, step.sourceAndKept);
+          }
+          long boundBefore = found.bound;
+          found.ofNew(
+              run,
+              own,
+              Math.multiplyExact(waiting.weight(row), copies),
+              row == 0 ? firstChange : secondChange);
+          if (found.bound == boundBefore) {
+            SparedTests.excusePairing(run, 1);
+          }
         }
       }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.nested.Yields;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Sieve;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ final class Matches {
   private int ways;
   private boolean isOld;
   private int edgesLeft;
+
+  /** How many rows the subquery that is being bound has had. */
+  private long nestedRows;
+
+  /** A bit for each link that is known to lead only to its label, at the new revision. */
+  private int admitsAll;
 
   /** How many matches it has bound, and how many rows it has emitted. */
   long bound;
@@ -93,21 +100,78 @@ final class Matches {
       take(run);
       return;
     }
+    Chain.Nest nest = chain.links[link].nest();
+    if (nest != null && nest.first() == link) {
+      bindNest(nest, run);
+    } else {
+      follow(link, run);
+    }
+  }
+
+  /** Runs a subquery for the frame's row, and goes on with what it yields. */
+  private void bindNest(Chain.Nest nest, Run run) {
+    long ofEarlier = nestedRows;
+    nestedRows = 0;
+    follow(nest.first(), run);
+    long rows = nestedRows;
+    nestedRows = ofEarlier;
+    Yields yields = nest.join().yields;
+    if (yields instanceof Yields.Rows(boolean optional) && (rows > 0 || !optional)) {
+      return;
+    }
+    for (int slot : nest.join().yielded) {
+      if (!(yields instanceof Yields.Counted(boolean onlyExistence))) {
+        run.setNull(slot);
+      } else if (onlyExistence) {
+        run.setBoolean(slot, rows > 0);
+      } else {
+        run.setInteger(slot, rows);
+      }
+    }
+    bindFrom(nest.end(), run);
+  }
+
+  /** Goes on from a link that has bound an edge. */
+  private void bindAfter(int link, Run run) {
+    Chain.Nest nest = chain.links[link].nest();
+    if (nest != null && nest.end() == link + 1) {
+      nestedRows++;
+      if (nest.join().yields instanceof Yields.Counted) {
+        return;
+      }
+    }
+    bindFrom(link + 1, run);
+  }
+
+  private boolean admits(int link, Snapshot graph, int vertex) {
     HopStep hop = chain.hop(link);
+    if (isOld) {
+      return hop.admitsAll(graph) || hop.admits(graph, vertex);
+    }
+    admitsAll |= (admitsAll & (1 << link)) == 0 && hop.admitsAll(graph) ? 1 << link : 0;
+    return (admitsAll & (1 << link)) != 0 || hop.admits(graph, vertex);
+  }
+
+  private void follow(int link, Run run) {
+    HopStep hop = chain.hop(link);
+    int nearSlot = requireNonNull(hop.tie).nearSlot();
+    if (run.isNull(nearSlot)) {
+      return;
+    }
+    int near = run.handle(nearSlot);
     Snapshot graph = isOld ? run.before : run.graph();
-    int near = run.handle(requireNonNull(hop.tie).nearSlot());
     Walk walk = Walk.take();
     walk.graph = graph;
     while (!run.mustStartOver && hop.edges.advance(walk, near, Snapshot.NONE, graph)) {
       run.charge(1);
       if (--edgesLeft < 0) {
         lookup.breakAt(link, run);
-      } else if (hop.admitsAll(graph) || hop.admits(graph, walk.vertex)) {
+      } else if (admits(link, graph, walk.vertex)) {
         if (chain.links[link].watchesFound()) {
           lookup.countFound(run, link, walk.vertex, element, ways);
         }
         if (hop.bind(run, walk, Sieve.NO_BOUND)) {
-          bindFrom(link + 1, run);
+          bindAfter(link, run);
         } else {
           reject(link, run);
         }

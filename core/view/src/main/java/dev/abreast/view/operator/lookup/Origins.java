@@ -72,7 +72,7 @@ final class Origins {
       }
       return;
     }
-    long ways = found.ways;
+    long ways = found.ways();
     long most = EDGES_PER_PROBE * (ways + run.state.setting.tuning().chainEdges());
     boolean isFound =
         lookup.findsEdges()
@@ -90,13 +90,13 @@ final class Origins {
    * view's. It gives up once all its walks have wasted so many edges.
    */
   private boolean walkBackWhileItPays(FoundVertices found, long most) {
-    long allowed = most - found.wastedEdges;
+    long allowed = most - found.wastedEdges();
     if (!walkBack(allowed)) {
       return false;
     }
     long walked = allowed - budget;
     long ways = found.waysTo(vertex, walked, graph.estimates().vertices(chain.head.label));
-    found.wastedEdges = Math.max(0, found.wastedEdges + walked - EDGES_PER_PROBE * (ways + 1));
+    found.setWastedEdges(Math.max(0, found.wastedEdges() + walked - EDGES_PER_PROBE * (ways + 1)));
     return true;
   }
 

@@ -6,13 +6,14 @@ import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.lookup.SeekStep.Mode;
 import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Load;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Seek extends Lookup {
   private final SeekStep step;
 
-  Seek(SeekStep step, Chain chain) {
-    super(chain);
+  Seek(SeekStep step, Chain chain, ViewState state) {
+    super(chain, state);
     this.step = step;
   }
 
@@ -35,14 +36,19 @@ final class Seek extends Lookup {
   }
 
   @Override
-  void keys(Object source, LongConsumer visitor) {
+  int keyCount() {
+    return step.mode == Mode.VISIT ? 0 : 1;
+  }
+
+  @Override
+  long key(Registers row, int slot, int index) {
+    Object source = requireNonNull(row.get(slot));
     if (scans(source)) {
-      visitor.accept(Keys.label(step.label));
-    } else if (step.mode == Mode.ID) {
-      visitor.accept(Keys.vertexId(label(), source));
-    } else if (step.mode == Mode.PROPERTY) {
-      visitor.accept(Keys.indexValue(label(), property(), source));
+      return Keys.label(step.label);
     }
+    return step.mode == Mode.ID
+        ? Keys.vertexId(label(), source)
+        : Keys.indexValue(label(), property(), source);
   }
 
   @Override

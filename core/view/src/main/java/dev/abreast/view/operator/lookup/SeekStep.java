@@ -14,9 +14,15 @@ import dev.abreast.graph.Terms;
 import dev.abreast.model.CompoundType;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
+import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +59,11 @@ public final class SeekStep extends LookupStep {
 
   private final @Nullable IndexDefinition ofValues;
   private boolean keepsUnmatched;
+
+  /** If it may run as an {@link Anchor}: where a view has its vertex, and the key of its watch. */
+  int anchorAt = Shelf.NOWHERE;
+
+  int anchorKeyAt;
 
   private SeekStep(Code source, Mode mode, @Nullable Name label, @Nullable Name property) {
     this(source, mode, label, property, Terms.VALUE);
@@ -251,7 +262,45 @@ public final class SeekStep extends LookupStep {
   }
 
   @Override
-  Lookup lookup(Chain chain) {
-    return new Seek(this, chain);
+  Lookup lookup(Chain chain, ViewState state) {
+    return new Seek(this, chain, state);
+  }
+
+  @Override
+  public void layOut(Shelf.Layout layout) {
+    super.layOut(layout);
+    if (mode == Mode.ID
+        && label != null
+        && source.reads().isEmpty()
+        && !source.canFail()
+        && !readsVertexProperty()
+        && screen == null) {
+      anchorAt = layout.newInt();
+      anchorKeyAt = layout.newLong();
+    }
+  }
+
+  @Override
+  public void begin(Run run) {
+    super.begin(run);
+    if (anchorAt != Shelf.NOWHERE) {
+      Anchor.begin(run, this);
+    }
+  }
+
+  @Override
+  public Task newTask(Run run) {
+    BitSet loose = run.state.looseSteps();
+    return anchorAt == Shelf.NOWHERE || (loose != null && loose.get(stateIndex))
+        ? super.newTask(run)
+        : new Anchor(run, this);
+  }
+
+  @Override
+  public void release(ViewState state, Watches watches) {
+    super.release(state, watches);
+    if (anchorAt != Shelf.NOWHERE) {
+      Anchor.release(state, this, watches);
+    }
   }
 }

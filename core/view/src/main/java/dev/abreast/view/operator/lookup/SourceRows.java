@@ -1,8 +1,7 @@
 package dev.abreast.view.operator.lookup;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
 import org.jspecify.annotations.Nullable;
@@ -18,52 +17,64 @@ final class SourceRows extends FlatTable {
   /** That row's weight, which is 0 once it has gone while others stay. */
   private static final int WEIGHT = 0;
 
+  private static final int SIEVE = 1;
+  private static final int FIRST_OTHER = 2;
+
+  private final LookupStep step;
   private @Nullable FlatBags others;
 
-  /** How one row changed the rows: each is 1 if it came, -1 if it went, and else 0. */
-  enum Change {
-    WEIGHT_ONLY(0, 0),
-    ROW_CAME(0, 1),
-    ROW_WENT(0, -1),
-    SOURCE_CAME(1, 1),
-    SOURCE_WENT(-1, -1);
+  SourceRows(ViewState state, LookupStep step) {
+    super(state, step.rowsAt, 1, step.kept.length, FIRST_OTHER + 1);
+    this.step = step;
+  }
 
-    final int ofSource;
-    final int ofRow;
+  @Override
+  protected boolean isRare(int word) {
+    return word != WEIGHT;
+  }
 
-    Change(int ofSource, int ofRow) {
-      this.ofSource = ofSource;
-      this.ofRow = ofRow;
+  /** The position of the frame's row among those of its source. One that is new has no weight. */
+  int open(Run run, int source, boolean isNewSource) {
+    if (isNewSource) {
+      return BESIDE;
     }
+    if (word(source, WEIGHT) != 0) {
+      return matches(source, 0, run, step.sourceAndKept)
+          ? BESIDE
+          : others().open(source, run, step.kept);
+    }
+    int other = word(source, FIRST_OTHER) == 0 ? NONE : others().rowOf(source, run, step.kept);
+    if (other != NONE) {
+      return other;
+    }
+    replace(source, run, step.sourceAndKept);
+    return BESIDE;
   }
 
-  SourceRows(LookupStep step) {
-    super(1, step.kept.length, 1);
+  long weight(int source, int position) {
+    return position == BESIDE ? word(source, WEIGHT) : others().weight(position);
   }
 
-  /** Adds copies of the frame's row, with its source, or takes them out. */
-  Change add(Run run, LookupStep step, long weight) {
-    int source = find(run, step.sourceOnly);
-    Change change = Change.SOURCE_CAME;
-    if (source == NONE) {
-      setWord(add(0, run, step.sourceAndKept), WEIGHT, weight);
+  /** Adds copies of a row, or takes them out. Its source stays even if it has no rows left. */
+  void add(int source, int position, long weight) {
+    if (position == BESIDE) {
+      addToWord(source, WEIGHT, weight);
     } else {
-      change = addTo(source, run, step, weight);
-      if (first(source) == NONE) {
-        remove(source);
-        change = Change.SOURCE_WENT;
-      }
+      others().add(position, weight);
     }
-    return change;
   }
 
-  /** Counts what it has taken on or given up since the last call. */
-  void hold(Run run) {
-    run.holdGrowth(this);
-    FlatBags bags = others;
-    if (bags != null) {
-      others = bags.size() == 0 ? null : bags;
-      run.holdGrowth(bags);
+  /** The number of a row's own sieve, if rows have any. */
+  int sieve(int source, int position) {
+    return (int)
+        (position == BESIDE ? word(source, SIEVE) : others().word(position, FlatBags.NOTE));
+  }
+
+  void setSieve(int source, int position, int sieve) {
+    if (position == BESIDE) {
+      setWord(source, SIEVE, sieve);
+    } else {
+      others().setWord(position, FlatBags.NOTE, sieve);
     }
   }
 
@@ -74,20 +85,18 @@ final class SourceRows extends FlatTable {
 
   /** The position of the next row of the same source, or {@link #NONE}. */
   int next(int source, int position) {
-    if (others == null) {
-      return NONE;
-    }
-    return position == BESIDE ? others.first(source) : others.next(position);
+    return position == BESIDE ? (int) word(source, FIRST_OTHER) - 1 : others().next(position);
   }
 
-  /** Puts a row into the frame, and returns its weight. */
-  long restore(int source, int position, Run run, LookupStep step) {
-    if (position == BESIDE) {
-      load(source, run, step.sourceAndKept);
-      return word(source, WEIGHT);
+  /** Puts a row into the frame, without its source, and returns its weight. */
+  long restore(int source, int position, Run run) {
+    if (position != BESIDE) {
+      others().load(position, run, step.kept);
     }
-    requireNonNull(others).load(position, run, step.kept);
-    return others.weight(position);
+    for (int i = 0; position == BESIDE && i < step.kept.length; i++) {
+      load(source, 1 + i, run, step.kept[i]);
+    }
+    return weight(source, position);
   }
 
   /** The bits of a source that is no object. */
@@ -95,22 +104,10 @@ final class SourceRows extends FlatTable {
     return bits(source, 0);
   }
 
-  private Change addTo(int source, Run run, LookupStep step, long weight) {
-    boolean isVacant = word(source, WEIGHT) == 0;
-    if (!isVacant && matches(source, 0, run, step.sourceAndKept)) {
-      return addToWord(source, WEIGHT, weight) == 0 ? Change.ROW_WENT : Change.WEIGHT_ONLY;
+  private FlatBags others() {
+    if (others == null) {
+      others = new FlatBags(this, FIRST_OTHER, step.othersAt, step.kept.length);
     }
-    FlatBags bags = others == null ? new FlatBags(step.kept.length) : others;
-    if (isVacant && bags.rowOf(source, run, step.kept) == NONE) {
-      replace(source, run, step.sourceAndKept);
-      setWord(source, WEIGHT, weight);
-      return Change.ROW_CAME;
-    }
-    int size = bags.size();
-    bags.add(source, run, step.kept, weight);
-    others = bags;
-    return bags.size() == size
-        ? Change.WEIGHT_ONLY
-        : bags.size() > size ? Change.ROW_CAME : Change.ROW_WENT;
+    return others;
   }
 }

@@ -3,10 +3,11 @@ package dev.abreast.view.operator.lookup;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.operator.PendingChanges;
-import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.Shelf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,15 +27,17 @@ final class Suspects {
   private final Lookup lookup;
   private final PendingChanges touches;
 
-  /**
-   * A candidate's edge is its weight. Its note has its source above {@link #LASTS} and its vertex.
-   */
-  private final RowQueue candidates;
+  /** Two longs for each: its edge, and its source above {@link #LASTS} and its vertex. */
+  private long[] candidates = new long[4];
 
+  private int count;
   private @Nullable FlatTable seen;
   private @Nullable LongOpenHashSet hubs;
 
-  /** How many at the front of the queue have been visited. They leave once there is a table. */
+  /**
+   * How many at the front of the queue have been visited. All leave together, once there is a
+   * table.
+   */
   private int visited;
 
   /** How many of the next have had their vertices fetched. */
@@ -46,7 +49,7 @@ final class Suspects {
   Suspects(Run run, Lookup lookup) {
     this.lookup = lookup;
     touches = run.touches;
-    candidates = run.newQueue(0);
+
     advance();
   }
 
@@ -71,9 +74,9 @@ final class Suspects {
     if (lookup.mayName(key, mask)) {
       lookup.suspect(run, detail, false, this);
     }
-    for (FoundVertices each = lookup.found; each != null; each = each.next) {
-      if ((each.link > 0 || lookup.findsEdges()) && each.mayConcern(key, mask, detail)) {
-        Origins.suspect(run, lookup, each, (int) detail, this);
+    for (int link = lookup.findsEdges() ? 0 : 1; link < lookup.chain.links.length; link++) {
+      if (lookup.hasFound(link, key, mask, detail)) {
+        Origins.suspect(run, lookup, lookup.found(link), (int) detail, this);
       }
     }
   }
@@ -95,46 +98,54 @@ final class Suspects {
   void add(Run run, int source, int vertex, long edge, boolean lasts) {
     long ends = ((long) source << Integer.SIZE) | vertex;
     if (isNew(run, ends, edge)) {
-      candidates.addNulls(edge);
-      candidates.setNote(candidates.size() - 1, lasts ? ends | LASTS : ends);
+      if (2 * count == candidates.length) {
+        candidates = Arrays.copyOf(candidates, Math.multiplyExact(count, 4));
+      }
+      candidates[2 * count] = edge;
+      candidates[2 * count++ + 1] = lasts ? ends | LASTS : ends;
     }
   }
 
   /** Whether one is still to be visited, of which the next few methods tell. */
   boolean hasCandidate() {
-    return visited < candidates.size();
+    return visited < count;
   }
 
   /** Begins the visit to one. Where there are many, their vertices are fetched a run at a time. */
   void beginVisit(Run run) {
-    int left = candidates.size() - visited;
+    int left = count - visited;
     if (fetched-- <= 0 && left > 1) {
-      int count = Math.min(left, FETCHED_TOGETHER);
-      run.graph().prefetch(count, i -> (int) (candidates.note(visited + i) & ~LASTS));
-      fetched = count - 1;
+      int together = Math.min(left, FETCHED_TOGETHER);
+      run.graph().prefetch(together, i -> (int) (endsOf(visited + i) & ~LASTS));
+      fetched = together - 1;
     }
   }
 
   int source() {
-    return (int) (candidates.note(visited) >> Integer.SIZE);
+    return (int) (endsOf(visited) >> Integer.SIZE);
   }
 
   int vertex() {
-    return (int) (candidates.note(visited) & ~LASTS);
+    return (int) (endsOf(visited) & ~LASTS);
   }
 
   long edge() {
-    return candidates.weight(visited);
+    return candidates[2 * visited];
   }
 
   boolean lasts() {
-    return (candidates.note(visited) & LASTS) != 0;
+    return (endsOf(visited) & LASTS) != 0;
   }
 
-  void nextCandidate(Run run) {
-    for (visited++; seen != null && visited > 0; visited--) {
-      candidates.removeFirst(run);
+  void nextCandidate() {
+    if (++visited == count && seen != null) {
+      visited = 0;
+      count = 0;
     }
+  }
+
+  private long endsOf(int candidate) {
+    return candidates[2 * candidate + 1];
   }
 
   /** Whether this is the first time that a link comes to this vertex with many edges. */
@@ -144,18 +155,18 @@ final class Suspects {
   }
 
   private boolean isNew(Run run, long ends, long edge) {
-    if (seen == null && candidates.size() < FEW) {
-      for (int i = 0; i < candidates.size(); i++) {
-        if (candidates.weight(i) == edge && (candidates.note(i) & ~LASTS) == ends) {
+    if (seen == null && count < FEW) {
+      for (int i = 0; i < count; i++) {
+        if (candidates[2 * i] == edge && (endsOf(i) & ~LASTS) == ends) {
           return false;
         }
       }
       return true;
     }
     if (seen == null) {
-      seen = new FlatTable(1, 0);
-      for (int i = 0; i < candidates.size(); i++) {
-        note(run, seen, candidates.note(i) & ~LASTS, candidates.weight(i));
+      seen = new FlatTable(new Shelf(), Shelf.NOWHERE, 1, 0);
+      for (int i = 0; i < count; i++) {
+        note(run, seen, endsOf(i) & ~LASTS, candidates[2 * i]);
       }
     }
     int size = seen.size();

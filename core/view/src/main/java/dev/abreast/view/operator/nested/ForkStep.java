@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.nested;
 
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Task;
@@ -15,8 +14,7 @@ import java.util.List;
  */
 public final class ForkStep extends StatefulStep {
 
-  private final JoinStep join;
-  private final Operator operator = Operator.keepingNothing(_ -> new Fork());
+  public final JoinStep join;
 
   public ForkStep(JoinStep join) {
     this.join = join;
@@ -31,8 +29,8 @@ public final class ForkStep extends StatefulStep {
   }
 
   @Override
-  public Operator start(Run run) {
-    return operator;
+  public Task newTask(Run run) {
+    return new Fork();
   }
 
   private final class Fork extends Task {
@@ -53,7 +51,7 @@ public final class ForkStep extends StatefulStep {
 
     @Override
     public void flush(Run run) {
-      Join.Changes scopes = join.changes(run);
+      Join scopes = join.changes(run);
       for (long end = run.sliceEnd(); run.work() < end && flushed < changed.size(); ) {
         run.charge(1);
         Scope scope = changed.get(flushed++);

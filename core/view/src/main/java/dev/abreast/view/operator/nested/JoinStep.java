@@ -1,11 +1,12 @@
 package dev.abreast.view.operator.nested;
 
 import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.ScopeEnd;
 import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.reduce.Listing;
+import dev.abreast.view.row.Shelf;
 import java.util.BitSet;
 
 /** Ends a subquery: extends each outer row by what the subquery yields for its scope. */
@@ -17,11 +18,17 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
   int[] imports = NO_SLOTS;
 
   /** What later steps read: of the outer row, and of what is yielded. */
-  int[] outer = NO_SLOTS;
+  public int[] outer = NO_SLOTS;
 
-  int[] yielded = NO_SLOTS;
+  public int[] yielded = NO_SLOTS;
 
-  Yields yields;
+  public Yields yields;
+
+  /** Where a view has its scopes, their outer rows, and the rows that they yield. */
+  int scopesAt;
+
+  int outerAt;
+  int yieldedAt;
 
   private final BitSet innerSlots;
 
@@ -50,8 +57,8 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
     changes(run).fail(run, error, weight);
   }
 
-  Join.Changes changes(Run run) {
-    return (Join.Changes) run.task(this);
+  Join changes(Run run) {
+    return (Join) run.task(this);
   }
 
   @Override
@@ -67,7 +74,14 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
   }
 
   @Override
-  public Operator start(Run run) {
-    return new Join(this);
+  public void layOut(Shelf.Layout layout) {
+    scopesAt = layout.newTable();
+    outerAt = layout.newTable();
+    yieldedAt = yields instanceof Yields.Rows ? layout.newTable() : Shelf.NOWHERE;
+  }
+
+  @Override
+  public Task newTask(Run run) {
+    return new Join(this, run);
   }
 }

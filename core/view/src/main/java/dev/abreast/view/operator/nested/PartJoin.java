@@ -5,16 +5,18 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.VertexRef;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Output;
+import dev.abreast.view.operator.Resident;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowTree;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,11 +26,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator of a {@link PartStep}. It keeps its input rows by part, and nothing of the parts.
- * The rows of a part that the advance was not given wait, and the view is not whole until they have
- * been joined in a later one.
+ * What a view keeps for a {@link PartStep}. It keeps its input rows by part, and nothing of the
+ * parts. The rows of a part that the advance was not given wait, and the view is not whole until
+ * they have been joined in a later one.
  */
-public final class PartJoin extends Operator {
+public final class PartJoin extends Resident {
   private static final int ENTRY_BYTES = 240;
   private static final int ROW_BYTES = 128;
 
@@ -45,8 +47,8 @@ public final class PartJoin extends Operator {
   private static final class Entry extends FlatTable {
     boolean isJoined;
 
-    Entry(int values) {
-      super(values, 1);
+    Entry(ViewState state, int values) {
+      super(state, Shelf.NOWHERE, values, 1);
     }
   }
 
@@ -163,7 +165,7 @@ public final class PartJoin extends Operator {
       Output part = run.parts.get(key);
       Entry entry = entries.get(key);
       if (entry == null) {
-        entry = new Entry(step.carried.length);
+        entry = new Entry(run.state, step.carried.length);
         entries.put(key, entry);
         needed = null;
         run.hold(ENTRY_BYTES);
@@ -178,7 +180,6 @@ public final class PartJoin extends Operator {
       if (entry.addToWord(row, 0, change) == 0) {
         entry.remove(row);
       }
-      run.holdGrowth(entry);
       weight = Math.addExact(weight, change);
       if (entry.size() == 0) {
         emptied.add(key);

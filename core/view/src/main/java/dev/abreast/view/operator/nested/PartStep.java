@@ -1,9 +1,9 @@
 package dev.abreast.view.operator.nested;
 
 import dev.abreast.model.VertexId;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Resident;
+import dev.abreast.view.operator.ResidentStep;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.terms.ViewKey;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Joins each row with the rows of a <b>part</b>: another view, which all the views that need it
  * share. Which part that is may depend on one vertex of the row.
  */
-public final class PartStep extends StatefulStep {
+public final class PartStep extends ResidentStep {
   public static final int NO_VERTEX = NO_SCOPE;
 
   /** Names a part. */
@@ -56,12 +56,7 @@ public final class PartStep extends StatefulStep {
   }
 
   @Override
-  public boolean mayBeWoken(Run run) {
-    return true;
-  }
-
-  @Override
-  public Operator start(Run run) {
+  protected Resident start(ViewState state) {
     return new PartJoin(this);
   }
 }

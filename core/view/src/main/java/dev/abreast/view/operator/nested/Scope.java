@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.nested;
 
+import dev.abreast.view.operator.reduce.Collected;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,20 +11,30 @@ import org.jspecify.annotations.Nullable;
 final class Scope {
   final int number;
 
-  /** Its position among the scopes that change in this advance. */
-  final int index;
-
   /** Whether this advance made it, so that it has emitted nothing. */
   final boolean isNew;
 
   boolean hasOuterChanges;
 
+  /**
+   * Its lists of the changes that are {@link Waiting}: to its outer rows, and to the subquery's.
+   */
+  int outerChanges = Waiting.NO_LIST;
+
+  int innerChanges = Waiting.NO_LIST;
+
+  /** Whether the subquery had any row before the advance. */
+  boolean hadMatch;
+
+  /** For a subquery that gives a list: its rows, once they have been opened. */
+  @Nullable Collected list;
+
   /** For a subquery that gives a value: what that was before the advance. */
   @Nullable Object oldValue;
 
-  Scope(int number, int index, boolean isNew) {
+  Scope(int number, boolean isNew) {
     this.number = number;
-    this.index = index;
+
     this.isNew = isNew;
   }
 }

@@ -6,11 +6,8 @@ import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.reduce.Collected;
 import dev.abreast.view.operator.reduce.Listing;
-import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,55 +15,53 @@ import org.jspecify.annotations.Nullable;
 sealed interface Yield {
   static Yield start(JoinStep step, FlatTable scopes) {
     return step.yields instanceof Yields.Rows(boolean optional)
-        ? new Table(step.yielded, optional)
-        : new Value(step.yields, scopes);
+        ? new Table(step, scopes, optional)
+        : new Value(step, scopes);
   }
 
   /** A scope that isn't new is about to change. */
   void remember(Run run, Scope scope);
 
-  /** Takes the subquery's row in the frame. It may wait in the task for the commit. */
-  void add(Run run, Scope scope, long weight, Join.Changes task);
+  /** Takes the subquery's row in the frame. It may wait for the commit. */
+  void add(Run run, Scope scope, long weight);
 
   void fail(Run run, Scope scope, QueryError error, long weight);
 
   /** Before the {@link #commit}: appends the rows before this advance. */
   void addOldRows(Run run, Scope scope, RowQueue target);
 
-  /**
-   * Brings a scope that isn't new up to date, and appends the changes to its rows.
-   *
-   * @param waiting the task's {@link Join.Changes#innerChanges}, if it has had any
-   */
-  void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target);
+  /** Brings a scope that isn't new up to date, and appends the changes to its rows. */
+  void commit(Run run, Scope scope, RowQueue target);
 
   /** Appends the rows of a scope that is new or has been committed. */
   void addRows(Run run, Scope scope, RowQueue target);
 
-  /** The scope, which has no rows left, is gone. */
-  void forget(Run run, Scope scope);
+  /** The scope has been flushed. */
+  default void close(Run run, Scope scope) {}
 
   /** The rows of CALL or OPTIONAL MATCH. */
   final class Table implements Yield {
     private final int[] slots;
+    private final FlatTable scopes;
     private final boolean optional;
-    private final FlatBags rows;
+    private final Waiting rows;
 
-    Table(int[] slots, boolean optional) {
-      this.slots = slots;
+    Table(JoinStep step, FlatTable scopes, boolean optional) {
+      this.slots = step.yielded;
+      this.scopes = scopes;
       this.optional = optional;
-      this.rows = new FlatBags(slots.length);
+      this.rows =
+          new Waiting(new FlatBags(scopes, Join.FIRST_YIELDED, step.yieldedAt, slots.length));
     }
 
     @Override
-    public void remember(Run run, Scope scope) {}
+    public void remember(Run run, Scope scope) {
+      scope.hadMatch = hasMatch(scope);
+    }
 
     @Override
-    public void add(Run run, Scope scope, long weight, Join.Changes task) {
-      run.chargeForSlots(slots);
-      FlatBags bags = scope.isNew ? rows : task.innerChanges();
-      bags.add(scope.isNew ? scope.number : scope.index, run, slots, weight);
-      run.holdGrowth(bags);
+    public void add(Run run, Scope scope, long weight) {
+      scope.innerChanges = rows.add(run, scope, scope.innerChanges, slots, weight);
     }
 
     @Override
@@ -77,54 +72,50 @@ sealed interface Yield {
 
     @Override
     public void addOldRows(Run run, Scope scope, RowQueue target) {
-      addRows(run, scope, target);
+      append(scope, scope.hadMatch, target);
     }
 
     @Override
-    public void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target) {
-      if (waiting == null || waiting.isEmpty(scope.index)) {
-        return;
-      }
-      boolean wasEmpty = rows.isEmpty(scope.number);
-      target.addAll(waiting, scope.index);
-      waiting.discardAll(scope.index);
-      for (int row = 0; row < target.size(); row++) {
-        target.load(row, run, slots);
-        rows.add(scope.number, run, slots, target.weight(row));
-      }
-      run.holdGrowth(waiting);
-      run.holdGrowth(rows);
-      if (optional && wasEmpty != rows.isEmpty(scope.number)) {
-        target.addNulls(wasEmpty ? -1 : 1);
+    public void commit(Run run, Scope scope, RowQueue target) {
+      rows.commit(scope.innerChanges, Long.MAX_VALUE, target);
+      if (optional && scope.hadMatch != hasMatch(scope)) {
+        target.addNulls(scope.hadMatch ? 1 : -1);
       }
     }
 
     @Override
     public void addRows(Run run, Scope scope, RowQueue target) {
-      if (optional && rows.isEmpty(scope.number)) {
-        target.addNulls(1);
-      } else {
-        target.addAll(rows, scope.number);
-      }
+      append(scope, hasMatch(scope), target);
     }
 
-    @Override
-    public void forget(Run run, Scope scope) {}
+    private boolean hasMatch(Scope scope) {
+      return scopes.word(scope.number, Join.MATCHES) != 0;
+    }
+
+    private void append(Scope scope, boolean hasMatch, RowQueue target) {
+      if (hasMatch) {
+        target.addAll(rows.bags, scope.number);
+      } else if (optional) {
+        target.addNulls(1);
+      }
+    }
   }
 
   /** The value of EXISTS, COUNT or COLLECT. An error takes the value's place. */
   final class Value implements Yield {
+    /** Each scope has two attachments after its imports: its errors, and the rows of its list. */
+    static final int ATTACHMENTS = 2;
+
     private final Yields yields;
     private final FlatTable scopes;
+    private final int errorsAt;
+    private final int listAt;
 
-    /** By scope, for those that have had any. */
-    private @Nullable Int2ObjectOpenHashMap<Collected> lists;
-
-    private @Nullable Int2ObjectOpenHashMap<Errors> errors;
-
-    Value(Yields yields, FlatTable scopes) {
-      this.yields = yields;
+    Value(JoinStep step, FlatTable scopes) {
+      this.yields = step.yields;
       this.scopes = scopes;
+      errorsAt = step.imports.length;
+      listAt = errorsAt + 1;
     }
 
     @Override
@@ -133,20 +124,20 @@ sealed interface Yield {
     }
 
     @Override
-    public void add(Run run, Scope scope, long weight, Join.Changes task) {
+    public void add(Run run, Scope scope, long weight) {
       if (yields instanceof Yields.Collected(Listing listing)) {
-        lists = lists == null ? new Int2ObjectOpenHashMap<>(1) : lists;
-        int size = lists.size();
-        Collected list = lists.computeIfAbsent(scope.number, _ -> new Collected());
-        run.hold(lists.size() > size ? Ranking.BYTES : 0);
-        list.add(run, listing, weight);
+        listOf(run, scope).add(run, listing, weight);
       }
     }
 
     @Override
     public void fail(Run run, Scope scope, QueryError error, long weight) {
-      errors = errors == null ? new Int2ObjectOpenHashMap<>(1) : errors;
-      errors.computeIfAbsent(scope.number, _ -> new Errors()).add(run, error, weight);
+      Errors errors = (Errors) scopes.get(scope.number, errorsAt);
+      if (errors == null) {
+        errors = new Errors();
+        scopes.attach(scope.number, errorsAt, errors);
+      }
+      errors.add(run, error, weight);
     }
 
     @Override
@@ -155,7 +146,7 @@ sealed interface Yield {
     }
 
     @Override
-    public void commit(Run run, Scope scope, @Nullable FlatBags waiting, RowQueue target) {
+    public void commit(Run run, Scope scope, RowQueue target) {
       Object value = value(run, scope);
       if (!Objects.equals(scope.oldValue, value)) {
         append(value, 1, target);
@@ -169,18 +160,24 @@ sealed interface Yield {
     }
 
     @Override
-    public void forget(Run run, Scope scope) {
-      if (lists != null && lists.remove(scope.number) != null) {
-        run.hold(-Ranking.BYTES);
+    public void close(Run run, Scope scope) {
+      if (scope.list != null) {
+        scopes.attach(scope.number, listAt, scope.list.close(run, null));
+        scope.list = null;
       }
-      if (errors != null) {
-        errors.remove(scope.number);
+      scope.oldValue = null;
+    }
+
+    private Collected listOf(Run run, Scope scope) {
+      if (scope.list == null) {
+        scope.list = Collected.of(run, scopes.get(scope.number, listAt));
       }
+      return scope.list;
     }
 
     private @Nullable Object value(Run run, Scope scope) {
       Object value = valueOfRows(run, scope);
-      Errors own = errors == null ? null : errors.get(scope.number);
+      Errors own = (Errors) scopes.get(scope.number, errorsAt);
       QueryError error = own == null ? null : own.least();
       return error != null ? error : value;
     }
@@ -191,9 +188,9 @@ sealed interface Yield {
         return onlyExistence ? (Object) (matches > 0) : (Object) matches;
       }
       Listing listing = ((Yields.Collected) yields).listing();
-      Collected list = lists == null ? null : lists.get(scope.number);
+
       try {
-        return list == null ? List.of() : list.list(run, listing, false);
+        return listOf(run, scope).list(run, listing, false);
       } catch (QueryError error) {
         return error;
       }

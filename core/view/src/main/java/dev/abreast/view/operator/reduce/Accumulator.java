@@ -10,7 +10,7 @@ import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one aggregate of a plan is kept in a view's {@link Groups}. It has no state of its own, and
@@ -50,13 +50,15 @@ abstract sealed class Accumulator
   abstract int words();
 
   /** Adds the frame's row, whose argument is in a slot and is not null. */
-  abstract void add(Run run, OpenGroups group, int slot, long weight);
+  abstract void add(Run run, Groups group, int slot, long weight);
 
   /** Puts the aggregate into a slot, or throws a {@link QueryError}. */
-  abstract void read(Run run, OpenGroups group, Registers target, int slot);
+  abstract void read(Run run, Groups group, Registers target, int slot);
 
-  /** Drops whatever a change has left empty, once the aggregate has been read. */
-  void tidy(Run run, OpenGroups group) {}
+  /** What to attach to a group that closes, for the state that it has set there. */
+  @Nullable Object close(Run run, Groups group, Object state) {
+    return state;
+  }
 
   /** count(). */
   static final class Count extends Accumulator {
@@ -70,12 +72,12 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void add(Run run, OpenGroups group, int slot, long weight) {
+    void add(Run run, Groups group, int slot, long weight) {
       group.addToWord(word, weight);
     }
 
     @Override
-    void read(Run run, OpenGroups group, Registers target, int slot) {
+    void read(Run run, Groups group, Registers target, int slot) {
       target.setInteger(slot, group.word(word));
     }
   }
@@ -97,11 +99,11 @@ abstract sealed class Accumulator
     }
 
     @Override
-    void add(Run run, OpenGroups group, int slot, long weight) {
+    void add(Run run, Groups group, int slot, long weight) {
       run.chargeForSlot(slot);
-      Variants values = group.distinct();
+      Variants values = group.distinct(run);
       Registers key = Variants.keyOf(run, slots, 1);
-      int alike = values.open(run, group.placeOf(index), slots, key);
+      int alike = values.open(run, group.ownerOf(index), slots, key);
       if (inner instanceof Count) {
         long copies = values.count(alike, weight);
         group.addToWord(word, Boolean.compare(copies != 0, copies != weight));
@@ -113,24 +115,23 @@ abstract sealed class Accumulator
       if (values.isEmpty(alike)) {
         values.remove(alike);
       }
-      run.holdGrowth(values);
     }
 
-    private void passOn(Run run, OpenGroups group, int alike, long weight) {
-      if (!group.distinct().isEmpty(alike)) {
-        group.distinct().loadLeast(alike, 1, run, run.result());
+    private void passOn(Run run, Groups group, int alike, long weight) {
+      if (!group.distinct(run).isEmpty(alike)) {
+        group.distinct(run).loadLeast(alike, run, run.result());
         inner.add(run, group, run.result(), weight);
       }
     }
 
     @Override
-    void read(Run run, OpenGroups group, Registers target, int slot) {
+    void read(Run run, Groups group, Registers target, int slot) {
       inner.read(run, group, target, slot);
     }
 
     @Override
-    void tidy(Run run, OpenGroups group) {
-      inner.tidy(run, group);
+    @Nullable Object close(Run run, Groups group, Object state) {
+      return inner.close(run, group, state);
     }
   }
 
@@ -142,7 +143,7 @@ abstract sealed class Accumulator
 
     abstract Ranking.Rule rule();
 
-    abstract Ranking newRanking();
+    abstract Ranking open(Run run, @Nullable Object stored);
 
     @Override
     final int words() {
@@ -150,22 +151,22 @@ abstract sealed class Accumulator
     }
 
     @Override
-    final void add(Run run, OpenGroups group, int slot, long weight) {
-      Ranking ranking = (Ranking) group.state(index);
-      if (ranking == null) {
-        ranking = newRanking();
-        group.setState(index, ranking);
-        run.hold(Ranking.BYTES);
-      }
-      ranking.add(run, rule(), weight);
+    final void add(Run run, Groups group, int slot, long weight) {
+      rankingOf(run, group).add(run, rule(), weight);
     }
 
     @Override
-    final void tidy(Run run, OpenGroups group) {
-      if (group.state(index) instanceof Ranking ranking && ranking.rows() == 0) {
-        group.setState(index, null);
-        run.hold(-Ranking.BYTES);
+    final @Nullable Object close(Run run, Groups group, Object state) {
+      return ((Ranking) state).close(run, null);
+    }
+
+    final Ranking rankingOf(Run run, Groups group) {
+      Ranking ranking = (Ranking) group.state(index);
+      if (ranking == null) {
+        ranking = open(run, group.attachment(index));
+        group.setState(index, ranking);
       }
+      return ranking;
     }
   }
 
@@ -226,24 +227,23 @@ abstract sealed class Accumulator
     }
 
     @Override
-    Ranking newRanking() {
-      return new Ranking();
+    Ranking open(Run run, @Nullable Object stored) {
+      var ranking = new Ranking();
+      ranking.open(run, stored);
+      return ranking;
     }
 
     @Override
-    void read(Run run, OpenGroups group, Registers target, int slot) {
-      target.setNull(slot);
-      if (group.state(index) instanceof Ranking ranking) {
-        ranking.settle(run, this);
-        RowTree rows = ranking.peek();
-        if (rows.isEmpty()) {
-          return;
-        }
-        if (isRow) {
-          target.setObject(slot, Arrays.asList(rows.first().values()));
-        } else {
-          rows.first().load(0, target, slot);
-        }
+    void read(Run run, Groups group, Registers target, int slot) {
+      Ranking ranking = rankingOf(run, group);
+      ranking.settle(run, this);
+      RowTree rows = ranking.peek();
+      if (rows.isEmpty()) {
+        target.setNull(slot);
+      } else if (isRow) {
+        target.setObject(slot, Arrays.asList(rows.first().values()));
+      } else {
+        rows.first().load(0, target, slot);
       }
     }
   }
@@ -265,17 +265,13 @@ abstract sealed class Accumulator
     }
 
     @Override
-    Ranking newRanking() {
-      return new Collected();
+    Ranking open(Run run, @Nullable Object stored) {
+      return Collected.of(run, stored);
     }
 
     @Override
-    void read(Run run, OpenGroups group, Registers target, int slot) {
-      target.setObject(
-          slot,
-          group.state(index) instanceof Collected rows
-              ? rows.list(run, listing, distinct)
-              : List.of());
+    void read(Run run, Groups group, Registers target, int slot) {
+      target.setObject(slot, ((Collected) rankingOf(run, group)).list(run, listing, distinct));
     }
   }
 }

@@ -23,6 +23,22 @@ public final class Collected extends Ranking {
 
   private RowTree keptRows = RowTree.empty();
 
+  /** Opens one from what {@link #close} gave. */
+  public static Collected of(Run run, @Nullable Object stored) {
+    if (stored instanceof Collected open) {
+      return open;
+    }
+    var rows = new Collected();
+    rows.open(run, stored);
+    return rows;
+  }
+
+  /** One that keeps its last list stays open. */
+  @Override
+  public @Nullable Object close(Run run, @Nullable RowTree shown) {
+    return keptRows.isEmpty() ? super.close(run, shown) : this;
+  }
+
   /** The list, with every change so far. It fails if that is too large. */
   @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
   public List<?> list(Run run, Listing listing, boolean distinct) {

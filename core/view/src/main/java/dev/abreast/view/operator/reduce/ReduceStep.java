@@ -1,10 +1,11 @@
 package dev.abreast.view.operator.reduce;
 
 import dev.abreast.cypher.ast.Aggregation;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.Task;
+import dev.abreast.view.row.Shelf;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -52,6 +53,11 @@ public final class ReduceStep extends StatefulStep {
   /** The slots of the {@link #group}, and then those of the results. */
   int[] output = NO_SLOTS;
 
+  /** Where a view has its groups, and the values of its DISTINCT aggregates if there are any. */
+  Variants.@Nullable Places groups;
+
+  Variants.@Nullable Places distinct;
+
   public ReduceStep(int stage, int[] keys, List<Aggregator> aggregators, int errorScope) {
     this.stage = stage;
     this.errorScope = errorScope;
@@ -81,7 +87,7 @@ public final class ReduceStep extends StatefulStep {
 
       @Override
       public void accept(Run run, long weight) {
-        ((Reduce.Changes) run.task(ReduceStep.this)).count(run, weight);
+        ((Reduce) run.task(ReduceStep.this)).count(run, weight);
       }
     };
   }
@@ -106,8 +112,16 @@ public final class ReduceStep extends StatefulStep {
   }
 
   @Override
-  public Operator start(Run run) {
-    return new Reduce(this);
+  public void layOut(Shelf.Layout layout) {
+    groups = new Variants.Places(layout);
+    if (Arrays.stream(accumulators).anyMatch(Accumulator.Distinct.class::isInstance)) {
+      distinct = new Variants.Places(layout);
+    }
+  }
+
+  @Override
+  public Task newTask(Run run) {
+    return new Reduce(this, run);
   }
 
   /** Whether an aggregate can fail on some values. */

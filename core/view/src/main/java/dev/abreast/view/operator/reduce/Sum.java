@@ -1,25 +1,25 @@
 package dev.abreast.view.operator.reduce;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.Tag;
 import dev.abreast.view.operator.Run;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * sum() and avg(), and both halves of one that is shared: the making of a part, and the adding up
- * of parts. A group holds the {@linkplain ExactSum.Word words} of an {@link ExactSum}, and gets the
- * object itself only once those are not enough.
+ * of parts. A group holds the words of an {@link ExactSum}, and gets the object itself only once
+ * those are not enough.
  */
 final class Sum extends Accumulator {
   private static final int SPILLED_BYTES = 176;
-  private static final ExactSum.Word[] WORDS = ExactSum.Word.values();
-  private static final int NUMBERS = List.of(WORDS).indexOf(ExactSum.Word.NUMBERS);
-  private static final int INTEGERS = List.of(WORDS).indexOf(ExactSum.Word.INTEGERS);
 
-  /** Each thread does its sums in one object, for as long as that fits its words. */
-  private static final ThreadLocal<ExactSum> OWN = ThreadLocal.withInitial(ExactSum::new);
+  /** In place of the count of its numbers: the sum is an object. */
+  private static final long SPILLED = Long.MIN_VALUE;
 
   private final Aggregation.Kind kind;
   private final boolean takesParts;
@@ -32,16 +32,16 @@ final class Sum extends Accumulator {
 
   @Override
   int words() {
-    return WORDS.length;
+    return ExactSum.WORDS;
   }
 
   @Override
-  void add(Run run, OpenGroups group, int slot, long weight) {
-    ExactSum spilled = (ExactSum) group.state(index);
-    if (spilled == null && run.tag(slot) == Tag.INTEGER && addsUp(group, run.bits(slot), weight)) {
+  void add(Run run, Groups group, int slot, long weight) {
+    boolean isSpilled = isSpilled(group);
+    if (!isSpilled && run.tag(slot) == Tag.INTEGER && addsUp(group, run.bits(slot), weight)) {
       return;
     }
-    ExactSum sum = spilled != null ? spilled : load(group);
+    ExactSum sum = sumOf(group);
     if (run.tag(slot) == Tag.FLOAT) {
       sum.addReal(run.real(slot), weight);
     } else if (takesParts) {
@@ -49,23 +49,16 @@ final class Sum extends Accumulator {
     } else {
       sum.add(run.get(slot), weight);
     }
-    if (spilled != null) {
-      return;
-    }
-    boolean fits = sum.fitsWords();
-    for (int i = 0; i < WORDS.length; i++) {
-      group.setWord(word + i, fits ? sum.word(WORDS[i]) : 0);
-    }
-    if (!fits) {
-      OWN.remove();
+    if (!isSpilled && !group.takeSum(sum, word)) {
+      group.setWord(word + ExactSum.NUMBERS, SPILLED);
       group.setState(index, sum);
       run.hold(SPILLED_BYTES);
     }
   }
 
   @Override
-  void read(Run run, OpenGroups group, Registers target, int slot) {
-    ExactSum sum = group.state(index) instanceof ExactSum own ? own : load(group);
+  void read(Run run, Groups group, Registers target, int slot) {
+    ExactSum sum = sumOf(group);
     target.set(
         slot,
         switch (kind) {
@@ -76,34 +69,37 @@ final class Sum extends Accumulator {
   }
 
   @Override
-  void tidy(Run run, OpenGroups group) {
-    if (group.state(index) instanceof ExactSum spilled && spilled.isEmpty()) {
-      group.setState(index, null);
-      run.hold(-SPILLED_BYTES);
+  @Nullable Object close(Run run, Groups group, Object state) {
+    if (!((ExactSum) state).isEmpty()) {
+      return state;
     }
+    var _ = group.takeSum(new ExactSum(), word);
+    run.hold(-SPILLED_BYTES);
+    return null;
   }
 
   /** Adds an integer, unless the sum of integers would overflow. */
-  private boolean addsUp(OpenGroups group, long integer, long weight) {
+  private boolean addsUp(Groups group, long integer, long weight) {
     try {
-      group.addToWord(word + INTEGERS, Math.multiplyExact(integer, weight));
+      group.addToWord(word + ExactSum.INTEGERS, Math.multiplyExact(integer, weight));
     } catch (ArithmeticException _) {
       return false;
     }
-    group.addToWord(word + NUMBERS, weight);
+    group.addToWord(word + ExactSum.NUMBERS, weight);
     return true;
   }
 
-  private ExactSum load(OpenGroups group) {
-    ExactSum sum = OWN.get();
-    // Reading a sum, or a failure on the way, may have left it with more than words.
-    if (!sum.fitsWords()) {
-      sum = new ExactSum();
-      OWN.set(sum);
+  private boolean isSpilled(Groups group) {
+    return group.word(word + ExactSum.NUMBERS) == SPILLED;
+  }
+
+  private ExactSum sumOf(Groups group) {
+    if (!isSpilled(group)) {
+      return group.sumAt(word);
     }
-    for (int i = 0; i < WORDS.length; i++) {
-      sum.setWord(WORDS[i], group.word(word + i));
+    if (group.state(index) == null) {
+      group.setState(index, requireNonNull(group.attachment(index)));
     }
-    return sum;
+    return (ExactSum) requireNonNull(group.state(index));
   }
 }

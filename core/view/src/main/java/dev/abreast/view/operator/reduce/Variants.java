@@ -7,6 +7,7 @@ import dev.abreast.view.eval.Tag;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.Shelf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +18,31 @@ import org.jspecify.annotations.Nullable;
  */
 class Variants extends FlatTable {
   /** The first word that is free for other uses. */
-  static final int WORDS = 1;
+  static final int WORDS = 2;
 
   private static final int PLAIN = 0;
+  private static final int FIRST_OTHER = 1;
 
+  private final Places places;
+  private final int values;
   private @Nullable FlatBags others;
 
-  Variants(int values, int words) {
-    super(values, words);
+  /** Where a view has the groups, and the rows that are in another form than their key. */
+  record Places(int groups, int others) {
+    Places(Shelf.Layout layout) {
+      this(layout.newTable(), layout.newTable());
+    }
+  }
+
+  Variants(Shelf shelf, Places places, int values, int attachments, int words) {
+    super(shelf, places.groups, values, attachments, words);
+    this.places = places;
+    this.values = values;
+  }
+
+  @Override
+  protected boolean isRare(int word) {
+    return word == FIRST_OTHER;
   }
 
   /**
@@ -72,20 +90,19 @@ class Variants extends FlatTable {
       count(group, weight);
       return;
     }
-    others = others == null ? new FlatBags(slots.length) : others;
-    others.add(group, run, slots, weight);
-    run.holdGrowth(others);
+    others().add(group, run, slots, weight);
   }
 
   final boolean isEmpty(int group) {
-    return word(group, PLAIN) == 0 && (others == null || others.isEmpty(group));
+    return word(group, PLAIN) == 0 && word(group, FIRST_OTHER) == 0;
   }
 
-  /** Puts the least row of a group that isn't empty into so many slots in a row. */
-  final void loadLeast(int group, int values, Registers target, int firstSlot) {
+  /** Puts the least row of a group that isn't empty into slots in a row. */
+  final void loadLeast(int group, Registers target, int firstSlot) {
     FlatTable table = this;
     int least = group;
-    if (others != null && word(group, PLAIN) <= 0 && !others.isEmpty(group)) {
+    if (word(group, FIRST_OTHER) != 0 && word(group, PLAIN) <= 0) {
+      FlatBags others = others();
       table = others;
       least = others.first(group);
       for (int row = others.next(least); row != NONE; row = others.next(row)) {
@@ -95,6 +112,11 @@ class Variants extends FlatTable {
     for (int i = 0; i < values; i++) {
       table.load(least, i, target, firstSlot + i);
     }
+  }
+
+  private FlatBags others() {
+    others = others == null ? new FlatBags(this, FIRST_OTHER, places.others, values) : others;
+    return others;
   }
 
   private static boolean isLess(FlatTable table, int row, int other, int values) {

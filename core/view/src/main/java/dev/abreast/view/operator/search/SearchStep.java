@@ -5,9 +5,9 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Resident;
+import dev.abreast.view.operator.ResidentStep;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Condition;
 import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.watch.Load;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the best paths from a vertex of the row: to another of its vertices, or to each that can be
  * reached. It means what {@link dev.abreast.cypher.ast.Search} says.
  */
-public final class SearchStep extends StatefulStep {
+public final class SearchStep extends ResidentStep {
   /** A value of one step that the rules read: of its edge, or of its near or its far vertex. */
   public record Read(int slot, Load load, boolean ofNear) {
     void into(Frame frame, int near, long edge, int far, @Nullable Cursor cursor) {
@@ -162,12 +162,7 @@ public final class SearchStep extends StatefulStep {
   }
 
   @Override
-  public boolean mayBeWoken(Run run) {
-    return true;
-  }
-
-  @Override
-  public Operator start(Run run) {
-    return new Searches(this);
+  protected Resident start(ViewState state) {
+    return new Searches(this, state);
   }
 }

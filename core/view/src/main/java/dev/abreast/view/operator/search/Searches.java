@@ -3,14 +3,16 @@ package dev.abreast.view.operator.search;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.operator.Operator;
+import dev.abreast.view.operator.Resident;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
+import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.search.PathSearch.Found;
 import dev.abreast.view.operator.walk.Readers;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
+import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * search share one entry. When a read is touched, the entry can mostly repair its paths; otherwise
  * it searches again, and emits the difference.
  */
-final class Searches extends Operator {
+final class Searches extends Resident {
   private final SearchStep step;
 
   /** Numbers the entries, by the values in {@link SearchStep#given}. */
@@ -74,10 +76,10 @@ final class Searches extends Operator {
     }
   }
 
-  Searches(SearchStep step) {
+  Searches(SearchStep step, ViewState state) {
     this.step = step;
-    this.keys = new FlatTable(step.given.length, 0);
-    this.rows = new FlatBags(step.carried.length);
+    this.keys = new FlatTable(state, Shelf.NOWHERE, step.given.length, 1);
+    this.rows = new FlatBags(keys, 0, Shelf.NOWHERE, step.carried.length);
   }
 
   @Override
@@ -212,7 +214,6 @@ final class Searches extends Operator {
         entry = new KeptSearch(number);
         entries.put(number, entry);
         run.hold(entry.bytes());
-        run.holdGrowth(keys);
         search(run, entry);
         return;
       }
@@ -222,7 +223,6 @@ final class Searches extends Operator {
       changes.add(new Change(key, 1, entry.found, 1));
       if (run.watches != null) {
         rows.add(number, run, step.carried, weight);
-        run.holdGrowth(rows);
         if (rows.isEmpty(number)) {
           emptied.add(number);
         }
@@ -301,13 +301,13 @@ final class Searches extends Operator {
   }
 
   private void dropIfEmpty(Run run, int number) {
-    KeptSearch entry = rows.isEmpty(number) ? entries.remove(number) : null;
+    KeptSearch entry =
+        entries.containsKey(number) && rows.isEmpty(number) ? entries.remove(number) : null;
     if (entry != null) {
       long bytes = entry.bytes() + bytesOf(entry.found);
       entry.drop(run, readers);
       run.hold(-bytes);
       keys.remove(number);
-      run.holdGrowth(keys);
     }
   }
 

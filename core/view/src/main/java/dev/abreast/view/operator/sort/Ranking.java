@@ -4,6 +4,7 @@ import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowBuffer;
 import dev.abreast.view.row.RowOrder;
+import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.SortedBag;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,8 @@ public class Ranking extends SortedBag {
   /** As many rows as there can be. */
   public static final long NO_END = Long.MAX_VALUE / 4;
 
-  /** What one takes with a leaf, besides its rows. Its owner counts that. */
-  public static final int BYTES = 144;
+  /** What one takes with a leaf, besides its rows. */
+  private static final int BYTES = 144;
 
   /** A view that costs this times the square of n has n more spares. */
   private static final double SPARE_WORK = 64;
@@ -30,11 +31,10 @@ public class Ranking extends SortedBag {
 
   private @Nullable RowBuffer pending;
 
-  /** Every row that sorts after this one is counted in {@link #beyond}, and not kept. */
-  private @Nullable PackedRow boundary;
-
   private long boundaryRank;
-  private long beyond;
+
+  /** What its rows took when it was last opened or closed, if they were packed then. */
+  private long packedBytes;
 
   /** What is sorted, and how much of it is wanted. A ranking is given the same one every time. */
   public interface Rule {
@@ -67,6 +67,40 @@ public class Ranking extends SortedBag {
     return Math.max(1, rule.end() + (run.watches == null ? 0 : rule.spares(run)));
   }
 
+  /** Has a new one go on from what another has been {@linkplain #close closed} to. */
+  public final void open(Run run, @Nullable Object stored) {
+    restore(stored);
+    boundaryRank = boundary == null ? 0 : boundary.rank();
+    run.state.count(unpackedBytes(stored));
+  }
+
+  /**
+   * Ends its use once it is settled, and returns what its owner has to keep. Bytes are for the
+   * owner to count.
+   *
+   * @param shown a frozen tree that the owner keeps anyway, and will open it from if this returns
+   *     null
+   */
+  public @Nullable Object close(Run run, @Nullable RowTree shown) {
+    boolean isShown = isJust(shown);
+    Object stored = isShown ? shown : store();
+    run.state.count(-unpackedBytes(stored));
+    return isShown ? null : stored;
+  }
+
+  /** What an owner that is no table has to count for it while it is closed. */
+  final long packedBytes() {
+    return packedBytes;
+  }
+
+  /** By how much more it counts while it is open than as it is stored. */
+  private long unpackedBytes(@Nullable Object stored) {
+    packedBytes = stored instanceof byte[] ? peek().bytes() : 0;
+    return stored == null || stored instanceof byte[] || stored instanceof RowTree
+        ? BYTES + packedBytes
+        : 0;
+  }
+
   /** How many rows it has been given, without those that wait. */
   public final long rows() {
     return peek().size() + beyond;
@@ -81,9 +115,7 @@ public class Ranking extends SortedBag {
     }
     run.chargeForSlots(slots);
     RowBuffer buffer = pending == null ? run.takeBuffer() : pending;
-    if (pending == null) {
-      pending = buffer;
-    }
+    pending = buffer;
     long bytes = buffer.bytes();
     buffer.add(run, slots, weight);
     run.hold(buffer.bytes() - bytes);
@@ -101,9 +133,7 @@ public class Ranking extends SortedBag {
   public final long settle(Run run, Rule rule) {
     long firstChange = merge(run, rule);
     if (beyond == 0) {
-      if (boundary != null) {
-        boundary = null;
-      }
+      boundary = null;
     } else if (peek().size() < rule.end()) {
       rule.runOut(run);
       run.mustStartOver = true;

@@ -1,46 +1,42 @@
 package dev.abreast.view.operator.sort;
 
-import dev.abreast.cypher.value.QueryError;
-import dev.abreast.view.operator.Operator;
-import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.RankBound;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.Task;
+import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator of a {@link SortStep}, with a {@link Ranking} for each scope. If the spares of one
- * run out, the view starts over with up to four times as many, so that a ranking whose top keeps
- * leaving soon keeps enough.
+ * The task of a {@link SortStep}, which keeps a {@link Ranking} for each scope. If the spares of
+ * one run out, the view starts over with up to four times as many, so that a ranking whose top
+ * keeps leaving soon keeps enough.
  */
-public final class Sort extends Operator implements Ranking.Rule {
-  private static final @Nullable Window[] NO_WINDOWS = {};
+public final class Sort extends Task implements Ranking.Rule {
+  /** The word of a scope that says where it is among those that are open, plus 1. */
+  private static final int OPEN = 0;
 
   private final SortStep step;
   private final long start;
   private final long end;
 
-  /** The one ranking outside a subquery, or else those of its scopes. */
-  private final Window whole = new Window(Step.NO_SCOPE);
+  /** Outside a subquery: the one ranking, once it has been opened. */
+  private @Nullable Window whole;
 
-  private @Nullable Window[] byScope = NO_WINDOWS;
+  /** In a subquery: each scope as a key with its ranking attached, and those that have changed. */
+  private @Nullable FlatTable scopes;
+
+  private List<Window> open = List.of();
 
   /** A ranking, and the range of it that has been passed on. */
   private static final class Window extends Ranking {
-    final int scope;
+    int number;
     RowTree shown = RowTree.empty();
-    boolean isChanged;
-
-    Window(int scope) {
-      this.scope = scope;
-    }
   }
 
   Sort(SortStep step, Run run) {
@@ -48,10 +44,10 @@ public final class Sort extends Operator implements Ranking.Rule {
     this.start = Math.min(step.range.skip().applyAsLong(run), Ranking.NO_END);
     long limit = Math.min(step.range.limit().applyAsLong(run), Ranking.NO_END);
     this.end = Math.min(start + limit, Ranking.NO_END);
-  }
-
-  public Output output(@Nullable QueryError error) {
-    return new Output(error, whole.shown, step.columns);
+    if (step.scope != Step.NO_SCOPE) {
+      scopes = new FlatTable(run.state, step.place, 0, 1, OPEN + 1);
+      open = new ArrayList<>(2);
+    }
   }
 
   /** How many rows it would like to have: those that it shows, and its spares. */
@@ -60,12 +56,12 @@ public final class Sort extends Operator implements Ranking.Rule {
   }
 
   /** How many rows it has been given, outside a subquery. */
-  public long rows() {
-    return whole.rows();
+  public long rows(Run run) {
+    return whole(run).rows();
   }
 
-  public boolean isFull() {
-    return rows() >= end;
+  public boolean isFull(Run run) {
+    return rows(run) >= end;
   }
 
   @Override
@@ -83,6 +79,14 @@ public final class Sort extends Operator implements Ranking.Rule {
     return end;
   }
 
+  @Override
+  public void end(Run run) {
+    if (whole != null) {
+      run.state.update(step.place, whole.close(run, run.state.isLast(step) ? whole.shown : null));
+      run.state.count(whole.packedBytes());
+    }
+  }
+
   /** Each scope can afford only a few. */
   @Override
   public long spares(Run run) {
@@ -95,60 +99,58 @@ public final class Sort extends Operator implements Ranking.Rule {
   }
 
   @Override
-  public Task newTask(Run run) {
-    return new Changes();
-  }
-
-  private final class Changes extends Task {
-    /** The windows of scopes that have changed. */
-    private @Nullable List<Window> changed;
-
-    @Override
-    public void accept(Run run, long weight) {
-      RankBound bound = run.state.rankBound;
-      if (bound != null && bound.excludes(step, run)) {
-        return;
-      }
-      (step.scope == Step.NO_SCOPE ? whole : change(run)).add(run, Sort.this, weight);
+  public void accept(Run run, long weight) {
+    RankBound bound = run.state.rankBound;
+    if (bound == null || !bound.excludes(step, run)) {
+      (scopes == null ? whole(run) : windowOf(run, scopes)).add(run, this, weight);
       unflushed = true;
     }
+  }
 
-    private Window change(Run run) {
-      Window window = windowOf(run, run.scope(step.scope));
-      if (!window.isChanged) {
-        window.isChanged = true;
-        changed = changed == null ? new ArrayList<>(2) : changed;
-        changed.add(window);
-      }
-      return window;
+  @Override
+  public void flush(Run run) {
+    FlatTable table = scopes;
+    Window window = table == null ? whole(run) : open.removeLast();
+    unflushed = !open.isEmpty();
+    long firstChange = window.settle(run, this);
+    if (!run.mustStartOver && (firstChange < end || run.fromScratch)) {
+      show(run, window);
     }
-
-    @Override
-    public void flush(Run run) {
-      Window window = changed == null ? whole : changed.removeLast();
-      unflushed = changed != null && !changed.isEmpty();
-      window.isChanged = false;
-      long firstChange = window.settle(run, Sort.this);
-      if (!run.mustStartOver && (firstChange < end || run.fromScratch)) {
-        show(run, window);
-      }
-      if (changed != null && window.rows() == 0) {
-        byScope[window.scope] = null;
-        run.hold(-Ranking.BYTES);
+    if (table != null) {
+      Object kept = window.close(run, null);
+      if (kept == null) {
+        table.remove(window.number);
+      } else {
+        table.setWord(window.number, OPEN, 0);
+        table.attach(window.number, 0, kept);
       }
     }
   }
 
-  private Window windowOf(Run run, int scope) {
-    if (scope >= byScope.length) {
-      byScope = Arrays.copyOf(byScope, Math.addExact(scope, 1 + scope / 2));
+  private Window whole(Run run) {
+    if (whole == null) {
+      whole = new Window();
+      Object kept = run.state.get(step.place);
+      boolean isLast = run.state.isLast(step);
+      whole.open(run, kept == null && isLast ? run.state.rows : kept);
+      run.state.count(-whole.packedBytes());
+      whole.shown = isLast ? run.state.rows : whole.freeze(start, end);
     }
-    Window window = byScope[scope];
-    if (window == null) {
-      window = new Window(scope);
-      byScope[scope] = window;
-      run.hold(Ranking.BYTES);
+    return whole;
+  }
+
+  private Window windowOf(Run run, FlatTable table) {
+    int number = table.findOrAdd(run.scope(step.scope));
+    int position = (int) table.word(number, OPEN) - 1;
+    if (position >= 0) {
+      return open.get(position);
     }
+    var window = new Window();
+    window.number = number;
+    window.open(run, table.get(number, 0));
+    window.shown = window.freeze(start, end);
+    open.add(window);
+    table.setWord(number, OPEN, open.size());
     return window;
   }
 
@@ -157,6 +159,7 @@ public final class Sort extends Operator implements Ranking.Rule {
     RowTree now = window.freeze(start, end);
     window.shown = now;
     if (run.state.isLast(step)) {
+      run.state.rows = now;
       run.hasNewRows = true;
       return;
     }
@@ -166,6 +169,7 @@ public final class Sort extends Operator implements Ranking.Rule {
         step.order,
         (row, _) -> {
           run.beginSlice();
+          run.checkMemory();
           run.charge(1);
           row.load(run, step.layout);
           step.emit(run, row.weight());

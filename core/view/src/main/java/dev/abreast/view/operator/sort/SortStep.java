@@ -1,11 +1,12 @@
 package dev.abreast.view.operator.sort;
 
 import dev.abreast.view.eval.Frame;
-import dev.abreast.view.operator.Operator;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
 import dev.abreast.view.row.RowOrder;
+import dev.abreast.view.row.Shelf;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -33,7 +34,10 @@ public final class SortStep extends StatefulStep {
   public int[] layout = NO_SLOTS;
 
   /** For the last step: where the result's columns are in a row. */
-  final Output.Columns columns;
+  public final Output.Columns columns;
+
+  /** Where a view has its ranking, or the table of its scopes. */
+  int place;
 
   /**
    * Takes an order that leaves no tie between rows that differ.
@@ -60,7 +64,12 @@ public final class SortStep extends StatefulStep {
   }
 
   @Override
-  public Operator start(Run run) {
+  public void layOut(Shelf.Layout shelf) {
+    place = scope == NO_SCOPE ? shelf.newPlace() : shelf.newTable();
+  }
+
+  @Override
+  public Task newTask(Run run) {
     return new Sort(this, run);
   }
 }

@@ -36,28 +36,38 @@ public final class Edges {
   private final @Nullable Set<Name> sought;
 
   private final List<Direction> directions;
+  private final @Nullable Name[] typeOfSegment;
+  private final Direction[] directionOfSegment;
 
   /** With no types, it follows edges of any. */
   public Edges(List<Name> types, List<Direction> directions) {
     this.types = types;
     this.sought = types.size() > FEW_TYPES ? new HashSet<>(types) : null;
     this.directions = directions;
+    boolean takesAll = types.isEmpty() || sought != null;
+    int segments = (takesAll ? 1 : types.size()) * directions.size();
+    typeOfSegment = new Name[segments];
+    directionOfSegment = new Direction[segments];
+    for (int segment = 0; segment < segments; segment++) {
+      typeOfSegment[segment] = takesAll ? null : types.get(segment / directions.size());
+      directionOfSegment[segment] = directions.get(segment % directions.size());
+    }
   }
 
   public int segments() {
-    return (sought != null ? 1 : Math.max(1, types.size())) * directions.size();
+    return typeOfSegment.length;
   }
 
   public @Nullable Name type(int segment) {
-    return types.isEmpty() || sought != null ? null : types.get(segment / directions.size());
+    return typeOfSegment[segment];
   }
 
   public Direction direction(int segment) {
-    return directions.get(segment % directions.size());
+    return directionOfSegment[segment];
   }
 
   public boolean has(Direction direction) {
-    return directions.contains(direction);
+    return direction(0) == direction || direction(segments() - 1) == direction;
   }
 
   public boolean hasTypeOf(long edge, Snapshot graph) {
@@ -211,16 +221,19 @@ public final class Edges {
    */
   public void keys(int near, int far, LongConsumer visitor) {
     for (int segment = 0; segment < segments(); segment++) {
-      Name type = type(segment);
-      if (far == Snapshot.NONE) {
-        visitor.accept(Keys.edges(near, type, direction(segment)));
-      } else {
-        visitor.accept(
-            direction(segment) == Direction.OUT
-                ? Keys.between(near, type, far)
-                : Keys.between(far, type, near));
-      }
+      visitor.accept(key(near, far, segment));
     }
+  }
+
+  /** The one of those that is for a segment. */
+  public long key(int near, int far, int segment) {
+    Name type = type(segment);
+    if (far == Snapshot.NONE) {
+      return Keys.edges(near, type, direction(segment));
+    }
+    return direction(segment) == Direction.OUT
+        ? Keys.between(near, type, far)
+        : Keys.between(far, type, near);
   }
 
   /** The relays that report changes to the far ends, or none if the edges may be of any type. */
