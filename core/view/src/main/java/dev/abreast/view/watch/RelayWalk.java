@@ -130,11 +130,16 @@ final class RelayWalk {
     requireNonNull(graph).edges(vertex, back.type(), back.direction().reverse(), cursors[index]);
   }
 
-  /** For a route that begins with a vertex. */
+  /** For a route that begins with a vertex, or that is one edge alone. */
   private void report(Route along, int vertex) {
+    
     Snapshot after = requireNonNull(graph);
     Name label = after.label(vertex);
-    if (label.equals(along.label)) {
+    if (along.label == null) {
+      for (long key : new long[] {Keys.vertex(vertex), Route.nearEnds(label), Route.nearEnds(null)}) {
+        sink.add(key, Keys.EXISTENCE, vertex, vertex, Events.ARRIVES);
+      }
+    } else if (label.equals(along.label)) {
       sink.add(along.key(Keys.label(label)), mask, vertex, vertex, Events.ARRIVES);
       Object value = along.property == null ? null : after.vertexProperty(vertex, along.property);
       if (along.property != null && value != null) {

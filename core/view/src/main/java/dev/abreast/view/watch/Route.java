@@ -46,7 +46,10 @@ public final class Route {
     return new Route(null, null, List.of(first));
   }
 
-  public Route then(Relay.AlongEdges leg) {
+  /** Where any route of one edge reports its near end, if that has a label, or any. */
+public static long nearEnds(@Nullable Name label) { return Keys.variant(Keys.label(label), 1); }
+
+public Route then(Relay.AlongEdges leg) {
     return new Route(label, property, Stream.concat(legs.stream(), Stream.of(leg)).toList());
   }
 

@@ -1,26 +1,19 @@
 package dev.abreast.view.operator.calculate;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.eval.Reads;
-import dev.abreast.view.eval.Sizes;
-import dev.abreast.view.operator.Resident;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.walk.Readers;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
-import dev.abreast.view.row.Shelf;
-import dev.abreast.view.watch.Watches;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,189 +21,150 @@ import org.jspecify.annotations.Nullable;
  * reads is touched or expires. Rows that give it the same values share one entry, so a row that
  * changes in anything else costs no calculation. One that read nothing is not kept.
  */
-final class Track extends Resident {
-  private static final int ENTRY_BYTES = 80;
+final class Track extends Task {
+  private static final int READER_BYTES = 48;
   private static final int READ_BYTES = 80;
   private static final long[] NO_READS = {};
 
-  private static final Comparator<Entry> BY_EXPIRY =
-      (a, b) ->
-          a.expiryMillis != b.expiryMillis
-              ? Long.compare(a.expiryMillis, b.expiryMillis)
-              : Integer.compare(a.number, b.number);
+  // The words of an entry.
+  private static final int FIRST_ROW = 0;
+  private static final int EXPIRY = 1;
+  private static final int IS_REJECTED = 2;
 
   private final TrackStep step;
 
-  /** Numbers the entries, by the values in {@link TrackStep#given}. */
-  private final FlatTable keys;
+  /** By the values in {@link TrackStep#given}. Each may have its outcome and its reader attached. */
+  private final FlatTable entries;
+
+  private final int outcomeAt;
+  private final int readerAt;
 
   /** The rest of each entry's rows. */
   private final FlatBags rows;
 
-  private final List<@Nullable Entry> entries = new ArrayList<>(0);
-  private final Readers<Entry> readers = new Readers<>();
-  private final TreeSet<Entry> expiring = new TreeSet<>(BY_EXPIRY);
+  private final Expiries expiries;
 
-  private static final class Entry {
-    final int number;
+  /** The entries that have to be calculated again. */
+  private @Nullable IntLinkedOpenHashSet stale;
 
-    /** The output slots' values, a {@link QueryError}, or null if the rows are rejected. */
-    @Nullable Object outcome;
+  /**
+   * The entry whose <b>outcome</b> has just changed, and its rows that are still to be told. An outcome is a list of the output slots' values, a {@link QueryError}, or null if the rows are rejected.
+   */
+  private @Nullable Object[] key = {};
 
+  private @Nullable Object oldOutcome;
+  private @Nullable Object newOutcome;
+  private final RowQueue untold;
+
+  /** An entry that has read the graph. */
+  static final class Reader {
+    final int entry;
     long[] reads = NO_READS;
-    long expiryMillis = Long.MAX_VALUE;
 
-    Entry(int number) {
-      this.number = number;
-    }
+    Reader(int entry) { this.entry = entry; }
 
-    boolean canChange() {
-      return reads.length > 0 || expiryMillis != Long.MAX_VALUE;
-    }
-
-    long bytes() {
-      return canChange()
-          ? ENTRY_BYTES
-              + (outcome instanceof Object[] values ? Sizes.ofRow(values) : Sizes.of(outcome))
-              + (long) READ_BYTES * reads.length / Reads.STRIDE
-          : 0;
-    }
+    long bytes() { return reads.length == 0 ? 0 : READER_BYTES + (long) READ_BYTES * reads.length / Reads.STRIDE; }
   }
 
-  Track(TrackStep step, ViewState state) {
+  Track(TrackStep step, Run run) {
     this.step = step;
-    this.keys = new FlatTable(state, Shelf.NOWHERE, step.given.length, 1);
-    this.rows = new FlatBags(keys, 0, Shelf.NOWHERE, step.carried.length);
+    outcomeAt = step.given.length;
+    readerAt = outcomeAt + 1;
+    entries = new FlatTable(run.state, step.entriesAt, step.given.length, 2, IS_REJECTED + 1);
+    rows = new FlatBags(entries, FIRST_ROW, step.rowsAt, step.carried.length);
+    expiries = new Expiries(run.state, step, entries, EXPIRY);
+    untold = run.newQueue(step.carried.length);
+  }
+
+  void markStale(int entry) {
+    stale = stale == null ? new IntLinkedOpenHashSet(2) : stale;
+    stale.add(entry);
+    busy = true;
+  }
+
+  /** Marks the entries that have expired by some time. */
+  void expire(long millis) { expiries.forEachDue(millis, this::markStale); }
+
+  @Override
+  public void accept(Run run, long weight) {
+    emit(run, run.watches == null ? calculate(run, null) : keep(run, weight), weight);
   }
 
   @Override
-  public void begin(Run run) {
-    for (int i = 0; i < run.touches.size(); i++) {
-      readers.forEach(run.touches.key(i), run.touches.detail(i), entry -> markStale(run, entry));
+  public void work(Run run) {
+    IntLinkedOpenHashSet pending = requireNonNull(stale);
+    if (untold.isEmpty()) { refresh(run, pending.removeFirstInt()); }
+    for (long end = run.sliceEnd(); run.work() < end && !untold.isEmpty(); ) {
+      long weight = untold.weight(0);
+      run.charge(1);
+      run.restore(step.given, key);
+      untold.load(0, run, step.carried);
+      untold.removeFirst(run);
+      emit(run, newOutcome, weight);
+      emit(run, oldOutcome, -weight);
     }
-    for (Entry entry : expiring) {
-      if (entry.expiryMillis > run.clockMillis()) {
-        break;
-      }
-      markStale(run, entry);
-    }
+    busy = !untold.isEmpty() || !pending.isEmpty();
   }
 
   @Override
-  public Task newTask(Run run) {
-    return new Work(run);
-  }
+  public void end(Run run) { expiries.settle(); }
 
-  @Override
-  public long nextThresholdMillis() {
-    return expiring.isEmpty() ? Long.MAX_VALUE : expiring.first().expiryMillis;
-  }
-
-  @Override
-  public void release(Watches watches) {
-    readers.release(watches);
-  }
-
-  private final class Work extends Task {
-    /** The entries that have to be calculated again. */
-    @Nullable ObjectLinkedOpenHashSet<Entry> stale;
-
-    /** The entry whose outcome has just changed, and its rows that are still to be told. */
-    private @Nullable Object[] key = {};
-
-    private @Nullable Object oldOutcome;
-    private @Nullable Object newOutcome;
-    private final RowQueue untold;
-
-    Work(Run run) {
-      untold = run.newQueue(step.carried.length);
+  private void refresh(Run run, int entry) {
+    entries.load(entry, run, step.given);
+    key = run.values(step.given);
+    oldOutcome = outcomeOf(entry);
+    Reads reads = new Reads();
+    newOutcome = calculate(run, reads);
+    if (!Objects.equals(oldOutcome, newOutcome)) { untold.addAll(rows, entry); }
+    if (reads.isEmpty()) {
+      rows.discardAll(entry);
+      drop(run, entry);
+    } else {
+      record(run, entry, newOutcome, reads);
     }
-
-    @Override
-    public void accept(Run run, long weight) {
-      emit(run, run.watches == null ? calculate(run, null) : keep(run, weight), weight);
-    }
-
-    @Override
-    public void work(Run run) {
-      ObjectLinkedOpenHashSet<Entry> pending = requireNonNull(stale);
-      if (untold.isEmpty()) {
-        refresh(run, pending.removeFirst());
-      }
-      for (long end = run.sliceEnd(); run.work() < end && !untold.isEmpty(); ) {
-        long weight = untold.weight(0);
-        run.charge(1);
-        run.restore(step.given, key);
-        untold.load(0, run, step.carried);
-        untold.removeFirst(run);
-        emit(run, newOutcome, weight);
-        emit(run, oldOutcome, -weight);
-      }
-      busy = !untold.isEmpty() || !pending.isEmpty();
-    }
-
-    private void refresh(Run run, Entry entry) {
-      keys.load(entry.number, run, step.given);
-      key = run.values(step.given);
-      oldOutcome = entry.outcome;
-      recalculate(run, entry);
-      newOutcome = entry.outcome;
-      if (!Objects.deepEquals(oldOutcome, newOutcome)) {
-        untold.addAll(rows, entry.number);
-      }
-      if (!entry.canChange()) {
-        rows.discardAll(entry.number);
-        drop(run, entry);
-      }
-    }
-  }
-
-  private void markStale(Run run, Entry entry) {
-    Work work = (Work) run.task(step);
-    work.stale = work.stale == null ? new ObjectLinkedOpenHashSet<>(2) : work.stale;
-    work.stale.add(entry);
-    work.busy = true;
   }
 
   /** Counts the frame's row towards its entry, and returns its outcome. */
   private @Nullable Object keep(Run run, long weight) {
     run.chargeForSlots(step.given);
-    int number = keys.findOrAdd(run, step.given);
-    if (number == entries.size()) {
-      entries.add(null);
+    int entry = entries.find(run, step.given);
+    Object outcome;
+    if (entry == FlatTable.NONE) {
+      Reads reads = new Reads();
+      outcome = calculate(run, reads);
+      if (reads.isEmpty()) { return outcome; }
+      entry = entries.findOrAdd(run, step.given);
+      record(run, entry, outcome, reads);
+    } else {
+      outcome = outcomeOf(entry);
     }
-    Entry entry = entries.get(number);
-    if (entry == null) {
-      entry = new Entry(number);
-      entries.set(number, entry);
-      recalculate(run, entry);
-    }
-    Object outcome = entry.outcome;
-    if (entry.canChange()) {
-      run.chargeForSlots(step.carried);
-      rows.add(number, run, step.carried, weight);
-    }
-    if (rows.isEmpty(number)) {
-      drop(run, entry);
-    }
+    run.chargeForSlots(step.carried);
+    rows.add(entry, run, step.carried, weight);
+    if (rows.isEmpty(entry)) { drop(run, entry); }
     return outcome;
   }
 
-  private void drop(Run run, Entry entry) {
-    replaceReads(run, entry, null, new Reads());
-    entries.set(entry.number, null);
-    keys.remove(entry.number);
+  private @Nullable Object outcomeOf(int entry) {
+    return entries.word(entry, IS_REJECTED) != 0 ? null : Objects.requireNonNullElse(entries.get(entry, outcomeAt), List.of());
   }
 
-  private void recalculate(Run run, Entry entry) {
-    Reads reads = new Reads();
-    replaceReads(run, entry, calculate(run, reads), reads);
+  private void record(Run run, int entry, @Nullable Object outcome, Reads reads) {
+    entries.setWord(entry, IS_REJECTED, outcome == null ? 1 : 0);
+    entries.attach(entry, outcomeAt, outcome instanceof List<?> values && values.isEmpty() ? null : outcome);
+    expiries.set(entry, reads.expiryMillis());
+    replaceReads(run, entry, reads.size() == 0 ? NO_READS : reads.triples());
+  }
+
+  private void drop(Run run, int entry) {
+    expiries.set(entry, Long.MAX_VALUE);
+    replaceReads(run, entry, NO_READS);
+    entries.remove(entry);
   }
 
   private @Nullable Object calculate(Run run, @Nullable Reads reads) {
     run.recordIn(reads);
     try {
-      return step.calculation.apply(run) ? run.capture(step.output) : null;
+      return step.calculation.apply(run) ? Arrays.asList(run.capture(step.output)) : null;
     } catch (QueryError error) {
       return error;
     } finally {
@@ -218,28 +172,30 @@ final class Track extends Resident {
     }
   }
 
-  private void replaceReads(Run run, Entry entry, @Nullable Object outcome, Reads reads) {
-    long oldBytes = entry.bytes();
-    long[] triples = reads.triples();
-    readers.replace(entry, entry.reads, triples, requireNonNull(run.watches));
-    if (entry.expiryMillis != Long.MAX_VALUE) {
-      expiring.remove(entry);
+  private void replaceReads(Run run, int entry, long[] triples) {
+    Reader reader = (Reader) entries.get(entry, readerAt);
+    if (reader == null && triples.length == 0) { return; }
+    if (reader == null) {
+      reader = new Reader(entry);
+      entries.attach(entry, readerAt, reader);
     }
-    entry.outcome = outcome;
-    entry.reads = triples;
-    entry.expiryMillis = reads.expiryMillis();
-    if (entry.expiryMillis != Long.MAX_VALUE) {
-      expiring.add(entry);
+    Readers<Reader> readers = step.readersOf(run.state);
+    if (readers == null) {
+      readers = new Readers<>();
+      run.state.put(step.readersAt, readers);
     }
-    run.hold(entry.bytes() - oldBytes);
+    long oldBytes = reader.bytes();
+    readers.replace(reader, reader.reads, triples, requireNonNull(run.watches));
+    reader.reads = triples;
+    run.hold(reader.bytes() - oldBytes);
   }
 
   private void emit(Run run, @Nullable Object outcome, long weight) {
-    if (outcome instanceof Object[] values) {
-      run.restore(step.output, values);
-      step.emit(run, weight);
-    } else if (outcome instanceof QueryError error) {
+    if (outcome instanceof QueryError error) {
       run.fail(step.errorScope, error, weight);
+    } else if (outcome instanceof List<?> values) {
+      for (int i = 0; i < step.output.length; i++) { run.set(step.output[i], values.get(i)); }
+      step.emit(run, weight);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.lookup;
 
+import dev.abreast.view.watch.Route;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -15,7 +16,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the properties of the vertices that one link of a chain has found. It begins with a watch
+ * Watches the vertices that one link of a chain has found. It begins with a watch
  * for each, and a row whose key is the vertex. Once they are a large share of their label, or very
  * many, it trades them for one watch on the label and keeps nothing, at the price of being touched
  * for vertices that it hasn't found.
@@ -38,7 +39,7 @@ final class FoundVertices extends FlatTable {
   /** The XOR of the first elements of those ways. */
   private static final int ELEMENTS = 1;
 
-  // Its modes. It holds a sieve in all but the first.
+  // Its modes.
   private static final int UNUSED = 0;
   private static final int BY_VERTEX = 1;
   private static final int LISTING = 2;
@@ -102,7 +103,10 @@ final class FoundVertices extends FlatTable {
         && run.state.longAt(places.ways) < limit(run, step) / LABEL_SHARE;
   }
 
-  boolean mayHave(long vertex) {
+  /** Whether it has a row for each vertex found. */
+boolean knowsAll() { return mode() != BY_LABEL; }
+
+boolean mayHave(long vertex) {
     int row = find(vertex);
     return mode() == BY_LABEL || (row != NONE && word(row, STATE) >> COUNT_SHIFT != 0);
   }
@@ -152,7 +156,7 @@ final class FoundVertices extends FlatTable {
   void count(Run run, int vertex, long element, int change, Lookup lookup) {
     if (mode() == UNUSED) {
       long bound = lookup.bound(run);
-      state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound)));
+      if (lookup.chain.links[link].watchesProperties()) { state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound))); }
       state.setInt(places.mode, link > 0 && bound != Sieve.NO_BOUND ? LISTING : BY_VERTEX);
     }
     state.setLong(places.ways, ways() + change);
@@ -196,8 +200,7 @@ final class FoundVertices extends FlatTable {
   void release() {
     if (mode() != UNUSED) {
       unwatch();
-      watches().release(sieve());
-    }
+      } if (sieve() != Watches.NO_SIEVE) { watches().release(sieve()); }
   }
 
   private void countWay(int row, long element, int change) {
@@ -217,7 +220,7 @@ final class FoundVertices extends FlatTable {
     int few = run.state.setting.tuning().fewVertices();
     state.setInt(places.limit, size() <= few ? few : limit(run, step));
     if (size() > state.intAt(places.limit)) {
-      watches().watch(Keys.label(step.label), mask, sieve());
+      setLabelWatches(true);
       unwatch();
       state.setInt(places.mode, BY_LABEL);
       unsettledCount = 0;
@@ -228,7 +231,7 @@ final class FoundVertices extends FlatTable {
 
   private void unwatch() {
     if (mode() == BY_LABEL) {
-      watches().unwatch(Keys.label(step.label), mask, sieve());
+      setLabelWatches(false);
     }
     for (int row = after(NONE); row != NONE; row = after(row)) {
       if ((word(row, STATE) & WATCHED) != 0) {
@@ -242,7 +245,13 @@ final class FoundVertices extends FlatTable {
     return listed;
   }
 
-  private int mode() {
+/** One is for properties, and one for the edges by which the chain goes on from hubs. */
+  private void setLabelWatches(boolean on) {
+    if (mask != Keys.EXISTENCE) { Listener.set(watches(), Keys.label(step.label), mask & Keys.ALL_PROPERTIES, sieve(), on); }
+    if ((mask & Keys.EXISTENCE) != 0) { Listener.set(watches(), Route.nearEnds(step.label), Keys.EXISTENCE, Watches.NO_SIEVE, on); }
+  }
+
+private int mode() {
     return state.intAt(places.mode);
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.lookup;
 
+import dev.abreast.view.watch.Route;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.watch.Load;
@@ -43,8 +44,8 @@ final class Hearing {
       LookupStep step = chain.links[link].step();
       linkMasks[2 * link] = Keys.EXISTENCE | step.mask(Load.Kind.EDGE_PROPERTY, graph);
       linkMasks[2 * link + 1] = step.mask(Load.Kind.VERTEX_PROPERTY, graph);
-      all |= link == 0 ? 0 : routeMask(link);
-      ofFound |= chain.links[link].watchesFound() ? foundMask(link) : 0;
+      all |= chain.links[link].route() == null ? 0 : routeMask(link);
+      ofFound |= chain.watchesFound(link) ? foundMask(link) : 0;
     }
     heard = all;
     heardOfFound = ofFound;
@@ -66,8 +67,10 @@ final class Hearing {
   }
 
   /** For the watch on each vertex that a link finds. */
-  long foundMask(int link) {
-    return linkMasks[2 * link + 1];
+long foundMask(int link) {
+    long aspects = chain.links[link].watchesProperties() ? linkMasks[2 * link + 1] : 0;
+    for (Chain.Link later : chain.links) { aspects |= later.parent() == link && later.isFromHub() ? Keys.EXISTENCE : 0; }
+    return aspects;
   }
 
   /** For the keys by which the changes of a link after the head come back. */
@@ -80,14 +83,14 @@ final class Hearing {
       chain.head.relays().forEach(relay -> watches.relay(relay, relayedMask, on));
     }
     for (int link = 1; link < chain.links.length; link++) {
-      watches.relay(new Relay.Back(chain.route(link), true), linkMasks[2 * link], on);
+      Route route = chain.links[link].isFromHub() ? Route.from(chain.hop(link).leg()) : chain.route(link); watches.relay(new Relay.Back(route, true), linkMasks[2 * link], on);
       if (relayedOfVertices(link) != 0) {
-        watches.relay(new Relay.Back(chain.route(link), false), relayedOfVertices(link), on);
+        watches.relay(new Relay.Back(route, false), relayedOfVertices(link), on);
       }
     }
   }
 
   private long relayedOfVertices(int link) {
-    return chain.links[link].watchesFound() ? 0 : foundMask(link);
+    return chain.links[link].watchesProperties() ? 0 : linkMasks[2 * link + 1];
   }
 }

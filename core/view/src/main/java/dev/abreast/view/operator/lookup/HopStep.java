@@ -135,4 +135,7 @@ public final class HopStep extends LookupStep {
   boolean walksAlikeForAllRows() {
     return closes || super.walksAlikeForAllRows();
   }
+
+@Override
+boolean findsHubs() { return watchesFound(); }
 }

@@ -140,14 +140,14 @@ final class Listener {
     int ofRoutes = step.tests.isEmpty() && bound() == Sieve.NO_BOUND ? Watches.NO_SIEVE : sieve;
     for (int i = 0; i < lookup.keyCount(); i++) {
       long key = lookup.key(row, slot, i);
-      set(key, hearing.mask, sieve, on);
+      set(watches, key, hearing.mask, sieve, on);
       for (int link = 1; link < chain.links.length; link++) {
-        set(chain.route(link).key(key), hearing.routeMask(link), ofRoutes, on);
+        if (!chain.links[link].isFromHub()) { set(watches, chain.route(link).key(key), hearing.routeMask(link), ofRoutes, on); }
       }
     }
   }
 
-  private void set(long key, long aspects, int sieve, boolean on) {
+  static void set(Watches watches, long key, long aspects, int sieve, boolean on) {
     if (on) {
       watches.watch(key, aspects, sieve);
     } else {

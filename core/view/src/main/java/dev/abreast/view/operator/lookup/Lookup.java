@@ -132,9 +132,9 @@ abstract class Lookup {
     return rows().find(run, chain.head.sourceOnly);
   }
 
-  /** Whether the first vertices that a walk comes to have to be counted. */
+  /** Whether the first vertices that a walk comes to have to be counted, whatever their tests say. */
   final boolean countsFound(Run run, Walk walk) {
-    return run.watches != null && chain.links[0].watchesFound() && watchesFound(walk);
+    return run.watches != null && chain.links[0].watchesProperties() && watchesFound(walk);
   }
 
   /** Whether a touch may name a first element, as far as can be told without reading the graph. */
@@ -145,7 +145,7 @@ abstract class Lookup {
   /** Whether a touch is of a vertex that a link may have found, in an aspect that matters. */
   final boolean hasFound(int link, long key, long mask, long detail) {
     return !Keys.concernsEdges(key)
-        && chain.links[link].watchesFound()
+        && chain.watchesFound(link)
         && (mask & hearing().foundMask(link)) != 0
         && found(link).mayHave(detail);
   }
@@ -163,8 +163,7 @@ abstract class Lookup {
 
   /** Whether any link watches a label for what has become too small a share of it. */
   final boolean isTooCoarse(Run run) {
-    for (Chain.Link link : chain.links) {
-      if (link.watchesFound() && FoundVertices.isTooCoarse(run, link.step())) {
+    for (int link = 0; link < chain.links.length; link++) { if (chain.watchesFound(link) && FoundVertices.isTooCoarse(run, chain.links[link].step())) {
         return true;
       }
     }
@@ -174,7 +173,7 @@ abstract class Lookup {
   /** Ends its watches, once a row has been kept. */
   final void release() {
     for (int link = 0; link < chain.links.length; link++) {
-      if (chain.links[link].watchesFound()) {
+      if (chain.watchesFound(link)) {
         found(link).release();
       }
     }

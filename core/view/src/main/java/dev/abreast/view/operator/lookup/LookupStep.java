@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.lookup;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -333,6 +334,11 @@ public abstract class LookupStep extends StatefulStep {
   final boolean readsVertexProperty() {
     return readsVertexProperty;
   }
+
+  final boolean readsEdgeProperty() { return Arrays.stream(loads).anyMatch(load -> load.kind() == Load.Kind.EDGE_PROPERTY); }
+
+  /** Whether a chain that goes on from the vertices found should watch each of them. */
+  boolean findsHubs() { return false; }
 
   /** Whether the record of each vertex found is read, here or later. */
   final boolean prefetches() {

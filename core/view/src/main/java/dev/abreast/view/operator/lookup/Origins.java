@@ -1,5 +1,8 @@
 package dev.abreast.view.operator.lookup;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import static dev.abreast.view.row.FlatTable.NONE;
 
 import dev.abreast.graph.Snapshot;
@@ -31,7 +34,10 @@ final class Origins {
   /** Whether each first edge that it comes to is known to lead to the head's label. */
   private final boolean admitsAll;
 
-  /** How many more edges it may look at. */
+  /** If they are known: those of the view's hubs from which the link leads to the vertex. */
+private @Nullable IntSet hubs;
+
+/** How many more edges it may look at. */
   private long budget;
 
   private Origins(Run run, Lookup lookup, int link, int vertex, Suspects suspects) {
@@ -49,13 +55,16 @@ final class Origins {
   static void suspect(Run run, Lookup lookup, FoundVertices found, int vertex, Suspects suspects) {
     long sole = found.soleElement(vertex);
     if (sole != FoundVertices.UNKNOWN) {
-      lookup.suspect(run, sole, found.link == 0, suspects);
+      lookup.suspect(run, sole, lasts(lookup.chain, found.link), suspects);
     } else if (!found.forEachElement(
             run, vertex, each -> lookup.suspect(run, each, false, suspects))
         && lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
       new Origins(run, lookup, found.link, vertex, suspects).search(found);
     }
   }
+
+  /** Whether every first edge to such a vertex that came or went has had a touch of its own. */
+  private static boolean lasts(Chain chain, int link) { return link == 0 && chain.links[0].watchesProperties(); }
 
   /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
   private void search(FoundVertices found) {
@@ -74,15 +83,43 @@ final class Origins {
     }
     long ways = found.ways();
     long most = EDGES_PER_PROBE * (ways + run.state.setting.tuning().chainEdges());
-    boolean isFound =
-        lookup.findsEdges()
-            ? takeShared(degree, degree, Math.min(ways, degree))
-                || (degree <= most / 4 && walkBack(most))
-                || walkOn(most)
-            : walkBackWhileItPays(found, most);
+    boolean isFound;
+    if (!lookup.findsEdges()) { isFound = walkBackWhileItPays(found, most); }
+    else if (chain.links[link].isFromHub()) { isFound = goThroughHubs(degree) || walkOn(most + EDGES_PER_PROBE * parents().ways()); }
+    else { isFound = takeShared(degree, degree, Math.min(ways, degree)) || (degree <= most / 4 && walkBack(most)) || walkOn(most); }
     if (!isFound) {
       lookup.breakAt(link, run);
     }
+  }
+
+  private FoundVertices parents() { return lookup.found(chain.links[link].parent()); }
+
+  /**
+   * Finds the view's {@link #hubs} that lead here, and then the ways to each. Returns false if too many of those would take a search of their own.
+   */
+  private boolean goThroughHubs(long degree) {
+    FoundVertices parents = parents();
+    HopStep hop = chain.hop(link);
+    IntSet near = new IntLinkedOpenHashSet(4);
+    Walk walk = Walk.take();
+    if (!parents.knowsAll() || degree <= (long) EDGES_PER_PROBE * parents.size()) {
+      for (budget = EDGES_PER_PROBE * (parents.ways() + 1); budget >= 0 && hop.backwards.advance(walk, vertex, Snapshot.NONE, graph); budget--) {
+        run.charge(1);
+        if (parents.mayHave(walk.vertex)) { near.add(walk.vertex); }
+      }
+    } else {
+      budget = 0;
+      run.charge(parents.size());
+      for (int row = parents.after(NONE); row != NONE; row = parents.after(row)) {
+        if (hop.edges.advance(walk.reset(), (int) parents.key(row), vertex, graph)) { near.add((int) parents.key(row)); }
+      }
+    }
+    walk.giveBack();
+    if (budget < 0) { return false; }
+    hubs = near;
+    if (near.intStream().filter(hub -> parents.soleElement(hub) == FoundVertices.UNKNOWN).count() * lookup.rows().size() > 2 * parents.ways() + lookup.rows().size()) { return false; }
+    near.forEach(hub -> suspect(run, lookup, parents, hub, suspects));
+    return true;
   }
 
   /**
@@ -120,7 +157,7 @@ final class Origins {
   /** Takes a first edge, whose source is known by its number if the lookup has it. */
   private void add(int source, long edge, int first) {
     if (source != NONE && (admitsAll || chain.head.admits(graph, first))) {
-      suspects.add(run, source, first, edge, link == 0);
+      suspects.add(run, source, first, edge, lasts(chain, link));
     }
   }
 
@@ -184,7 +221,7 @@ final class Origins {
     for (int source = rows.after(NONE);
         source != NONE && --budget >= 0;
         source = rows.after(source)) {
-      walk.reset().prefetches = true;
+      walk.reset().prefetches = hubs == null || chain.links[link].parent() > 0;
       while (edges.advance(walk, (int) rows.bitsOf(source), far, graph) && --budget >= 0) {
         if (link == 0 || leadsThere(0, walk.vertex)) {
           add(source, walk.edge, walk.vertex);
@@ -198,8 +235,7 @@ final class Origins {
 
   /** Whether a way goes on to the vertex from one that a link on that way has found. */
   private boolean leadsThere(int from, int reached) {
-    int next = link;
-    while (chain.links[next].parent() != from) {
+    if (hubs != null && from == chain.links[link].parent()) { return hubs.contains(reached); } int next = link; while (chain.links[next].parent() != from) {
       next = chain.links[next].parent();
     }
     Edges edges = chain.hop(next).edges;

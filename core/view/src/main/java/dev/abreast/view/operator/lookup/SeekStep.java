@@ -269,11 +269,7 @@ public final class SeekStep extends LookupStep {
   @Override
   public void layOut(Shelf.Layout layout) {
     super.layOut(layout);
-    if (mode == Mode.ID
-        && label != null
-        && source.reads().isEmpty()
-        && !source.canFail()
-        && !readsVertexProperty()
+    if (findsTheSameOne() && !readsVertexProperty()
         && screen == null) {
       anchorAt = layout.newInt();
       anchorKeyAt = layout.newLong();
@@ -303,4 +299,10 @@ public final class SeekStep extends LookupStep {
       Anchor.release(state, this, watches);
     }
   }
+
+@Override
+  boolean findsHubs() { return findsTheSameOne() && readsVertexProperty(); }
+
+  /** Whether every row comes to one vertex, if to any. */
+  private boolean findsTheSameOne() { return mode == Mode.ID && label != null && source.reads().isEmpty() && !source.canFail(); }
 }
