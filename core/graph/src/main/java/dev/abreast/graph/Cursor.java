@@ -39,6 +39,7 @@ public final class Cursor {
   /** How many more keys have had their vertices fetched, or -1 if that was not asked for. */
   private int prefetched = -1;
 
+  private boolean prefetchesEdges;
   private int nearEnd;
   private boolean isOutgoing = true;
   private long firstKey;
@@ -71,7 +72,11 @@ public final class Cursor {
 
   /** The current edge. */
   public long edge() {
-    return Edges.inList(nearEnd, lists.type(), isOutgoing, vertex, (int) walk.key());
+    return edgeOf(walk.key());
+  }
+
+  private long edgeOf(long key) {
+    return Edges.inList(nearEnd, lists.type(), isOutgoing, TreeNode.high(key), (int) key);
   }
 
   /** A property of the current edge, or null. For an outgoing edge this needs no search. */
@@ -99,6 +104,13 @@ public final class Cursor {
     return this;
   }
 
+  /** The same for the properties of each {@link #edge}. */
+  public Cursor prefetchEdges() {
+    // Those of outgoing edges lie in the list itself.
+    prefetchesEdges = !isOutgoing;
+    return prefetchesEdges ? prefetchVertices() : this;
+  }
+
   /**
    * Unless it seeks a value: passes over some that are at hand, and returns how many. That is the
    * cheap way to count them.
@@ -116,13 +128,22 @@ public final class Cursor {
       prefetched--;
     } else if (prefetched == 0 && walk.keysAhead() > 0) {
       prefetched = walk.keysAhead();
-      requireNonNull(snapshot).prefetchVertices(walk, Integer.SIZE);
+      if (prefetchesEdges) {
+        requireNonNull(snapshot)
+            .prefetchEdges(
+                prefetched + 1,
+                i -> edgeOf(walk.keyAhead(i - 1)),
+                i -> TreeNode.high(walk.keyAhead(i - 1)));
+      } else {
+        requireNonNull(snapshot).prefetchVertices(walk, Integer.SIZE);
+      }
     }
     return true;
   }
 
   public Cursor openNothing() {
     prefetched = -1;
+    prefetchesEdges = false;
     if (source != Source.ONE_TREE) {
       source = Source.ONE_TREE;
     }

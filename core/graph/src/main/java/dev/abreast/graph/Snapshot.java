@@ -7,6 +7,7 @@ import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public interface Snapshot {
 
   /** Fetches vertices that this thread is about to read, so that their cache misses overlap. */
   void prefetch(int count, IntUnaryOperator vertices);
+
+  /** The same for the properties of edges of one type, and for the vertex that each comes from. */
+  void prefetchEdges(int count, IntToLongFunction edges, IntUnaryOperator from);
 
   /** Visits the names of a vertex's properties, which costs less than reading them. */
   void propertyNames(int vertex, Consumer<Name> visitor);

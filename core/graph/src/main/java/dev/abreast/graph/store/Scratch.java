@@ -8,9 +8,13 @@ import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.tree.TreeWalk;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** One thread's copies of records. It remembers the last vertex, which is often read again. */
+/**
+ * One thread's copies of records. It remembers the last vertex and edge, which are often read
+ * again.
+ */
 final class Scratch {
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
@@ -27,6 +31,14 @@ final class Scratch {
 
   /** The cell that {@link #vertex} is a copy of, or {@link Snapshot#NONE}. */
   int cell = Snapshot.NONE;
+
+  /** The edge that {@link #walk} stands on as of a position, or a negative number. */
+  long edge = Snapshot.NONE;
+
+  long edgePosition;
+
+  /** For the trees that are being fetched. */
+  final IntArrayList roots = new IntArrayList();
 
   private Scratch() {}
 

@@ -30,6 +30,7 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
     }
     Scratch scratch = Scratch.ofThread();
     long degree = 0;
+    scratch.edge = Snapshot.NONE;
     for (EdgeLists lists = scratch.lists.rewind(at.load(vertex, scratch)); lists.next(); ) {
       if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
         degree +=

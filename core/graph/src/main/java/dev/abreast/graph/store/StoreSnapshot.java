@@ -33,6 +33,7 @@ import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,15 +102,35 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public void prefetch(int count, IntUnaryOperator vertices) {
+    prefetch(store.entities.cells, count, vertices);
+  }
+
+  private void prefetch(Cells table, int count, IntUnaryOperator cells) {
     CacheWarmer warmer = Scratch.ofThread().warmer;
     for (int i = 0; i < count; i++) {
-      store.entities.cells.warmSlot(vertices.applyAsInt(i), warmer);
+      table.warmSlot(cells.applyAsInt(i), warmer);
     }
     warmer.load(store.memory);
     for (int i = 0; i < count; i++) {
-      store.entities.cells.warmValue(vertices.applyAsInt(i), warmer);
+      table.warmValue(cells.applyAsInt(i), warmer);
     }
     warmer.load(store.memory);
+  }
+
+  @Override
+  public void prefetchEdges(int count, IntToLongFunction edges, IntUnaryOperator from) {
+    prefetch(
+        2 * count, i -> i < count ? from.applyAsInt(i) : Edges.cell(edges.applyAsLong(i - count)));
+    Scratch scratch = Scratch.ofThread();
+    scratch.roots.clear();
+    int code = count == 0 ? 0 : EdgeLists.code(ends(edges.applyAsLong(0)).type, Direction.OUT);
+    for (int i = 0; i < count; i++) {
+      EdgeLists lists = scratch.lists.rewind(load(from.applyAsInt(i), scratch));
+      if (lists.seek(code) && lists.root != 0) {
+        scratch.roots.add(lists.root);
+      }
+    }
+    prefetch(store.parts, scratch.roots.size(), scratch.roots::getInt);
   }
 
   @Override
@@ -519,6 +540,7 @@ public final class StoreSnapshot implements Snapshot {
       // Under G1, storing a reference in an old object costs a memory fence, even if it was there.
       if (scratch.token != store.token) {
         scratch.token = store.token;
+        scratch.edge = NONE;
       }
       scratch.position = position;
       scratch.cell = vertex;
@@ -561,7 +583,16 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   /** Puts the scratch walk on the edge's entry in its outgoing list, if it has one. */
+  @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
   private boolean seekEdge(long edge, Scratch scratch) {
+    if (scratch.edge == edge
+        && scratch.edgePosition == position
+        && scratch.token == store.token
+        && edge >= 0) {
+      store.horizon.checkRevision(revision);
+      return true;
+    }
+    scratch.edge = NONE;
     EdgeEnds ends = scratch.ends.read(edge, this);
     EdgeLists lists = scratch.lists.rewind(load(ends.from, scratch));
     if (!lists.seek(EdgeLists.code(ends.type, Direction.OUT))) {
@@ -569,6 +600,11 @@ public final class StoreSnapshot implements Snapshot {
     }
     long key = TreeNode.key(ends.to, ends.cell);
     lists.open(scratch.walk, store.parts, position, key, key);
-    return scratch.walk.next();
+    boolean isThere = scratch.walk.next();
+    if (isThere && position != Cells.NEWEST) {
+      scratch.edge = edge;
+      scratch.edgePosition = position;
+    }
+    return isThere;
   }
 }

@@ -49,6 +49,7 @@ public class Frame extends Registers implements GraphReader {
   private long work;
   private long mostWork;
   private @Nullable Reads reads;
+  private @Nullable Memo memo;
 
   @SuppressWarnings("this-escape") // It calls only final methods.
   protected Frame(
@@ -86,6 +87,7 @@ public class Frame extends Registers implements GraphReader {
     arguments = null;
     graph = null;
     reads = null;
+    memo = null;
   }
 
   /** The slot after those of the row, in which an expression may leave its value. */
@@ -138,6 +140,11 @@ public class Frame extends Registers implements GraphReader {
 
   public final long clockMillis() {
     return clockMillis;
+  }
+
+  final Memo memo() {
+    memo = memo == null ? new Memo() : memo;
+    return memo;
   }
 
   final void setClock(long millis) {

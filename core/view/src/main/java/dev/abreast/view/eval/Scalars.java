@@ -84,6 +84,14 @@ public final class Scalars {
     };
   }
 
+  /**
+   * Spares each row the computing of an expression that reads nothing of the row, and tells the
+   * frame of no read.
+   */
+  public static Scalar remembered(Scalar scalar, boolean readsClock) {
+    return frame -> frame.memo().valueOf(scalar, readsClock ? frame.clockMillis() : 0, frame);
+  }
+
   public static Scalar tentative(Scalar test, Scalar fallback) {
     return frame -> Logic.tentative(() -> test.eval(frame), () -> fallback.eval(frame));
   }

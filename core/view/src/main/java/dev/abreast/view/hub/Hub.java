@@ -209,7 +209,7 @@ final class Hub {
           }
         };
     for (; named < end; named++) {
-      prefetch(named, end, position -> position);
+      prefetch(named, end, position -> position, false);
       graph.propertyNames(vertices.getInt(named), note);
     }
     if (named == vertices.size()) {
@@ -226,17 +226,27 @@ final class Hub {
     }
     var value = new Registers(1);
     for (int end = Math.min(size, column.read + SLICE); column.read < end; column.read++) {
-      prefetch(column.read, end, positions);
+      prefetch(column.read, end, positions, load.isOfEdge());
       int position = positions.applyAsInt(column.read);
       load.read(graph, vertices.getInt(position), edges.getLong(position), null, value, 0);
       column.add(position, value.get(0));
     }
   }
 
-  private void prefetch(int index, int end, IntUnaryOperator positions) {
+  private void prefetch(int index, int end, IntUnaryOperator positions, boolean withEdges) {
     if (index % Selection.RUN == 0) {
       int count = Math.min(Selection.RUN, end - index);
-      graph.prefetch(count, i -> vertices.getInt(positions.applyAsInt(index + i)));
+      prefetch(graph, count, i -> positions.applyAsInt(index + i), withEdges);
+    }
+  }
+
+  /** Fetches the far ends at some positions, and perhaps the properties of their edges too. */
+  void prefetch(Snapshot at, int count, IntUnaryOperator positions, boolean withEdges) {
+    IntUnaryOperator far = i -> vertices.getInt(positions.applyAsInt(i));
+    if (withEdges && family.direction == Direction.IN) {
+      at.prefetchEdges(count, i -> edges.getLong(positions.applyAsInt(i)), far);
+    } else {
+      at.prefetch(count, far);
     }
   }
 }

@@ -13,6 +13,9 @@ public final class Selection {
   /** How many vertices are fetched together. */
   static final int RUN = 32;
 
+  /** Whether the properties of its edges will be read. */
+  public boolean prefetchesEdges;
+
   private final Hub hub;
   private final Snapshot graph;
   private final LongOpenHashSet changed;
@@ -90,7 +93,7 @@ public final class Selection {
         run[runSize++] = position;
       }
     }
-    graph.prefetch(runSize, i -> hub.vertices.getInt(run[i]));
+    hub.prefetch(graph, runSize, i -> run[i], prefetchesEdges);
   }
 
   /** Null ranks last, so it comes first where the order descends. */

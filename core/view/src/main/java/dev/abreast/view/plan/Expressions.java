@@ -356,6 +356,10 @@ final class Expressions {
   private Typed call(Expr.Call call) {
     ScalarFunction function = call.function();
     Typed result = over(call, arguments -> Scalars.call(function, arguments));
+    if (result.code().reads().isEmpty() && isSameForAllRows(call)) {
+      Scalar once = Scalars.remembered(result.scalar(), result.code().tracked());
+      result = new Typed(Code.over(once, result.code()), result.kind());
+    }
     boolean readsGraph =
         function == ScalarFunction.LABELS
             ? flow.draft.statistics.labels().allowsAny()
@@ -366,6 +370,15 @@ final class Expressions {
     }
     boolean names = function == ScalarFunction.KEYS || function == ScalarFunction.LABELS;
     return new Typed(code, !names && function.result().fits(HOLDERS) ? result.kind() : Kind.PLAIN);
+  }
+
+  /** Whether it has no variable or subquery, and doesn't have to tell the frame of the clock. */
+  private boolean isSameForAllRows(Expr expr) {
+    return Syntax.within(expr)
+        .noneMatch(part ->
+            part instanceof Variable
+                || part instanceof Expr.Subquery
+                || (part instanceof Expr.Timestamp && !underThreshold));
   }
 
   private Typed comprehension(Expr.Comprehension comprehension) {

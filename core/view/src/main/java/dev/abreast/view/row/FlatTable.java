@@ -265,9 +265,11 @@ public class FlatTable extends ObjectCells {
   }
 
   /** Whether a number is in use. */
-public final boolean has(int number) { return number < fact(LIMIT) && number(number, LINK) >= 0; }
+  public final boolean has(int number) {
+    return number < fact(LIMIT) && number(number, LINK) >= 0;
+  }
 
-/** The least number in use above this one, or {@link #NONE}, which also begins the round. */
+  /** The least number in use above this one, or {@link #NONE}, which also begins the round. */
   public final int after(int number) {
     for (int next = number + 1, limit = fact(LIMIT); next < limit; next++) {
       if (number(next, LINK) >= 0) {

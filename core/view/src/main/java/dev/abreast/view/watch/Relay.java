@@ -19,7 +19,9 @@ public sealed interface Relay {
   record AlongEdges(@Nullable Name label, Name type, Direction direction) implements Relay {}
 
   /**
-   * Under the route's own keys, for each first element from which it leads to the change. A route of one edge alone reports under {@link Keys#vertex} and {@link Route#nearEnds}, as if its near end had just come.
+   * Under the route's own keys, for each first element from which it leads to the change. A route
+   * of one edge alone reports under {@link Keys#vertex} and {@link Route#nearEnds}, as if its near
+   * end had just come.
    *
    * @param ofEdges whether it is for changes to the edges of the last leg, or else to their far
    *     ends

@@ -132,11 +132,12 @@ final class RelayWalk {
 
   /** For a route that begins with a vertex, or that is one edge alone. */
   private void report(Route along, int vertex) {
-    
+
     Snapshot after = requireNonNull(graph);
     Name label = after.label(vertex);
     if (along.label == null) {
-      for (long key : new long[] {Keys.vertex(vertex), Route.nearEnds(label), Route.nearEnds(null)}) {
+      for (long key :
+          new long[] {Keys.vertex(vertex), Route.nearEnds(label), Route.nearEnds(null)}) {
         sink.add(key, Keys.EXISTENCE, vertex, vertex, Events.ARRIVES);
       }
     } else if (label.equals(along.label)) {

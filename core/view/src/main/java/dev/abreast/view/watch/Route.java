@@ -47,9 +47,11 @@ public final class Route {
   }
 
   /** Where any route of one edge reports its near end, if that has a label, or any. */
-public static long nearEnds(@Nullable Name label) { return Keys.variant(Keys.label(label), 1); }
+  public static long nearEnds(@Nullable Name label) {
+    return Keys.variant(Keys.label(label), 1);
+  }
 
-public Route then(Relay.AlongEdges leg) {
+  public Route then(Relay.AlongEdges leg) {
     return new Route(label, property, Stream.concat(legs.stream(), Stream.of(leg)).toList());
   }
 

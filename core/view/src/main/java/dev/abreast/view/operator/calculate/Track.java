@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.calculate;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.QueryError;
@@ -11,9 +10,10 @@ import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.walk.Readers;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,9 @@ final class Track extends Task {
 
   private final TrackStep step;
 
-  /** By the values in {@link TrackStep#given}. Each may have its outcome and its reader attached. */
+  /**
+   * By the values in {@link TrackStep#given}. Each may have its outcome and its reader attached.
+   */
   private final FlatTable entries;
 
   private final int outcomeAt;
@@ -48,7 +50,9 @@ final class Track extends Task {
   private @Nullable IntLinkedOpenHashSet stale;
 
   /**
-   * The entry whose <b>outcome</b> has just changed, and its rows that are still to be told. An outcome is a list of the output slots' values, a {@link QueryError}, or null if the rows are rejected.
+   * The entry whose <b>outcome</b> has just changed, and its rows that are still to be told. An
+   * outcome is a list of the output slots' values, a {@link QueryError}, or null if the rows are
+   * rejected.
    */
   private @Nullable Object[] key = {};
 
@@ -61,9 +65,13 @@ final class Track extends Task {
     final int entry;
     long[] reads = NO_READS;
 
-    Reader(int entry) { this.entry = entry; }
+    Reader(int entry) {
+      this.entry = entry;
+    }
 
-    long bytes() { return reads.length == 0 ? 0 : READER_BYTES + (long) READ_BYTES * reads.length / Reads.STRIDE; }
+    long bytes() {
+      return reads.length == 0 ? 0 : READER_BYTES + (long) READ_BYTES * reads.length / Reads.STRIDE;
+    }
   }
 
   Track(TrackStep step, Run run) {
@@ -83,7 +91,9 @@ final class Track extends Task {
   }
 
   /** Marks the entries that have expired by some time. */
-  void expire(long millis) { expiries.forEachDue(millis, this::markStale); }
+  void expire(long millis) {
+    expiries.forEachDue(millis, this::markStale);
+  }
 
   @Override
   public void accept(Run run, long weight) {
@@ -93,7 +103,9 @@ final class Track extends Task {
   @Override
   public void work(Run run) {
     IntLinkedOpenHashSet pending = requireNonNull(stale);
-    if (untold.isEmpty()) { refresh(run, pending.removeFirstInt()); }
+    if (untold.isEmpty()) {
+      refresh(run, pending.removeFirstInt());
+    }
     for (long end = run.sliceEnd(); run.work() < end && !untold.isEmpty(); ) {
       long weight = untold.weight(0);
       run.charge(1);
@@ -107,7 +119,9 @@ final class Track extends Task {
   }
 
   @Override
-  public void end(Run run) { expiries.settle(); }
+  public void end(Run run) {
+    expiries.settle();
+  }
 
   private void refresh(Run run, int entry) {
     entries.load(entry, run, step.given);
@@ -115,7 +129,9 @@ final class Track extends Task {
     oldOutcome = outcomeOf(entry);
     Reads reads = new Reads();
     newOutcome = calculate(run, reads);
-    if (!Objects.equals(oldOutcome, newOutcome)) { untold.addAll(rows, entry); }
+    if (!Objects.equals(oldOutcome, newOutcome)) {
+      untold.addAll(rows, entry);
+    }
     if (reads.isEmpty()) {
       rows.discardAll(entry);
       drop(run, entry);
@@ -132,7 +148,9 @@ final class Track extends Task {
     if (entry == FlatTable.NONE) {
       Reads reads = new Reads();
       outcome = calculate(run, reads);
-      if (reads.isEmpty()) { return outcome; }
+      if (reads.isEmpty()) {
+        return outcome;
+      }
       entry = entries.findOrAdd(run, step.given);
       record(run, entry, outcome, reads);
     } else {
@@ -140,17 +158,22 @@ final class Track extends Task {
     }
     run.chargeForSlots(step.carried);
     rows.add(entry, run, step.carried, weight);
-    if (rows.isEmpty(entry)) { drop(run, entry); }
+    if (rows.isEmpty(entry)) {
+      drop(run, entry);
+    }
     return outcome;
   }
 
   private @Nullable Object outcomeOf(int entry) {
-    return entries.word(entry, IS_REJECTED) != 0 ? null : Objects.requireNonNullElse(entries.get(entry, outcomeAt), List.of());
+    return entries.word(entry, IS_REJECTED) != 0
+        ? null
+        : Objects.requireNonNullElse(entries.get(entry, outcomeAt), List.of());
   }
 
   private void record(Run run, int entry, @Nullable Object outcome, Reads reads) {
     entries.setWord(entry, IS_REJECTED, outcome == null ? 1 : 0);
-    entries.attach(entry, outcomeAt, outcome instanceof List<?> values && values.isEmpty() ? null : outcome);
+    entries.attach(
+        entry, outcomeAt, outcome instanceof List<?> values && values.isEmpty() ? null : outcome);
     expiries.set(entry, reads.expiryMillis());
     replaceReads(run, entry, reads.size() == 0 ? NO_READS : reads.triples());
   }
@@ -174,7 +197,9 @@ final class Track extends Task {
 
   private void replaceReads(Run run, int entry, long[] triples) {
     Reader reader = (Reader) entries.get(entry, readerAt);
-    if (reader == null && triples.length == 0) { return; }
+    if (reader == null && triples.length == 0) {
+      return;
+    }
     if (reader == null) {
       reader = new Reader(entry);
       entries.attach(entry, readerAt, reader);
@@ -194,7 +219,9 @@ final class Track extends Task {
     if (outcome instanceof QueryError error) {
       run.fail(step.errorScope, error, weight);
     } else if (outcome instanceof List<?> values) {
-      for (int i = 0; i < step.output.length; i++) { run.set(step.output[i], values.get(i)); }
+      for (int i = 0; i < step.output.length; i++) {
+        run.set(step.output[i], values.get(i));
+      }
       step.emit(run, weight);
     }
   }

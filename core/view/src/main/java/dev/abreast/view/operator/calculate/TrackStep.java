@@ -1,18 +1,18 @@
 package dev.abreast.view.operator.calculate;
 
-import dev.abreast.view.operator.StatefulStep;
-import dev.abreast.view.watch.Watches;
-import dev.abreast.view.row.Shelf;
-import dev.abreast.view.operator.Run;
-import org.jspecify.annotations.Nullable;
-import dev.abreast.view.operator.walk.Readers;
-import dev.abreast.view.operator.Task;
 import dev.abreast.view.eval.Assignments;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Calculation;
+import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.ViewState;
+import dev.abreast.view.operator.walk.Readers;
+import dev.abreast.view.row.Shelf;
+import dev.abreast.view.watch.Watches;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A calculation that reads the graph or the clock in ways that the plan can't foresee. */
 final class TrackStep extends StatefulStep {
@@ -55,34 +55,51 @@ final class TrackStep extends StatefulStep {
   }
 
   @Override
-public void layOut(Shelf.Layout layout) {
-    entriesAt = layout.newTable(); rowsAt = layout.newTable(); readersAt = layout.newPlace(); blocksAt = layout.newTable(); firstExpiryAt = layout.newLong();
+  public void layOut(Shelf.Layout layout) {
+    entriesAt = layout.newTable();
+    rowsAt = layout.newTable();
+    readersAt = layout.newPlace();
+    blocksAt = layout.newTable();
+    firstExpiryAt = layout.newLong();
   }
 
   @Override
   public void begin(Run run) {
     Readers<Track.Reader> readers = readersOf(run.state);
     for (int i = 0; readers != null && i < run.touches.size(); i++) {
-      readers.forEach(run.touches.key(i), run.touches.detail(i), reader -> ((Track) run.task(this)).markStale(reader.entry));
+      readers.forEach(
+          run.touches.key(i),
+          run.touches.detail(i),
+          reader -> ((Track) run.task(this)).markStale(reader.entry));
     }
-    if (nextThresholdMillis(run.state) <= run.clockMillis()) { ((Track) run.task(this)).expire(run.clockMillis()); }
+    if (nextThresholdMillis(run.state) <= run.clockMillis()) {
+      ((Track) run.task(this)).expire(run.clockMillis());
+    }
   }
 
   @Override
-  public Task newTask(Run run) { return new Track(this, run); }
+  public Task newTask(Run run) {
+    return new Track(this, run);
+  }
 
   @Override
-  public long nextThresholdMillis(ViewState state) { return state.isBare() ? Long.MAX_VALUE : Expiries.first(state, this); }
+  public long nextThresholdMillis(ViewState state) {
+    return state.isBare() ? Long.MAX_VALUE : Expiries.first(state, this);
+  }
 
   @Override
   public void release(ViewState state, Watches watches) {
     Readers<Track.Reader> readers = readersOf(state);
-    if (readers != null) { readers.release(watches); }
+    if (readers != null) {
+      readers.release(watches);
+    }
   }
 
   /** Null until a row has read the graph. */
   @SuppressWarnings("unchecked") // The place holds nothing else.
-  @Nullable Readers<Track.Reader> readersOf(ViewState state) { return (Readers<Track.Reader>) state.get(readersAt); }
+  @Nullable Readers<Track.Reader> readersOf(ViewState state) {
+    return (Readers<Track.Reader>) state.get(readersAt);
+  }
 
   @Override
   public List<Assignment> assignments() {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * a chain of one. A subquery of nothing but such hops is part of the chain too, and so keeps
  * nothing. It is immutable.
  *
- * <p>A walk back from a <b>hub</b> would be long. So each hub that a chain goes on from has a watch, which also hears when the next edge comes or goes.
+ * <p>A walk back from a <b>hub</b> would be long. So each hub that a chain goes on from has a
+ * watch, which also hears when the next edge comes or goes.
  */
 public final class Chain {
   private static final int MOST_LINKS = 6;
@@ -32,15 +33,24 @@ public final class Chain {
    *
    * @param parent the link that finds the vertex from which this one goes on
    * @param watchesProperties whether each vertex that it finds needs a watch for its properties
-   * @param route how its changes come back to the head's keys, unless it is the head or goes on from a hub
+   * @param route how its changes come back to the head's keys, unless it is the head or goes on
+   *     from a hub
    * @param waysBack about how many first elements lead to a vertex that it finds
    * @param nest the subquery that it is in, unless the head is in that too
    */
-  record Link(LookupStep step, int parent, boolean watchesProperties, @Nullable Route route, double waysBack, @Nullable Nest nest) {
-    boolean isFromHub() { return parent >= 0 && route == null; }
+  record Link(
+      LookupStep step,
+      int parent,
+      boolean watchesProperties,
+      @Nullable Route route,
+      double waysBack,
+      @Nullable Nest nest) {
+    boolean isFromHub() {
+      return parent >= 0 && route == null;
+    }
   }
 
-/** A subquery, whose links are those from one up to but not including another. */
+  /** A subquery, whose links are those from one up to but not including another. */
   record Nest(JoinStep join, int first, int end) {}
 
   final Link[] links;
@@ -68,14 +78,16 @@ public final class Chain {
     BitSet written = new BitSet();
     for (Link link : links) {
       written.or(Step.slotSet(link.nest == null ? link.step.output : link.nest.join.yielded));
-      }
+    }
     int bits = 0;
     for (int link = 0; link < links.length; link++) {
       bits |= links[link].watchesProperties ? 1 << link : 0;
       bits |= links[link].isFromHub() ? 1 << links[link].parent : 0;
     }
     watching = bits;
-    for (int link = 0; link < links.length; link++) { links[link].step.mayWatchFound |= watchesFound(link); }
+    for (int link = 0; link < links.length; link++) {
+      links[link].step.mayWatchFound |= watchesFound(link);
+    }
     Nest nest = all.getLast().nest;
     last = nest == null ? all.getLast().step : nest.join;
     BitSet liveOut = new BitSet();
@@ -140,7 +152,9 @@ public final class Chain {
   }
 
   /** Whether each vertex that a link finds has a watch of its own. */
-  boolean watchesFound(int link) { return (watching & (1 << link)) != 0; }
+  boolean watchesFound(int link) {
+    return (watching & (1 << link)) != 0;
+  }
 
   /** Only for a link that has one. */
   Route route(int link) {
@@ -188,18 +202,30 @@ public final class Chain {
   }
 
   /** Null if the hop can't follow those links. */
-private @Nullable Link linkOf(HopStep next, List<Link> earlier, @Nullable Nest nest) {
+  private @Nullable Link linkOf(HopStep next, List<Link> earlier, @Nullable Nest nest) {
     HopStep.Tie tie = next.tie;
     int parent = tie == null ? -1 : earlier.stream().map(Link::step).toList().indexOf(tie.parent());
-    if (tie == null || parent < 0) { return null; }
+    if (tie == null || parent < 0) {
+      return null;
+    }
     Link from = earlier.get(parent);
-    if (from.step.findsHubs() || (from.step instanceof HopStep && from.waysBack > tie.mostWaysBack())) {
-      return next.screen != null || next.readsEdgeProperty() ? null : new Link(next, parent, next.readsVertexProperty(), null, Double.POSITIVE_INFINITY, nest);
+    if (from.step.findsHubs()
+        || (from.step instanceof HopStep && from.waysBack > tie.mostWaysBack())) {
+      return next.screen != null || next.readsEdgeProperty()
+          ? null
+          : new Link(
+              next, parent, next.readsVertexProperty(), null, Double.POSITIVE_INFINITY, nest);
     }
     Route toParent = parent == 0 ? head.route() : from.route;
-    if (toParent == null || from.waysBack > tie.mostWaysBack() || !head.canSiftRoutes() || next.needsOwnSieve()) { return null; }
+    if (toParent == null
+        || from.waysBack > tie.mostWaysBack()
+        || !head.canSiftRoutes()
+        || next.needsOwnSieve()) {
+      return null;
+    }
     double waysBack = from.waysBack * next.waysBack;
-    boolean watches = next.readsVertexProperty() && (next.watchesFound() || waysBack > tie.mostWaysBack());
+    boolean watches =
+        next.readsVertexProperty() && (next.watchesFound() || waysBack > tie.mostWaysBack());
     return new Link(next, parent, watches, toParent.then(next.leg()), waysBack, nest);
   }
 }

@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.view.watch.Route;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -8,6 +7,7 @@ import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.Shelf;
+import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -16,10 +16,10 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the vertices that one link of a chain has found. It begins with a watch
- * for each, and a row whose key is the vertex. Once they are a large share of their label, or very
- * many, it trades them for one watch on the label and keeps nothing, at the price of being touched
- * for vertices that it hasn't found.
+ * Watches the vertices that one link of a chain has found. It begins with a watch for each, and a
+ * row whose key is the vertex. Once they are a large share of their label, or very many, it trades
+ * them for one watch on the label and keeps nothing, at the price of being touched for vertices
+ * that it hasn't found.
  */
 final class FoundVertices extends FlatTable {
   /** From {@link #soleElement}: any number of first elements may lead to the vertex. */
@@ -104,9 +104,11 @@ final class FoundVertices extends FlatTable {
   }
 
   /** Whether it has a row for each vertex found. */
-boolean knowsAll() { return mode() != BY_LABEL; }
+  boolean knowsAll() {
+    return mode() != BY_LABEL;
+  }
 
-boolean mayHave(long vertex) {
+  boolean mayHave(long vertex) {
     int row = find(vertex);
     return mode() == BY_LABEL || (row != NONE && word(row, STATE) >> COUNT_SHIFT != 0);
   }
@@ -156,7 +158,9 @@ boolean mayHave(long vertex) {
   void count(Run run, int vertex, long element, int change, Lookup lookup) {
     if (mode() == UNUSED) {
       long bound = lookup.bound(run);
-      if (lookup.chain.links[link].watchesProperties()) { state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound))); }
+      if (lookup.chain.links[link].watchesProperties()) {
+        state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound)));
+      }
       state.setInt(places.mode, link > 0 && bound != Sieve.NO_BOUND ? LISTING : BY_VERTEX);
     }
     state.setLong(places.ways, ways() + change);
@@ -200,7 +204,10 @@ boolean mayHave(long vertex) {
   void release() {
     if (mode() != UNUSED) {
       unwatch();
-      } if (sieve() != Watches.NO_SIEVE) { watches().release(sieve()); }
+    }
+    if (sieve() != Watches.NO_SIEVE) {
+      watches().release(sieve());
+    }
   }
 
   private void countWay(int row, long element, int change) {
@@ -245,13 +252,17 @@ boolean mayHave(long vertex) {
     return listed;
   }
 
-/** One is for properties, and one for the edges by which the chain goes on from hubs. */
+  /** One is for properties, and one for the edges by which the chain goes on from hubs. */
   private void setLabelWatches(boolean on) {
-    if (mask != Keys.EXISTENCE) { Listener.set(watches(), Keys.label(step.label), mask & Keys.ALL_PROPERTIES, sieve(), on); }
-    if ((mask & Keys.EXISTENCE) != 0) { Listener.set(watches(), Route.nearEnds(step.label), Keys.EXISTENCE, Watches.NO_SIEVE, on); }
+    if (mask != Keys.EXISTENCE) {
+      Listener.set(watches(), Keys.label(step.label), mask & Keys.ALL_PROPERTIES, sieve(), on);
+    }
+    if ((mask & Keys.EXISTENCE) != 0) {
+      Listener.set(watches(), Route.nearEnds(step.label), Keys.EXISTENCE, Watches.NO_SIEVE, on);
+    }
   }
 
-private int mode() {
+  private int mode() {
     return state.intAt(places.mode);
   }
 

@@ -1,10 +1,10 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.view.watch.Route;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
+import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Watches;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +67,11 @@ final class Hearing {
   }
 
   /** For the watch on each vertex that a link finds. */
-long foundMask(int link) {
+  long foundMask(int link) {
     long aspects = chain.links[link].watchesProperties() ? linkMasks[2 * link + 1] : 0;
-    for (Chain.Link later : chain.links) { aspects |= later.parent() == link && later.isFromHub() ? Keys.EXISTENCE : 0; }
+    for (Chain.Link later : chain.links) {
+      aspects |= later.parent() == link && later.isFromHub() ? Keys.EXISTENCE : 0;
+    }
     return aspects;
   }
 
@@ -83,7 +85,9 @@ long foundMask(int link) {
       chain.head.relays().forEach(relay -> watches.relay(relay, relayedMask, on));
     }
     for (int link = 1; link < chain.links.length; link++) {
-      Route route = chain.links[link].isFromHub() ? Route.from(chain.hop(link).leg()) : chain.route(link); watches.relay(new Relay.Back(route, true), linkMasks[2 * link], on);
+      Route route =
+          chain.links[link].isFromHub() ? Route.from(chain.hop(link).leg()) : chain.route(link);
+      watches.relay(new Relay.Back(route, true), linkMasks[2 * link], on);
       if (relayedOfVertices(link) != 0) {
         watches.relay(new Relay.Back(route, false), relayedOfVertices(link), on);
       }

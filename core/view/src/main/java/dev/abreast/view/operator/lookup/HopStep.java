@@ -136,6 +136,8 @@ public final class HopStep extends LookupStep {
     return closes || super.walksAlikeForAllRows();
   }
 
-@Override
-boolean findsHubs() { return watchesFound(); }
+  @Override
+  boolean findsHubs() {
+    return watchesFound();
+  }
 }

@@ -52,6 +52,7 @@ final class HubWalk {
             best == null ? 0 : best.wanted());
     Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
     if (answer instanceof Hubs.Selected(Selection selection)) {
+      selection.prefetchesEdges = step.readsEdgeProperty();
       walk.listed =
           own -> {
             boolean moved = selection.next(best == null ? Sieve.NO_BOUND : best.bound());

@@ -142,7 +142,9 @@ final class Listener {
       long key = lookup.key(row, slot, i);
       set(watches, key, hearing.mask, sieve, on);
       for (int link = 1; link < chain.links.length; link++) {
-        if (!chain.links[link].isFromHub()) { set(watches, chain.route(link).key(key), hearing.routeMask(link), ofRoutes, on); }
+        if (!chain.links[link].isFromHub()) {
+          set(watches, chain.route(link).key(key), hearing.routeMask(link), ofRoutes, on);
+        }
       }
     }
   }

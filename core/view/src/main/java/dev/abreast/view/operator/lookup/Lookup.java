@@ -132,7 +132,9 @@ abstract class Lookup {
     return rows().find(run, chain.head.sourceOnly);
   }
 
-  /** Whether the first vertices that a walk comes to have to be counted, whatever their tests say. */
+  /**
+   * Whether the first vertices that a walk comes to have to be counted, whatever their tests say.
+   */
   final boolean countsFound(Run run, Walk walk) {
     return run.watches != null && chain.links[0].watchesProperties() && watchesFound(walk);
   }
@@ -163,7 +165,8 @@ abstract class Lookup {
 
   /** Whether any link watches a label for what has become too small a share of it. */
   final boolean isTooCoarse(Run run) {
-    for (int link = 0; link < chain.links.length; link++) { if (chain.watchesFound(link) && FoundVertices.isTooCoarse(run, chain.links[link].step())) {
+    for (int link = 0; link < chain.links.length; link++) {
+      if (chain.watchesFound(link) && FoundVertices.isTooCoarse(run, chain.links[link].step())) {
         return true;
       }
     }

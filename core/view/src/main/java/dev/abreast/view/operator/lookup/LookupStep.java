@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -97,6 +96,7 @@ public abstract class LookupStep extends StatefulStep {
   Load[] loads = {};
 
   private boolean readsVertexProperty;
+  private boolean readsEdgeProperty;
   private boolean prefetches;
   private boolean isBlind;
   private boolean isConstrained;
@@ -245,6 +245,7 @@ public abstract class LookupStep extends StatefulStep {
     loads = needed.toArray(Load[]::new);
     readsVertexProperty =
         needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    readsEdgeProperty = needed.stream().anyMatch(load -> load.kind() == Load.Kind.EDGE_PROPERTY);
     prefetches |= needed.stream().anyMatch(Load::readsRecord);
     isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
     later.andNot(withScope(offers.among(later), mark));
@@ -335,10 +336,14 @@ public abstract class LookupStep extends StatefulStep {
     return readsVertexProperty;
   }
 
-  final boolean readsEdgeProperty() { return Arrays.stream(loads).anyMatch(load -> load.kind() == Load.Kind.EDGE_PROPERTY); }
+  final boolean readsEdgeProperty() {
+    return readsEdgeProperty;
+  }
 
   /** Whether a chain that goes on from the vertices found should watch each of them. */
-  boolean findsHubs() { return false; }
+  boolean findsHubs() {
+    return false;
+  }
 
   /** Whether the record of each vertex found is read, here or later. */
   final boolean prefetches() {

@@ -247,6 +247,7 @@ final class LookupTask extends Task {
     boolean admitsAll = lookup.admitsAll(own, graph);
     boolean counts = admitsAll && step.isBlind() && own.listed == null && lookup.canCount();
     own.prefetches = step.prefetches() || !admitsAll;
+    own.prefetchesEdges = step.readsEdgeProperty();
     for (long end = run.sliceEnd(); run.work() < end; ) {
       if (step.isDecided(run) || !advance(run, own)) {
         return true;
@@ -280,6 +281,7 @@ final class LookupTask extends Task {
     Snapshot graph = run.graph();
     boolean admitsAll = lookup.admitsAll(own, graph);
     own.prefetches = screen.fetches || !admitsAll;
+    own.prefetchesEdges = step.readsEdgeProperty();
     for (long end = run.sliceEnd(); run.work() < end; ) {
       if (!advance(run, own)) {
         return true;

@@ -92,7 +92,10 @@ final class Matches {
       cutoff.admitted += Long.signum(copies);
     }
     edgesLeft = run.state.setting.tuning().chainEdges();
-    if (chain.watchesFound(0) && !chain.links[0].watchesProperties()) { lookup.countFound(run, 0, first.vertex, element, ways); } bindFrom(1, run);
+    if (chain.watchesFound(0) && !chain.links[0].watchesProperties()) {
+      lookup.countFound(run, 0, first.vertex, element, ways);
+    }
+    bindFrom(1, run);
   }
 
   private void bindFrom(int link, Run run) {
@@ -184,11 +187,17 @@ final class Matches {
    * A change further on is walked back to every view with the same source, and each is asked about
    * it. A view that wants few of the source's elements does better to keep those and watch them.
    */
-private void reject(int link, Run run) {
-    if (!run.fromScratch || !chain.links[link].step().hasPrivateTest(link == 0)) { return; }
+  private void reject(int link, Run run) {
+    if (!run.fromScratch || !chain.links[link].step().hasPrivateTest(link == 0)) {
+      return;
+    }
     int routed = link + 1;
-    while (routed < chain.links.length && chain.links[routed].isFromHub()) { routed++; }
-    if (routed < chain.links.length && ++surplus > run.state.setting.tuning().chainEdges()) { lookup.breakAt(routed, run); }
+    while (routed < chain.links.length && chain.links[routed].isFromHub()) {
+      routed++;
+    }
+    if (routed < chain.links.length && ++surplus > run.state.setting.tuning().chainEdges()) {
+      lookup.breakAt(routed, run);
+    }
   }
 
   /** Notes how a first element fared in the head's tests while a shortlist was being made. */

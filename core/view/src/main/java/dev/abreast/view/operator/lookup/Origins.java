@@ -1,8 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import static dev.abreast.view.row.FlatTable.NONE;
 
 import dev.abreast.graph.Snapshot;
@@ -10,6 +7,9 @@ import dev.abreast.view.hub.Backlinks;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.operator.walk.Walk;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first elements from which a link of a chain comes to a vertex whose properties changed,
@@ -35,9 +35,9 @@ final class Origins {
   private final boolean admitsAll;
 
   /** If they are known: those of the view's hubs from which the link leads to the vertex. */
-private @Nullable IntSet hubs;
+  private @Nullable IntSet hubs;
 
-/** How many more edges it may look at. */
+  /** How many more edges it may look at. */
   private long budget;
 
   private Origins(Run run, Lookup lookup, int link, int vertex, Suspects suspects) {
@@ -64,7 +64,9 @@ private @Nullable IntSet hubs;
   }
 
   /** Whether every first edge to such a vertex that came or went has had a touch of its own. */
-  private static boolean lasts(Chain chain, int link) { return link == 0 && chain.links[0].watchesProperties(); }
+  private static boolean lasts(Chain chain, int link) {
+    return link == 0 && chain.links[0].watchesProperties();
+  }
 
   /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
   private void search(FoundVertices found) {
@@ -84,18 +86,28 @@ private @Nullable IntSet hubs;
     long ways = found.ways();
     long most = EDGES_PER_PROBE * (ways + run.state.setting.tuning().chainEdges());
     boolean isFound;
-    if (!lookup.findsEdges()) { isFound = walkBackWhileItPays(found, most); }
-    else if (chain.links[link].isFromHub()) { isFound = goThroughHubs(degree) || walkOn(most + EDGES_PER_PROBE * parents().ways()); }
-    else { isFound = takeShared(degree, degree, Math.min(ways, degree)) || (degree <= most / 4 && walkBack(most)) || walkOn(most); }
+    if (!lookup.findsEdges()) {
+      isFound = walkBackWhileItPays(found, most);
+    } else if (chain.links[link].isFromHub()) {
+      isFound = goThroughHubs(degree) || walkOn(most + EDGES_PER_PROBE * parents().ways());
+    } else {
+      isFound =
+          takeShared(degree, degree, Math.min(ways, degree))
+              || (degree <= most / 4 && walkBack(most))
+              || walkOn(most);
+    }
     if (!isFound) {
       lookup.breakAt(link, run);
     }
   }
 
-  private FoundVertices parents() { return lookup.found(chain.links[link].parent()); }
+  private FoundVertices parents() {
+    return lookup.found(chain.links[link].parent());
+  }
 
   /**
-   * Finds the view's {@link #hubs} that lead here, and then the ways to each. Returns false if too many of those would take a search of their own.
+   * Finds the view's {@link #hubs} that lead here, and then the ways to each. Returns false if too
+   * many of those would take a search of their own.
    */
   private boolean goThroughHubs(long degree) {
     FoundVertices parents = parents();
@@ -103,21 +115,33 @@ private @Nullable IntSet hubs;
     IntSet near = new IntLinkedOpenHashSet(4);
     Walk walk = Walk.take();
     if (!parents.knowsAll() || degree <= (long) EDGES_PER_PROBE * parents.size()) {
-      for (budget = EDGES_PER_PROBE * (parents.ways() + 1); budget >= 0 && hop.backwards.advance(walk, vertex, Snapshot.NONE, graph); budget--) {
+      for (budget = EDGES_PER_PROBE * (parents.ways() + 1);
+          budget >= 0 && hop.backwards.advance(walk, vertex, Snapshot.NONE, graph);
+          budget--) {
         run.charge(1);
-        if (parents.mayHave(walk.vertex)) { near.add(walk.vertex); }
+        if (parents.mayHave(walk.vertex)) {
+          near.add(walk.vertex);
+        }
       }
     } else {
       budget = 0;
       run.charge(parents.size());
       for (int row = parents.after(NONE); row != NONE; row = parents.after(row)) {
-        if (hop.edges.advance(walk.reset(), (int) parents.key(row), vertex, graph)) { near.add((int) parents.key(row)); }
+        if (hop.edges.advance(walk.reset(), (int) parents.key(row), vertex, graph)) {
+          near.add((int) parents.key(row));
+        }
       }
     }
     walk.giveBack();
-    if (budget < 0) { return false; }
+    if (budget < 0) {
+      return false;
+    }
     hubs = near;
-    if (near.intStream().filter(hub -> parents.soleElement(hub) == FoundVertices.UNKNOWN).count() * lookup.rows().size() > 2 * parents.ways() + lookup.rows().size()) { return false; }
+    if (near.intStream().filter(hub -> parents.soleElement(hub) == FoundVertices.UNKNOWN).count()
+            * lookup.rows().size()
+        > 2 * parents.ways() + lookup.rows().size()) {
+      return false;
+    }
     near.forEach(hub -> suspect(run, lookup, parents, hub, suspects));
     return true;
   }
@@ -235,7 +259,11 @@ private @Nullable IntSet hubs;
 
   /** Whether a way goes on to the vertex from one that a link on that way has found. */
   private boolean leadsThere(int from, int reached) {
-    if (hubs != null && from == chain.links[link].parent()) { return hubs.contains(reached); } int next = link; while (chain.links[next].parent() != from) {
+    if (hubs != null && from == chain.links[link].parent()) {
+      return hubs.contains(reached);
+    }
+    int next = link;
+    while (chain.links[next].parent() != from) {
       next = chain.links[next].parent();
     }
     Edges edges = chain.hop(next).edges;

@@ -269,8 +269,7 @@ public final class SeekStep extends LookupStep {
   @Override
   public void layOut(Shelf.Layout layout) {
     super.layOut(layout);
-    if (findsTheSameOne() && !readsVertexProperty()
-        && screen == null) {
+    if (findsTheSameOne() && !readsVertexProperty() && screen == null) {
       anchorAt = layout.newInt();
       anchorKeyAt = layout.newLong();
     }
@@ -300,9 +299,13 @@ public final class SeekStep extends LookupStep {
     }
   }
 
-@Override
-  boolean findsHubs() { return findsTheSameOne() && readsVertexProperty(); }
+  @Override
+  boolean findsHubs() {
+    return findsTheSameOne() && readsVertexProperty();
+  }
 
   /** Whether every row comes to one vertex, if to any. */
-  private boolean findsTheSameOne() { return mode == Mode.ID && label != null && source.reads().isEmpty() && !source.canFail(); }
+  private boolean findsTheSameOne() {
+    return mode == Mode.ID && label != null && source.reads().isEmpty() && !source.canFail();
+  }
 }

@@ -115,6 +115,9 @@ public final class Edges {
         if (walk.prefetches) {
           walk.cursor.prefetchVertices();
         }
+        if (walk.prefetchesEdges) {
+          walk.cursor.prefetchEdges();
+        }
       } else if (direction(segment) == Direction.OUT) {
         graph.edgesBetween(near, type(segment), far, walk.cursor);
       } else {

@@ -36,6 +36,9 @@ public final class Walk implements Element {
   /** Whether the records of the vertices will be read, and so are best fetched many at a time. */
   public boolean prefetches;
 
+  /** The same for the properties of the edges. */
+  public boolean prefetchesEdges;
+
   /** How many edges it has passed over since they were last charged for. */
   public int passed;
 
@@ -77,6 +80,7 @@ public final class Walk implements Element {
     awaitedCopy = 0;
     passed = 0;
     prefetches = false;
+    prefetchesEdges = false;
     edge = NO_EDGE;
     return this;
   }
