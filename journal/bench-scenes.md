@@ -37,7 +37,7 @@ same bytes. The cost is that the other nodes copy the graph at each start.
 
 One process makes the handshakes of up to 19,000 machines. With 100 replacements a second, the generator used 0.72 cores on the JDK's TLS, 0.57 on BoringSSL, and 0.32 with no
 replacements. Those are single runs of 10 s, with cold code, on a machine whose load average was near 100. BoringSSL was kept, with resumption off, since consoles
-on different machines share no sessions. It lies in `lib/bench`, because Netty would otherwise pick it for the nodes too, which has not been tried.
+on different machines share no sessions. The nodes have since [taken it up too](cut-to-wire.md).
 
 Warm, and at a load average of 140, a connection still cost the socket thread 1.3 ms. At that price 40,000 need 52 s of processor time, or 6.5 s on eight cores. **So under TLS, the
 generator may be what limits `connect_all_s`.** It has not been measured on a quiet machine.
