@@ -104,12 +104,12 @@ final class ReplicaBacking implements Backing, ReplicaStore {
         }
         files.record(block, System.nanoTime() - startNanos);
       }
-      files.endBatch();
       // Once for the batch: on one core, each call would hand the core over for a turn of the
       // views.
       if (!blocks.isEmpty()) {
         host.onBlock(blocks.getLast());
       }
+      files.endBatch();
       unappliedBytes.addAndGet(-bytes);
     });
   }

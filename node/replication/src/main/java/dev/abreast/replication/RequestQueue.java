@@ -7,6 +7,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Feed;
+import dev.abreast.replication.peer.Errands;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,8 @@ import java.util.function.Consumer;
 
 /**
  * Where the server's threads leave commits and fresh reads for the feed's thread, which takes all
- * that it finds as one batch.
+ * that it finds as one batch. A thread that collects {@link Errands} wakes it once for all its
+ * commits.
  */
 final class RequestQueue {
   /** The feed's thread empties the inbox at once, so only a stall of it can reach this bound. */
@@ -55,6 +57,7 @@ final class RequestQueue {
   private final Queue<Letter> letters = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
+  private final Runnable waker = this::wake;
 
   /** Each is shared by the reads of one timeout that have come since the feed's thread asked. */
   private final Map<Long, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
@@ -79,7 +82,9 @@ final class RequestQueue {
     }
     bytes.addAndGet(commit.length);
     letters.add(new Letter(commit, lane, answer));
-    wake();
+    if (!Errands.putOff(waker)) {
+      wake();
+    }
   }
 
   CompletableFuture<Long> confirm(long waitMillis) {

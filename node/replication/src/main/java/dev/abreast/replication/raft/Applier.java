@@ -45,9 +45,6 @@ final class Applier extends StateMachineAdapter {
     /** At this point in the log, another voter led, or nobody was known to. */
     void onFollowing();
 
-    /** An entry that this voter proposed has committed. */
-    void onCommitted(LogPosition entry);
-
     void onFatal(Throwable cause);
   }
 
@@ -202,9 +199,8 @@ final class Applier extends StateMachineAdapter {
       join(ControlEntry.clusterId(entry));
     }
     if (ticket != null) {
-      // Followers apply this entry, and the next one travels, while it is applied here.
+      // The next entry travels while this one is applied.
       ticket.position = position;
-      events.onCommitted(position);
       ticket.proposal.onCommitted();
     }
     if (!ControlEntry.is(entry)) {

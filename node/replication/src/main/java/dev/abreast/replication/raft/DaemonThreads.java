@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.abreast.replication.peer.Errands;
 import dev.abreast.replication.peer.Fatal;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
@@ -21,7 +22,8 @@ final class DaemonThreads {
   /**
    * A pool that starts a thread whenever none is idle, up to a bound and if the system allows it,
    * and drops tasks once it is shut down. Each voter has only a few requests open with another, so
-   * a full queue means that every thread has been stuck for minutes, and it stops the node.
+   * a full queue means that every thread has been stuck for minutes, and it stops the node. A
+   * thread that collects {@link Errands} runs its tasks itself.
    */
   static ThreadPoolExecutor onDemand(String job) {
     Backlog backlog = new Backlog();
@@ -46,7 +48,9 @@ final class DaemonThreads {
           @Override
           public void execute(Runnable task) {
             try {
-              super.execute(task);
+              if (!Errands.putOff(task)) {
+                super.execute(task);
+              }
             } catch (OutOfMemoryError noThread) {
               // JRaft would swallow it, and the task would be lost. One thread is always there.
               getRejectedExecutionHandler().rejectedExecution(task, this);

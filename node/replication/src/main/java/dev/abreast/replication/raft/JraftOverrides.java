@@ -1,22 +1,32 @@
 package dev.abreast.replication.raft;
 
+import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import dev.abreast.replication.peer.Address;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import org.jspecify.annotations.Nullable;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Every way in which we make JRaft do what it has no setting for: messages that we forge or alter,
- * and our reach into its log. Each method gives its reason and its test. Read them all against the
- * source of any new version of JRaft.
+ * and our reach into its parts. Each method gives its reason and its test. Read them all against
+ * the source of any new version of JRaft.
  *
  * <p>{@link Exchange} also forges refusals, which JRaft takes for a peer that it could not reach:
  *
@@ -48,9 +58,27 @@ final class JraftOverrides {
    */
   private static final long MOST_UNAPPLIED_NOTICES = 1_024;
 
+  private static final Class<?> QUEUED_TASK =
+      reach(() -> Class.forName(NodeImpl.class.getName() + "$LogEntryAndClosure"));
+  private static final Constructor<?> NEW_QUEUED_TASK =
+      open(() -> QUEUED_TASK.getDeclaredConstructor());
+  private static final Field QUEUED_ENTRY = field(QUEUED_TASK, "entry");
+  private static final Field QUEUED_CLOSURE = field(QUEUED_TASK, "done");
+  private static final Field QUEUED_TERM = field(QUEUED_TASK, "expectedTerm");
+  private static final Method APPEND_QUEUED =
+      open(() -> NodeImpl.class.getDeclaredMethod("executeApplyingTasks", List.class));
+  private static final Field LOG_MANAGER = field(NodeImpl.class, "logManager");
+  private static final Method CLEAR_MEMORY =
+      open(() -> LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class));
+  private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
+  private static final Field BALLOT_LISTENER = field(BallotBox.class, "waiter");
+
   private final Address self;
   private final NodeImpl node;
-  private volatile @Nullable LogManagerImpl log;
+
+  private interface Reflection<T> {
+    T get() throws ReflectiveOperationException;
+  }
 
   JraftOverrides(Address self, NodeImpl node) {
     this.self = self;
@@ -62,7 +90,8 @@ final class JraftOverrides {
    * itself. JRaft starts an election in no other way before its timeout. It ignores the order if
    * {@code term} has ended.
    *
-   * <p>Test: {@code SteeringTest.aFollowerStandsWithoutAPreVoteWhenAMajorityHasLostTheLeader}.
+   * <p>Test: {@code
+   * JraftOverridesTest.aFollowerStandsWithoutAPreVoteWhenAMajorityHasLostTheLeader}.
    */
   TimeoutNowRequest orderToStand(long term) {
     return TimeoutNowRequest.newBuilder()
@@ -74,10 +103,53 @@ final class JraftOverrides {
   }
 
   /**
+   * Does what {@link NodeImpl#apply} would leave to a thread whose only job is to gather tasks. An
+   * entry has gathered its commits already. This waits for the node's lock, but not for the disk.
+   *
+   * <p>Test: {@code VoterTest}, like all in which a leader commits.
+   */
+  void appendNow(Task task) {
+    LogEntry entry = new LogEntry();
+    entry.setData(task.getData());
+    reach(() -> {
+      Object queued = NEW_QUEUED_TASK.newInstance();
+      QUEUED_ENTRY.set(queued, entry);
+      QUEUED_CLOSURE.set(queued, task.getDone());
+      QUEUED_TERM.setLong(queued, task.getExpectedTerm());
+      return APPEND_QUEUED.invoke(node, List.of(queued));
+    });
+  }
+
+  /**
+   * Has the thread that completes a leader's majority tell {@code listener} of the newest committed
+   * entry. JRaft tells only the apply thread, which has to wake, and may be busy with earlier ones.
+   *
+   * <p>Test: {@code JraftOverridesTest.aCommitIsAnnouncedWhileTheLeaderAppliesAnEarlierOne}.
+   */
+  void onCommitAsLeader(Consumer<LogPosition> listener) {
+    reach(() -> {
+      Object ballots = BALLOT_BOX.get(node);
+      Object applyQueue = BALLOT_LISTENER.get(ballots);
+      InvocationHandler both =
+          (_, method, arguments) -> {
+            Object result = method.invoke(applyQueue, arguments);
+            if (method.getName().equals("onCommitted") && node.isLeader(false)) {
+              long index = (long) arguments[0];
+              listener.accept(new LogPosition(log().getTerm(index), index));
+            }
+            return result;
+          };
+      Class<?>[] type = {FSMCaller.class};
+      BALLOT_LISTENER.set(ballots, Proxy.newProxyInstance(type[0].getClassLoader(), type, both));
+      return ballots;
+    });
+  }
+
+  /**
    * A heartbeat that wants no answer, to tell a follower that an entry of this leader's has
    * committed. JRaft would leave that to the next heartbeat, or to the flush of the next append.
    *
-   * <p>Test: {@code SteeringTest.aCommitIsAnnouncedWithoutWaitingForAHeartbeat}.
+   * <p>Test: {@code JraftOverridesTest.aCommitIsAnnouncedWithoutWaitingForAHeartbeat}.
    */
   AppendEntriesRequest commitNotice(LogPosition committed) {
     return AppendEntriesRequest.newBuilder()
@@ -106,7 +178,7 @@ final class JraftOverrides {
    * place in its queue. With that full, JRaft waits for room while it holds the node's lock, so the
    * voter could neither vote nor follow a new leader until its replay was over.
    *
-   * <p>Test: {@code SteeringTest.aFollowerThatIsBusyApplyingGoesOnAnswering}.
+   * <p>Test: {@code JraftOverridesTest.aFollowerThatIsBusyApplyingGoesOnAnswering}.
    */
   AppendEntriesRequest sparingTheApplyQueue(AppendEntriesRequest append) {
     long applied = node.getLastAppliedLogIndex();
@@ -121,7 +193,7 @@ final class JraftOverrides {
    * vote. It would ignore a voter whose arrival it has missed, though that may be the only one that
    * can win. A pre-vote changes no state.
    *
-   * <p>Test: {@code SteeringTest.aVoterThatTheLogDoesNotNameYetGetsAPreVote}.
+   * <p>Test: {@code JraftOverridesTest.aVoterThatTheLogDoesNotNameYetGetsAPreVote}.
    */
   RequestVoteRequest fromAKnownVoter(RequestVoteRequest preVote) {
     Configuration known = node.getCurrentConf();
@@ -137,7 +209,8 @@ final class JraftOverrides {
    *
    * <p>Only the thread that hands JRaft its appends may call this.
    *
-   * <p>Test: {@code SteeringTest.aFollowerTakesALogThatIsLargerThanItsMemoryBeforeAnyCommits}.
+   * <p>Test: {@code
+   * JraftOverridesTest.aFollowerTakesALogThatIsLargerThanItsMemoryBeforeAnyCommits}.
    */
   void makeRoomFor(AppendEntriesRequest append, SegmentLog disk) {
     LogManagerImpl entries = log();
@@ -148,13 +221,7 @@ final class JraftOverrides {
     LogPosition flushed = disk.last();
     // Otherwise the disk has yet to catch up with a truncation.
     if (entries.getTerm(flushed.index()) == flushed.term()) {
-      try {
-        Method clear = LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class);
-        clear.setAccessible(true);
-        clear.invoke(entries, new LogId(flushed.index(), flushed.term()));
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("this version of JRaft keeps its entries in another way", e);
-      }
+      reach(() -> CLEAR_MEMORY.invoke(entries, new LogId(flushed.index(), flushed.term())));
     }
   }
 
@@ -178,17 +245,26 @@ final class JraftOverrides {
   }
 
   private LogManagerImpl log() {
-    LogManagerImpl found = log;
-    if (found == null) {
-      try {
-        Field field = NodeImpl.class.getDeclaredField("logManager");
-        field.setAccessible(true);
-        found = (LogManagerImpl) field.get(node);
-        log = found;
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("this version of JRaft keeps its log in another way", e);
-      }
+    return (LogManagerImpl) reach(() -> LOG_MANAGER.get(node));
+  }
+
+  private static Field field(Class<?> owner, String name) {
+    return open(() -> owner.getDeclaredField(name));
+  }
+
+  private static <T extends AccessibleObject> T open(Reflection<T> lookUp) {
+    T member = reach(lookUp);
+    member.setAccessible(true);
+    return member;
+  }
+
+  private static <T> T reach(Reflection<T> reflection) {
+    try {
+      return reflection.get();
+    } catch (InvocationTargetException e) {
+      throw new IllegalStateException("JRaft failed", e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of JRaft is built in another way", e);
     }
-    return found;
   }
 }

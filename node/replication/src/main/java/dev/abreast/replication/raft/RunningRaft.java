@@ -49,6 +49,7 @@ final class RunningRaft {
   private final NodeImpl node;
   private final JraftOverrides overrides;
   private final Exchange exchange;
+  private final Proposer proposer;
   private final VoterChanges changes;
   private final Snapshots snapshots;
   private final CheckpointSchedule schedule;
@@ -104,6 +105,7 @@ final class RunningRaft {
     applier = new Applier(machine, disk, snapshots, schedule, new Events());
     overrides = new JraftOverrides(self, node);
     exchange = new Exchange(parts, node, overrides, applier::applied, this::isOutdated);
+    proposer = new Proposer(transport, overrides);
     changes =
         new VoterChanges(parts, node, overrides, this::handOver, this::leadingTerm, this::voters);
     slowLink = new SlowLinkHandover(self, transport, overrides, this);
@@ -124,6 +126,7 @@ final class RunningRaft {
     if (!node.init(options)) {
       throw new IOException("Raft could not start on " + disk.folder().path());
     }
+    proposer.start(entry -> exchange.announce(entry, voters));
     slowLink.start();
   }
 
@@ -435,7 +438,7 @@ final class RunningRaft {
     if (term == 0 || !node.isLeader(false)) {
       return false;
     }
-    node.apply(new Task(entry, ticket, term));
+    proposer.propose(new Task(entry, ticket, term));
     return true;
   }
 
@@ -481,11 +484,6 @@ final class RunningRaft {
       }
       workers.execute(RunningRaft.this::noteLeader);
       machine.onChange();
-    }
-
-    @Override
-    public void onCommitted(LogPosition entry) {
-      exchange.announce(entry, voters);
     }
 
     @Override

@@ -204,6 +204,12 @@ final class Segment implements Closeable {
     channel.force(true);
   }
 
+  /** Deletes it without holding up the flushes of the segments that are still in use. */
+  void retire() throws IOException {
+    close();
+    Disk.deleteGently(file);
+  }
+
   void delete() throws IOException {
     close();
     Files.deleteIfExists(file);

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -343,7 +344,9 @@ final class SegmentLog implements LogStorage {
         segments.remove(segment.firstIndex(), segment);
       }
       try {
-        segment.delete();
+        segment.retire();
+      } catch (ClosedByInterruptException closing) {
+        return;
       } catch (IOException e) {
         LOG.warn("Could not delete a part of the log that is no longer needed: {}", e.toString());
       }

@@ -109,6 +109,10 @@ final class Transport implements AutoCloseable {
   }
 
   /** Runs a task on the transport's thread. */
+  void execute(Runnable task) {
+    network.execute(task);
+  }
+
   void after(long millis, Runnable task) {
     schedule(MILLISECONDS.toNanos(millis), task);
   }

@@ -1,10 +1,6 @@
 package dev.abreast.replication.storage;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +24,6 @@ public final class Checkpoints {
   private static final double MAX_BLOAT = 1.5;
 
   private static final int MAX_FILES = 64;
-
-  /** Freeing gigabytes at once stalls every flush on the disk for tens of milliseconds. */
-  private static final int FREED_AT_ONCE_BYTES = 8 << 20;
-
-  private static final long REST_AFTER_FREEING_NANOS = MILLISECONDS.toNanos(5);
   private static final String FINISHED = "\\d{18}\\.checkpoint";
 
   private final Path folder;
@@ -184,11 +174,11 @@ public final class Checkpoints {
       mayBeRead = openCheckpoints.get() > 0;
     }
     for (Path file : replaced) {
-      // A file with a second name has been kept for a recovery.
-      if (gently && !mayBeRead && Files.getAttribute(file, "unix:nlink").equals(1)) {
-        shrink(file);
+      if (gently && !mayBeRead) {
+        Disk.deleteGently(file);
+      } else {
+        Files.deleteIfExists(file);
       }
-      Files.deleteIfExists(file);
     }
     return number;
   }
@@ -209,15 +199,6 @@ public final class Checkpoints {
           && latest.fileBytes() < MAX_BLOAT * state.wholeBytes();
     } catch (DamagedFileException e) {
       return false;
-    }
-  }
-
-  private static void shrink(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      while (channel.size() > FREED_AT_ONCE_BYTES) {
-        channel.truncate(channel.size() - FREED_AT_ONCE_BYTES);
-        LockSupport.parkNanos(REST_AFTER_FREEING_NANOS);
-      }
     }
   }
 

@@ -11,11 +11,13 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -28,6 +30,11 @@ public final class Disk {
 
   /** The JDK copies what it writes from the heap to native memory, which the thread then keeps. */
   private static final int COPY_BYTES = 1 << 20;
+
+  /** Every flush on the disk waits while space is freed, so that is done in small steps. */
+  private static final int FREED_AT_ONCE_BYTES = 1 << 20;
+
+  private static final long REST_AFTER_FREEING_NANOS = 2_000_000;
 
   private Disk() {}
 
@@ -129,6 +136,25 @@ public final class Disk {
   public static List<Path> list(Path folder, String names) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(file -> file.getFileName().toString().matches(names)).sorted().toList();
+    }
+  }
+
+  /**
+   * Deletes a file that nobody reads, if it is there. Its name goes at once, so a crash leaves no
+   * part of it, and its space follows bit by bit.
+   */
+  public static void deleteGently(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      // A file with a second name has been kept for a recovery.
+      boolean isLastName = Files.getAttribute(file, "unix:nlink").equals(1);
+      Files.delete(file);
+      syncFolder(parent(file));
+      while (isLastName && channel.size() > FREED_AT_ONCE_BYTES) {
+        channel.truncate(channel.size() - FREED_AT_ONCE_BYTES);
+        LockSupport.parkNanos(REST_AFTER_FREEING_NANOS);
+      }
+    } catch (NoSuchFileException _) {
+      // It is gone already.
     }
   }
 

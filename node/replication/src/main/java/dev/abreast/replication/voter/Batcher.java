@@ -156,12 +156,16 @@ final class Batcher {
     } else if (waitNanos <= 0 || quiet || backlog.bytes() >= FULL_ENTRY_BYTES) {
       return true;
     }
+    // A place may come free meanwhile, after which the shorter gap holds.
+    setTimer(Math.min(waitNanos, GAP_NANOS));
+    return false;
+  }
+
+  private void setTimer(long delayNanos) {
     if (!timerSet) {
       timerSet = true;
-      // A place may come free meanwhile, after which the shorter gap holds.
-      raft.schedule(Math.min(waitNanos, GAP_NANOS), this::onTimer);
+      raft.schedule(delayNanos, this::onTimer);
     }
-    return false;
   }
 
   private void onTimer() {
@@ -181,6 +185,10 @@ final class Batcher {
     }
     lastEntryNanos = System.nanoTime();
     lastEntryHadOne = planned.isOfOneSubmission();
+    if (!lastEntryHadOne) {
+      // More will come. This is mostly the timer's own thread, which another would have to wake.
+      setTimer(GAP_NANOS);
+    }
     return new Batch(planned);
   }
 }

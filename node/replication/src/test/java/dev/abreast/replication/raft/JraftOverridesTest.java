@@ -3,7 +3,9 @@ package dev.abreast.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.abreast.model.Failure;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,31 @@ class JraftOverridesTest extends PlayedVotersTestBase {
         request instanceof AppendEntriesRequest notice
             && notice.getPeerId().isEmpty()
             && notice.getCommittedIndex() == 2);
+  }
+
+  @Test
+  void aCommitIsAnnouncedWhileTheLeaderAppliesAnEarlierOne() throws Exception {
+    Proposal unheard =
+        new Proposal() {
+          @Override
+          public void onCommitted() {}
+
+          @Override
+          public void onFailed(Failure failure) {}
+        };
+    startAsLeader();
+    machine.mayGoOn = new CompletableFuture<>();
+
+    for (int count = 1; count <= 2; count++) {
+      long index = 2L + count;
+      await(() -> node.propose(ByteBuffer.wrap(new byte[] {1}), unheard));
+      first.await(request ->
+          request instanceof AppendEntriesRequest notice
+              && notice.getPeerId().isEmpty()
+              && notice.getCommittedIndex() >= index);
+    }
+
+    assertThat(machine.applied).hasValue(0);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.Limits;
+import dev.abreast.replication.peer.Errands;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
@@ -26,6 +27,14 @@ final class FrameDecoder extends WebSocket13FrameDecoder {
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     readControl.decodesWith(this::actualReadableBytes);
+  }
+
+  /** The commits of one read travel to the leader together. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    try (Errands _ = Errands.collect()) {
+      super.channelRead(context, bytes);
+    }
   }
 
   /** The start of the next frame must not keep all the room that a long one took. */
