@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class EdgeRemover {
   private final Store store;
   private final Finder finder;
+  private final Prefetcher prefetcher;
   private final PropertyEditor properties;
   private final RefusedWork work;
   private final EdgeListEditor list;
@@ -40,10 +41,16 @@ final class EdgeRemover {
   private int mostChanges;
   private int changesLeft;
 
-  EdgeRemover(Store store, Finder finder, PropertyEditor properties, RefusedWork work) {
+  EdgeRemover(
+      Store store,
+      Finder finder,
+      Prefetcher prefetcher,
+      PropertyEditor properties,
+      RefusedWork work) {
     this.work = work;
     this.store = store;
     this.finder = finder;
+    this.prefetcher = prefetcher;
     this.properties = properties;
     list = new EdgeListEditor(store);
     trees = new TreeEditor(store.parts);
@@ -121,7 +128,7 @@ final class EdgeRemover {
     lists.open(walk, store.parts, Cells.NEWEST, 0, TreeWalk.END);
     for (boolean startsLeaf = true; walk.next(); startsLeaf = walk.keysAhead() == 0) {
       if (startsLeaf && walk.keysAhead() > 0) {
-        finder.snapshot.prefetchVertices(walk, Integer.SIZE);
+        prefetcher.fetchFarEnds(vertex, lists.code, walk);
       }
       int farEnd = TreeNode.high(walk.key());
       if (farEnd == vertex && !isOutgoing) {

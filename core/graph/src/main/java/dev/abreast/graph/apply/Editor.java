@@ -56,7 +56,7 @@ final class Editor {
     rewrites = new RewriteMeter(store);
     properties = new PropertyEditor(store, rewrites);
     list = new EdgeListEditor(store);
-    remover = new EdgeRemover(store, finder, properties, work);
+    remover = new EdgeRemover(store, finder, prefetcher, properties, work);
     members = new TreeEditor(store.parts);
   }
 

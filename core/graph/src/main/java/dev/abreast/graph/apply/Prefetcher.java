@@ -16,6 +16,7 @@ import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.TreeNode;
+import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 import java.util.Arrays;
 import java.util.List;
@@ -162,7 +163,25 @@ final class Prefetcher {
         descents[kept++].take(descent);
       }
     }
-    for (count = kept; count > 0; count = kept) {
+    count = kept;
+    descend();
+  }
+
+  /**
+   * Fetches the entries that mirror those left in a leaf of one of a vertex's lists. Nothing may
+   * have been noted since the last {@link #run}.
+   */
+  void fetchFarEnds(int vertex, int list, TreeWalk walk) {
+    for (int i = -1; i < walk.keysAhead() && count < MAX_DESCENTS; i++) {
+      int farEnd = TreeNode.high(walk.keyAhead(i));
+      addDescent(descents[count].commit, farEnd, vertex, EdgeLists.reverse(list));
+    }
+    descend();
+  }
+
+  /** Takes all the descents to their ends. Their vertices are cells by now. */
+  private void descend() {
+    for (int kept; count > 0; count = kept) {
       for (int i = 0; i < count; i++) {
         tableOf(descents[i]).warmSlot(cellOf(descents[i]), warmer);
       }
