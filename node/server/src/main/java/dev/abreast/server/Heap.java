@@ -70,8 +70,8 @@ final class Heap {
     }
     // Room for a commit that advances most views at once, or for a failed node's consoles.
     long burstBytes = viewBytes / 2 * 3;
-    if (viewBytes >= STEP_BYTES && pages != null) {
-      pages.prepareToward(Math.min(limitBytes, wanted + burstBytes));
+    if (pages != null) {
+      pages.prepareToward(viewBytes < STEP_BYTES ? 0 : Math.min(limitBytes, wanted + burstBytes));
     }
   }
 

@@ -1,55 +1,59 @@
 package dev.abreast.server;
 
+import static dev.abreast.graph.memory.Linux.HUGE_PAGE_BYTES;
+
+import dev.abreast.graph.memory.Linux;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets memory from the system before ZGC asks for it. ZGC grows the heap only when a thread finds
- * it full, and all threads then wait their turn for fresh pages, some milliseconds each. But its
- * heap is a file in memory that it uses from the start, and reading a hole in such a file fills it.
+ * Gets memory from the system before ZGC asks for it, and in huge pages. ZGC grows the heap only
+ * when a thread finds it full, and all threads then wait their turn for fresh pages, some
+ * milliseconds each. Those are small ones, on which most reads of a cold view miss the TLB.
+ *
+ * <p>But its heap is a file in memory that it uses from the start. Reading a hole in such a file
+ * fills it, and Linux 6.1 and later make a huge page of a piece on request. Neither changes what
+ * the file holds, and the heap works as well if the system declines.
  */
 final class HeapPages {
   private static final Logger LOG = LoggerFactory.getLogger(HeapPages.class);
-  private static final long PIECE_BYTES = 4L << 20;
 
-  /** Memory this near the heap's end is prepared in haste. */
+  /** Memory up to this far past the heap's end is prepared in haste. */
   private static final long NEAR_BYTES = 256L << 20;
 
-  private static final int PIECES_IN_HASTE = 16;
+  private static final long STEP_BYTES = 4L << 20;
+  private static final long HASTY_STEP_BYTES = 64L << 20;
 
-  private @Nullable Path heap;
+  private int descriptor;
+  private long fileBytes;
   private long preparedBytes;
 
   HeapPages() {
     try {
-      heap = file().orElse(null);
+      Optional<Path> heap = file();
+      if (heap.isPresent()) {
+        descriptor = Integer.parseInt(heap.get().getFileName().toString());
+        fileBytes = Files.size(heap.get());
+      }
     } catch (IOException e) {
       LOG.warn("Cannot prepare memory for the heap: {}", e.toString());
     }
   }
 
   /**
-   * Takes one step toward making it cheap for the heap to grow to this size. Steps are short while
-   * the heap has room, since taking much memory at once stalls a virtual machine.
+   * Takes one step toward having prepared the heap as it is, and its growth to this size. Steps are
+   * short while the heap has room, since taking much memory at once stalls a virtual machine.
    */
   void prepareToward(long bytes) {
     long heapBytes = Runtime.getRuntime().totalMemory();
-    preparedBytes = Math.max(preparedBytes, heapBytes);
-    int pieces = preparedBytes - heapBytes < NEAR_BYTES ? PIECES_IN_HASTE : 1;
-    long end = Math.min(bytes, preparedBytes + pieces * PIECE_BYTES);
-    try {
-      if (heap != null && preparedBytes + PIECE_BYTES <= end) {
-        fill(heap, end);
-      }
-    } catch (IOException e) {
-      LOG.debug("Could not prepare memory for the heap", e);
+    long step = preparedBytes - heapBytes < NEAR_BYTES ? HASTY_STEP_BYTES : STEP_BYTES;
+    long end = Math.min(Math.max(bytes, heapBytes), Math.min(preparedBytes + step, fileBytes));
+    for (; preparedBytes + HUGE_PAGE_BYTES <= end; preparedBytes += HUGE_PAGE_BYTES) {
+      Linux.fillAsHugePage(descriptor, preparedBytes);
     }
   }
 
@@ -64,18 +68,6 @@ final class HeapPages {
       return Files.readSymbolicLink(descriptor).toString().startsWith("/memfd:java_heap");
     } catch (IOException closedMeanwhile) {
       return false;
-    }
-  }
-
-  private void fill(Path path, long end) throws IOException {
-    try (var file = FileChannel.open(path)) {
-      for (;
-          preparedBytes + PIECE_BYTES <= Math.min(end, file.size());
-          preparedBytes += PIECE_BYTES) {
-        try (var arena = Arena.ofConfined()) {
-          file.map(FileChannel.MapMode.READ_ONLY, preparedBytes, PIECE_BYTES, arena).load();
-        }
-      }
     }
   }
 }

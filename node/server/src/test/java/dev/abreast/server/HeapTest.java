@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** This module's tests run under ZGC, from a small heap. */
@@ -22,6 +23,15 @@ class HeapTest {
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
     // The system may take back pages that were only read, so the count can dip and recover.
     assertThat(heldBytes()).isBetween(1245 * MIB, 1265 * MIB);
+  }
+
+  @Test
+  void preparingPagesThatAreInUseChangesNoObject() {
+    long[] numbers = LongStream.range(0, 4 * MIB).toArray();
+
+    fitFully(new Heap(), 0);
+
+    assertThat(LongStream.range(0, 4 * MIB).allMatch(i -> numbers[(int) i] == i)).isTrue();
   }
 
   private static void fitFully(Heap heap, long viewBytes) {

@@ -12,23 +12,33 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /**
- * Anonymous memory, straight from the kernel. An {@link Arena} would touch every page that it hands
- * out, and offers neither huge pages nor a way to give memory back under a reader.
+ * Memory, straight from the kernel. An {@link Arena} would touch every page that it hands out, and
+ * offers neither huge pages nor a way to give memory back under a reader.
  */
 @SuppressWarnings("restricted") // Calling the C library is this class's job.
-final class Linux {
+public final class Linux {
+  public static final long HUGE_PAGE_BYTES = 2L << 20;
+
+  static final int SMALL_PAGE_BYTES = 4 << 10;
+
+  private static final int READ = 0x1;
   private static final int READ_AND_WRITE = 0x1 | 0x2;
   private static final int PRIVATE_ANONYMOUS_NO_RESERVE = 0x2 | 0x20 | 0x4000;
   private static final int SHARED_ANONYMOUS_NO_RESERVE_IN_PLACE = 0x1 | 0x20 | 0x4000 | 0x10;
+  private static final int SHARED_IN_PLACE = 0x1 | 0x10;
   private static final int DONT_NEED = 4;
   private static final int HUGE_PAGES = 14;
   private static final int NO_HUGE_PAGES = 15;
+  private static final int COLLAPSE = 25;
 
   private static final MethodHandle MMAP =
       function("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MUNMAP = function("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MADVISE =
       function("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+
+  @SuppressWarnings("UnusedVariable") // Storing the sum keeps the compiler from skipping the loads.
+  private static long touched;
 
   private Linux() {}
 
@@ -56,6 +66,33 @@ final class Linux {
   /** Keeps the kernel from filling the gaps of a segment to make huge pages of it. */
   static void avoidHugePages(MemorySegment segment) {
     call(MADVISE, segment.address(), segment.byteSize(), NO_HUGE_PAGES);
+  }
+
+  /**
+   * Has memory back one aligned piece of a file in memory, and changes none of its bytes. Linux 6.1
+   * and later make one huge page of it, if they have one.
+   */
+  public static void fillAsHugePage(int descriptor, long offset) {
+    long bytes = HUGE_PAGE_BYTES;
+    long room = call(MMAP, 0L, 2 * bytes, READ, PRIVATE_ANONYMOUS_NO_RESERVE, -1, 0L);
+    if (room == -1) {
+      return;
+    }
+    long piece = (room + bytes - 1) & -bytes;
+    if (call(MMAP, piece, bytes, READ, SHARED_IN_PLACE, descriptor, offset) == piece) {
+      // The kernel collapses no piece that is all hole.
+      touch(piece, SMALL_PAGE_BYTES);
+      call(MADVISE, piece, bytes, COLLAPSE);
+      touch(piece, bytes);
+    }
+    call(MUNMAP, room, 2 * bytes);
+  }
+
+  private static void touch(long address, long bytes) {
+    MemorySegment all = addressSpace();
+    for (long at = address; at < address + bytes; at += SMALL_PAGE_BYTES) {
+      touched += all.get(JAVA_LONG, at);
+    }
   }
 
   /** Gives the memory back. It stays mapped, and reads as zeros. */

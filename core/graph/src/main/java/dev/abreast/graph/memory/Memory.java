@@ -38,7 +38,6 @@ final class Memory {
   private static final int PREPARED_PAGES = (16 << 20) / PAGE_BYTES;
 
   private static final int PREPARED_FOR_LOADING_PAGES = 8 * PREPARED_PAGES;
-  private static final int KERNEL_PAGE_BYTES = 4 << 10;
 
   /**
    * Free pages are kept up to this many, or a sixteenth of those in use, as they are soon needed.
@@ -213,7 +212,7 @@ final class Memory {
     }
     long end = (long) firstUnpreparedPage << PAGE_BITS;
     return () -> {
-      for (long at = (long) first << PAGE_BITS; at < end; at += KERNEL_PAGE_BYTES) {
+      for (long at = (long) first << PAGE_BITS; at < end; at += Linux.SMALL_PAGE_BYTES) {
         // Atomic, since the writer may have got there after all.
         var _ = (long) LONGS.getAndAdd(ADDRESS_SPACE, inProcess(at), 0L);
       }
