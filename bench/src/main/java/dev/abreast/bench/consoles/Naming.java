@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,17 @@ public final class Naming implements Logins {
   private static final int BYTES_BESIDE_A_TEXT = 100;
 
   private final Mint mint;
+  private final Predicate<String> isFit;
   private final Set<String> namedTexts = new HashSet<>();
   private final Map<String, String> namesByText = new ConcurrentHashMap<>();
 
-  /** Names the texts that have the most {@code uses}, as far as a cluster has room for them. */
-  Naming(Mint mint, Map<String, Integer> uses) {
+  /**
+   * Names the texts that have the most {@code uses}, as far as a cluster has room for them.
+   *
+   * @param isFit whether a cluster would let consoles use a text
+   */
+  public Naming(Mint mint, Predicate<String> isFit, Map<String, Integer> uses) {
+    this.isFit = isFit;
     this.mint = mint;
     List<String> texts = new ArrayList<>(uses.keySet());
     texts.sort(
@@ -56,14 +63,17 @@ public final class Naming implements Logins {
   }
 
   /** What the cluster needs for the members so far. A name depends on its text alone. */
-  Map<String, Definition> definitions() {
+  public Map<String, Definition> definitions() {
     Map<String, Definition> definitions = new HashMap<>();
     namesByText.forEach(
         (text, name) -> definitions.put(name, new Definition.Query(new Member(text), true)));
     return definitions;
   }
 
-  /** Integers and strings become claims, unless two members disagree on one. */
+  /**
+   * Integers and strings become claims, unless two members disagree on one, or the text would be
+   * unfit.
+   */
   @Override
   public Login login(int console, Map<String, Member> members) {
     Map<String, @Nullable Object> claims = new HashMap<>();
@@ -97,7 +107,7 @@ public final class Naming implements Logins {
         rest.put(parameter.getKey(), value);
       }
     }
-    return named(text, rest);
+    return isFit.test(text) ? named(text, rest) : chosen(member);
   }
 
   private Member named(String text, Map<String, @Nullable Object> params) {

@@ -6,11 +6,15 @@ import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Generated;
+import dev.abreast.model.Definition;
+import dev.abreast.protocol.DefinitionJson;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
@@ -60,6 +64,14 @@ final class Cliffs implements Callable<Integer> {
       split = ",",
       description = "Replay just these members; 'all' is the whole group.")
   private List<String> only = List.of();
+
+  @Option(
+      names = "--by-name",
+      description = "Use names and claims, as SECURE=1 does in a benchmark.")
+  private boolean byName;
+
+  @Option(names = "--policies", description = "The same, under the policies in this file.")
+  private Path policies;
 
   @Option(names = "--top", description = "Rows in each ranking.")
   private int top = 10;
@@ -124,7 +136,12 @@ final class Cliffs implements Callable<Integer> {
   private void replay(String name, Workload workload) throws IOException {
     var settings =
         new Replay.Settings(commits, rate, batch, Duration.ofSeconds(seconds), CHECKED_CONSOLES);
-    try (var replay = new Replay(name, workload, settings)) {
+    Map<String, Definition> declared = byName ? Map.of() : null;
+    if (policies != null) {
+      byte[] json = Files.readAllBytes(policies);
+      declared = DefinitionJson.decode(json, 0, json.length);
+    }
+    try (var replay = new Replay(name, workload, settings, declared)) {
       System.out.println(Cost.HEADING);
       for (String member : replay.members()) {
         if (only.isEmpty() || only.contains(member.equals(Cost.WHOLE) ? "all" : member)) {

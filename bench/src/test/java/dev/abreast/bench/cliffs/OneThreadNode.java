@@ -5,6 +5,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.console.Console;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.console.Outlet;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.live.terms.ClusterLink;
 import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.LiveOptions;
@@ -48,7 +49,7 @@ final class OneThreadNode implements ClusterLink, AutoCloseable {
   }
 
   /** Opens a connection, and returns what takes its requests. */
-  Consumer<Request> connect(Consumer<byte[]> messages) {
+  Consumer<Request> connect(Caller caller, Consumer<byte[]> messages) {
     Console console =
         lane.open(
             new Outlet() {
@@ -65,6 +66,7 @@ final class OneThreadNode implements ClusterLink, AutoCloseable {
               @Override
               public void flush() {}
             });
+    console.setCaller(caller);
     return request -> lane.execute(() -> console.handle(request));
   }
 

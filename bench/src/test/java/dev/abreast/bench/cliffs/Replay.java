@@ -1,12 +1,17 @@
 package dev.abreast.bench.cliffs;
 
+import dev.abreast.bench.consoles.Naming;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.Workload.Step;
+import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Checkpoint;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -16,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -40,15 +46,22 @@ final class Replay implements AutoCloseable {
   private final Settings settings;
   private final Path graphFile = Files.createTempFile("abreast-replay", ".graph");
   private final List<Map<String, Member>> groups;
+  private final List<Caller> callers = new ArrayList<>();
   private final List<Commit> commits;
 
   Replay(String name, Workload workload, Settings settings) throws IOException {
+    this(name, workload, settings, null);
+  }
+
+  /** With {@code policies}, even none, consoles use names and claims as in a secure benchmark. */
+  Replay(String name, Workload workload, Settings settings, Map<String, Definition> policies)
+      throws IOException {
     this.name = name;
     this.settings = settings;
     graphFile.toFile().deleteOnExit();
     try (var all = workload.groups();
         var steps = workload.commits()) {
-      groups = all.map(Workload.Group::members).toList();
+      groups = new ArrayList<>(all.map(Workload.Group::members).toList());
       commits =
           steps.filter(step -> !step.hot()).limit(settings.commits()).map(Step::commit).toList();
     }
@@ -61,10 +74,29 @@ final class Replay implements AutoCloseable {
           throw new IllegalArgumentException("the graph of " + name + " is refused: " + outcome);
         }
       });
+      if (policies != null) {
+        useNames(policies, graph);
+      }
       try (Checkpoint checkpoint = graph.checkpoint(false)) {
         checkpoint.writeTo(out);
       }
     }
+  }
+
+  private void useNames(Map<String, Definition> policies, Graph graph) {
+    Map<String, Integer> uses = new HashMap<>();
+    groups.forEach(
+        group -> group.values().forEach(each -> uses.merge(each.query(), 1, Integer::sum)));
+    Naming.Mint mint =
+        (subject, confined, claims) -> {
+          callers.add(new Caller(claims, confined));
+          return subject;
+        };
+    var naming = new Naming(mint, text -> Cypher.parse(text).objection() == null, uses);
+    groups.replaceAll(members -> naming.login(callers.size(), members).members());
+    Map<String, Definition> all = new HashMap<>(policies);
+    all.putAll(naming.definitions());
+    graph.apply(OneThreadNode.START_MILLIS, List.of(CommitCodec.defining(all, true)));
   }
 
   /** {@link Cost#WHOLE}, and then the name of each member. */
@@ -138,7 +170,10 @@ final class Replay implements AutoCloseable {
         Map<String, Member> all = groups.get(i);
         if (member.equals(Cost.WHOLE) || all.containsKey(member)) {
           screens.add(
-              new Screen(all.containsKey(member) ? Map.of(member, all.get(member)) : all, tally));
+              new Screen(
+                  all.containsKey(member) ? Map.of(member, all.get(member)) : all,
+                  callers.isEmpty() ? Caller.ANONYMOUS : callers.get(i),
+                  tally));
           screens.getLast().subscribe(node);
         }
         if (i % CONNECTING == 0 || i == groups.size() - 1) {

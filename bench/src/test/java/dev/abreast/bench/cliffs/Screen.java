@@ -2,6 +2,7 @@ package dev.abreast.bench.cliffs;
 
 import dev.abreast.bench.consoles.GroupState;
 import dev.abreast.bench.consoles.HeldMember;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
@@ -31,12 +32,14 @@ final class Screen {
   }
 
   private final Map<String, Member> members;
+  private final Caller caller;
   private final Tally tally;
   private final GroupState state;
   private final List<byte[]> messages = new ArrayList<>();
   private boolean isRefused;
 
-  Screen(Map<String, Member> members, Tally tally) {
+  Screen(Map<String, Member> members, Caller caller, Tally tally) {
+    this.caller = caller;
     this.members = members;
     this.tally = tally;
     state = new GroupState(members.keySet());
@@ -60,12 +63,14 @@ final class Screen {
   }
 
   private Consumer<Request> connect(OneThreadNode node) {
-    return node.connect(message -> {
-      if (messages.isEmpty()) {
-        tally.unread.add(this);
-      }
-      messages.add(message);
-    });
+    return node.connect(
+        caller,
+        message -> {
+          if (messages.isEmpty()) {
+            tally.unread.add(this);
+          }
+          messages.add(message);
+        });
   }
 
   private void read() {

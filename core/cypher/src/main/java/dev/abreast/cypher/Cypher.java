@@ -4,14 +4,59 @@ import dev.abreast.cypher.check.Checker;
 import dev.abreast.cypher.syntax.Syntax;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.Cache;
+import dev.abreast.model.Member;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and checks queries. Any thread may call it. */
 public final class Cypher {
   private static final int CACHED_CHARS = 1 << 20;
 
-  private static final Cache<String, Query> recent = new Cache<>(CACHED_CHARS);
+  private static final Cache<Source, Query> recent = new Cache<>(CACHED_CHARS);
 
   private static final String STRICT_ENDING = "\n// A permission that fails is an error.";
+
+  /**
+   * All that a checked query follows from. It is ordered, so that texts with one hash make a tree
+   * in a map, and not a list.
+   *
+   * @param policies as {@link Policies#parameter} gives them
+   */
+  public record Source(String text, @Nullable String policies, boolean mayWrite, Edition edition)
+      implements Comparable<Source> {
+    private static final Comparator<Source> ORDER =
+        Comparator.comparing(Source::text)
+            .thenComparing(source -> String.valueOf(source.policies))
+            .thenComparing(Source::mayWrite)
+            .thenComparing(Source::edition);
+
+    /** The characters of text that take as much memory as a variable of a policy does. */
+    private static final int CHARS_PER_SLOT = 16;
+
+    public Source(Member member, boolean mayWrite, Edition edition) {
+      this(member.query(), Policies.parameterOf(member), mayWrite, edition);
+    }
+
+    /** Checks it, and caches nothing. It throws as {@link Cypher#parse(String)} does. */
+    public WritingQuery check() {
+      return mayWrite
+          ? Checker.check(Syntax.parseWriting(text), edition, policies)
+          : new WritingQuery(
+              Checker.check(Syntax.parse(text), edition, policies, text.endsWith(STRICT_ENDING)),
+              List.of());
+    }
+
+    /** What its query weighs in a cache, in characters. */
+    public int weight(Query checked) {
+      return text.length() + (policies == null ? 0 : CHARS_PER_SLOT * checked.slots());
+    }
+
+    @Override
+    public int compareTo(Source other) {
+      return ORDER.compare(this, other);
+    }
+  }
 
   private Cypher() {}
 
@@ -30,17 +75,26 @@ public final class Cypher {
    *     line and column
    */
   public static Query parse(String text) {
-    Query query = recent.get(text);
+    return cached(new Source(text, null, false, Edition.NEWEST));
+  }
+
+  /** The same for a member, under any policies that it has been given. */
+  public static Query parse(Member member) {
+    return cached(new Source(member, false, Edition.NEWEST));
+  }
+
+  private static Query cached(Source source) {
+    Query query = recent.get(source);
     if (query == null) {
-      query = parse(text, Edition.NEWEST);
-      recent.put(text, query, text.length());
+      query = source.check().reads();
+      recent.put(source, query, source.weight(query));
     }
     return query;
   }
 
   /** Returns a query as an edition means it, and caches nothing. */
   public static Query parse(String text, Edition edition) {
-    return Checker.check(Syntax.parse(text), edition, text.endsWith(STRICT_ENDING));
+    return new Source(text, null, false, edition).check().reads();
   }
 
   /**
@@ -52,6 +106,6 @@ public final class Cypher {
   }
 
   public static WritingQuery parseWriting(String text, Edition edition) {
-    return Checker.check(Syntax.parseWriting(text), edition);
+    return new Source(text, null, true, edition).check();
   }
 }

@@ -3,6 +3,7 @@ package dev.abreast.cypher;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
@@ -119,22 +120,15 @@ public final class Lookahead {
     }
   }
 
-  /** Whether some of these variables are tied to the claims, and so may reject a vertex. */
-  public boolean mayReject(Variable vertex, Set<Variable> beyond) {
-    return !anchors.contains(vertex)
-        && ties.stream().anyMatch(tie -> !Collections.disjoint(permission.reads(tie), beyond));
-  }
-
   /**
    * The probes for one plan.
    *
    * @param pending the variables still to be bound at the start, and after each move
-   * @param readsEarly whether the plan reads a vertex as it finds it, even with no condition on it
    * @param visitsForEach what a probe may visit, where it is made for many rows
    */
-  public List<Probe> probes(List<Set<Variable>> pending, boolean readsEarly, int visitsForEach) {
+  public List<Probe> probes(List<Set<Variable>> pending, int visitsForEach) {
     Map<List<Object>, Probe> probes = new LinkedHashMap<>();
-    List<Use> uses = isActive ? uses(readsEarly) : new ArrayList<>();
+    List<Use> uses = isActive ? uses() : new ArrayList<>();
     for (int step = 0; step < pending.size() && !uses.isEmpty(); step++) {
       Set<Variable> unbound = pending.get(step);
       List<Use> due = new ArrayList<>();
@@ -169,7 +163,7 @@ public final class Lookahead {
   }
 
   /** By rank. */
-  private List<Use> uses(boolean readsEarly) {
+  private List<Use> uses() {
     List<Use> uses = new ArrayList<>();
     for (Expr condition : match.conditions()) {
       if (permission.rank(condition) > 0 && permission.namedById(condition).isEmpty()) {
@@ -179,15 +173,8 @@ public final class Lookahead {
                 reads.isEmpty() ? anchorsIn(condition) : reads,
                 permission.waitsFor(condition),
                 permission.rank(condition),
-                Permission.isCostly(condition),
+                Forms.isCostly(condition),
                 permission.thinsRows(condition)));
-      }
-    }
-    for (PatternVertex node : match.nodes()) {
-      Variable vertex = node.variable();
-      if (readsEarly && !vertex.isUnnamed()) {
-        uses.add(
-            use(Set.of(vertex), permission.leadingTo(vertex), Integer.MAX_VALUE, false, false));
       }
     }
     uses.sort(Comparator.comparingInt(Use::rank));
@@ -296,7 +283,8 @@ public final class Lookahead {
     nodes.stream()
         .filter(node -> node.bound() && anchors.contains(node.variable()))
         .forEach(node -> trusted.add(node.variable()));
-    return match.with(nodes, itsHops, tests, trusted);
+    return new Clause.Match(
+        match.stage(), nodes, itsHops, tests, match.barrier(), trusted, match.constants());
   }
 
   private static Set<Variable> variables(Clause.Match part, boolean bound) {

@@ -1,5 +1,9 @@
 package dev.abreast.cypher;
 
+import static dev.abreast.cypher.ast.Forms.flagged;
+import static dev.abreast.cypher.ast.Forms.isCostly;
+import static dev.abreast.cypher.ast.Forms.isFlag;
+
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -10,7 +14,6 @@ import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,13 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * When the conditions of a clause that depends on a token's claims may be tested. Their order
- * changes no row, but it changes the work, and a query that takes too much fails. So no work may
- * depend on a row's values before the edges and conditions that tie it to the claims have accepted
- * it. Every planner follows this, and it follows from the text alone.
+ * The order in which feature levels 3 to 6 tested the conditions of a clause that depends on
+ * claims. Their logs hold queries, whose outcomes depend on their exact work, so this never
+ * changes. In the newest edition no clause trusts anything, and a {@link
+ * dev.abreast.cypher.ast.Barrier} does the job.
  *
  * <p>A condition is tested once the variables that it {@linkplain #waitsFor waits for} are bound.
  * Those that can be tested at one point go by their {@linkplain #rank ranks}. In a clause with
@@ -135,10 +137,6 @@ public final class Permission {
         .forEach(ties::keep);
   }
 
-  public static Permission of(Clause.Match match) {
-    return of(match, Edition.NEWEST);
-  }
-
   public static Permission of(Clause.Match match, Edition edition) {
     return new Permission(
         match.conditions(),
@@ -162,10 +160,6 @@ public final class Permission {
   }
 
   /** That of conditions with no pattern. */
-  public static Permission of(List<Expr> conditions, List<Expr> trusted) {
-    return of(conditions, trusted, Edition.NEWEST);
-  }
-
   public static Permission of(List<Expr> conditions, List<Expr> trusted, Edition edition) {
     return new Permission(conditions, List.of(), List.of(), trusted, List.of(), edition);
   }
@@ -217,11 +211,6 @@ public final class Permission {
     return !trusted.isEmpty();
   }
 
-  /** The variables that it has to accept. */
-  public List<Variable> untrusted() {
-    return ties.variables().stream().sorted(Comparator.comparingInt(Variable::slot)).toList();
-  }
-
   /** The conditions, by rank. */
   public List<Expr> ordered() {
     return conditions.stream().sorted(Comparator.comparingInt(this::rank)).toList();
@@ -271,42 +260,6 @@ public final class Permission {
 
   private static List<Variable> ends(Hop hop) {
     return List.of(hop.left(), hop.right());
-  }
-
-  /** The variables that lie between one and the claims. */
-  public Set<Variable> leadingTo(Variable variable) {
-    return trusted.contains(variable) ? Set.of() : ties.between(variable);
-  }
-
-  /** Whether a condition has a say in whether the caller may see what a variable holds. */
-  public boolean guards(Expr condition, Variable variable) {
-    Test test = tests.get(condition);
-    if (test == null || trusted.contains(variable)) {
-      return false;
-    }
-    Set<Variable> between = ties.between(variable);
-    return (test.kind.compareTo(Kind.FILTER) < 0
-            || test.reads.size() > 1
-            || !test.reads.contains(variable))
-        && test.reads.stream().allMatch(each -> each.equals(variable) || between.contains(each));
-  }
-
-  /**
-   * Whether a condition that reads no claim may be all that hides a row. It is a key, or ties a
-   * variable that no hop or key does, or is fixed and lies on the way to a row that the caller
-   * filters.
-   */
-  public boolean decidesAccess(Expr condition) {
-    Test test = tests.getOrDefault(condition, AT_ONCE);
-    if (test.reads.isEmpty()) {
-      return false;
-    }
-    boolean isTie = test.reads.size() > 1 || readsTrusted(condition);
-    return test.kind == Kind.KEY
-        || (isTie && !joined.containsAll(test.reads))
-        || (isFixed(condition)
-            && chosen.stream()
-                .anyMatch(row -> !test.reads.contains(row) && guards(condition, row)));
   }
 
   @SuppressWarnings("EnumOrdinal") // The order is the meaning.
@@ -462,23 +415,6 @@ public final class Permission {
         && Collections.disjoint(untrustedIn(condition), named);
   }
 
-  /** Whether it only asks if one property is true, false or null. */
-  public static boolean isFlag(Expr condition) {
-    return flagged(condition) != null;
-  }
-
-  /** The property that a flag asks about. Its answer is the same for all texts, and all lists. */
-  public static Expr.@Nullable Property flagged(Expr condition) {
-    return switch (condition) {
-      case Expr.Property property when property.subject() instanceof Variable -> property;
-      case Expr.Unary(_, Expr operand) -> flagged(operand);
-      case Expr.Binary(var operator, Expr left, Expr.Literal _)
-          when operator == BinaryOperator.EQUAL ->
-          flagged(left);
-      default -> null;
-    };
-  }
-
   /** A costly condition waits for the other branches off its path too, up to any peer. */
   private Set<Variable> awaited(Set<Variable> reads, boolean isCostly) {
     if (ties.isCoarse()) {
@@ -531,21 +467,6 @@ public final class Permission {
       return isCostly ? Kind.COSTLY_STEERED_TIE : Kind.STEERED_TIE;
     }
     return isCostly ? Kind.COSTLY_FILTER : Kind.FILTER;
-  }
-
-  /** Whether its work may be out of proportion to its operands. */
-  public static boolean isCostly(Expr condition) {
-    return Parts.of(condition).anyMatch(Permission::loops);
-  }
-
-  private static boolean loops(Expr part) {
-    return switch (part) {
-      case Expr.Subquery _, Expr.Comprehension _, Expr.Quantified _, Expr.Reduce _ -> true;
-      case Expr.Binary binary -> binary.operator() == BinaryOperator.MATCHES;
-      case Expr.Call call ->
-          call.function() == ScalarFunction.RANGE || call.function() == ScalarFunction.REPLACE;
-      default -> false;
-    };
   }
 
   /** The variables, if any, to which a condition leaves a single id. */

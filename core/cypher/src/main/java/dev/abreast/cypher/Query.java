@@ -33,7 +33,10 @@ public interface Query {
    */
   boolean ordersElements();
 
-  /** The parameters that the text names. */
+  /** Why a console must not run it, or null. */
+  @Nullable Objection objection();
+
+  /** The parameters that the text names, and the claims that its policies read. */
   List<String> parameterNames();
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.value.Edition;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,13 +32,13 @@ final class PermissionTest {
   void aSubqueryGoesFirstOnlyWhereItMayBeThePermission(String text, boolean isSecondFirst) {
     String query = "MATCH " + text.replace("ME", "(u:User {id: $auth.sub})") + " RETURN l";
     Clause.Match match =
-        Cypher.parse(query).shape().clauses().stream()
+        Cypher.parse(query, Edition.FIFTH).shape().clauses().stream()
             .filter(Clause.Match.class::isInstance)
             .map(Clause.Match.class::cast)
             .toList()
             .getLast();
     List<Expr> conditions = match.conditions();
-    Permission permission = Permission.of(match);
+    Permission permission = Permission.of(match, Edition.FIFTH);
     int first = permission.rank(conditions.get(conditions.size() - 2));
     assertThat(permission.rank(conditions.getLast()) < first).isEqualTo(isSecondFirst);
   }

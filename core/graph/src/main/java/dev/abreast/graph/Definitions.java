@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -11,11 +12,13 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The named queries and writes in force from one revision on. Nobody changes the map.
+ * The named queries, writes and policies in force from one revision on. Nobody changes the map.
  *
  * @param revision the one that last changed any of them, or 0
+ * @param policiesRevision one from which the policies have stayed the same
  */
-public record Definitions(long revision, SortedMap<String, Entry> byName) {
+public record Definitions(
+    long revision, SortedMap<String, Entry> byName, Policies policies, long policiesRevision) {
   public static final Definitions NONE = new Definitions(0, Collections.emptySortedMap());
 
   /** The outcome of a commit that a node made from definitions that have since changed. */
@@ -23,6 +26,27 @@ public record Definitions(long revision, SortedMap<String, Entry> byName) {
       new Failure(
           ErrorCode.BEHIND,
           "this node has yet to see a change to the definitions; nothing was applied");
+
+  public Definitions(long revision, SortedMap<String, Entry> byName) {
+    this(
+        revision,
+        byName,
+        Policies.among(byName.values().stream().map(Entry::definition).toList()),
+        revision);
+  }
+
+  /** Those that follow these at a revision. */
+  public Definitions next(long nextRevision, SortedMap<String, Entry> nextByName) {
+    var next = new Definitions(nextRevision, nextByName);
+    return next.policies.equals(policies)
+        ? new Definitions(nextRevision, nextByName, policies, policiesRevision)
+        : next;
+  }
+
+  /** The same, with its policies in another form. */
+  public Definitions with(Policies form) {
+    return new Definitions(revision, byName, form, policiesRevision);
+  }
 
   /** Whether an outcome is {@link #OUTDATED}, on whichever node it was made. */
   public static boolean isOutdated(Outcome outcome) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -26,8 +27,13 @@ final class CommitReader {
   private CommitReader() {}
 
   static List<Guard> guards(JsonInput in) {
+    return guards(in, null);
+  }
+
+  /** The same for a definition, which may mark some as seeing all. It adds their indexes. */
+  static List<Guard> guards(JsonInput in, @Nullable Set<Integer> seeingAll) {
     var guards = new ArrayList<Guard>();
-    steps(in, () -> guards.add(guard(in)));
+    steps(in, () -> guards.add(guard(in, guards.size(), seeingAll)));
     return guards;
   }
 
@@ -55,7 +61,7 @@ final class CommitReader {
     }
   }
 
-  private static Guard guard(JsonInput in) {
+  private static Guard guard(JsonInput in, int index, @Nullable Set<Integer> seeingAll) {
     in.beginObject();
     Target target = null;
     boolean exists = false;
@@ -69,6 +75,15 @@ final class CommitReader {
           }
           exists = name.equals("exists");
           target = target(in);
+        }
+        case "sees" -> {
+          if (seeingAll == null) {
+            throw in.bad("goes only with the guards of a named write");
+          }
+          in.once(seeingAll.add(index));
+          if (!in.string().equals("all")) {
+            throw in.mustBe("\"all\"");
+          }
         }
         case "with" -> {
           in.once(with == null);

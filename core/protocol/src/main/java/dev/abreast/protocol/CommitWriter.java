@@ -14,6 +14,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -22,6 +23,11 @@ final class CommitWriter {
   private CommitWriter() {}
 
   static void fields(JsonGenerator out, Commit commit) {
+    fields(out, commit, Set.of());
+  }
+
+  /** The same for a definition, with the indexes of the guards that see all. */
+  static void fields(JsonGenerator out, Commit commit, Set<Integer> seeingAll) {
     RetryKey key = commit.retryKey();
     if (key != null) {
       out.writeStringProperty("writer", key.writer());
@@ -38,7 +44,9 @@ final class CommitWriter {
     }
     if (!commit.guards().isEmpty()) {
       out.writeArrayPropertyStart("if");
-      commit.guards().forEach(guard -> guard(out, guard));
+      for (int i = 0; i < commit.guards().size(); i++) {
+        guard(out, commit.guards().get(i), seeingAll.contains(i));
+      }
       out.writeEndArray();
     }
     Member call = commit.namedWrite();
@@ -55,7 +63,7 @@ final class CommitWriter {
     out.writeEndArray();
   }
 
-  private static void guard(JsonGenerator out, Guard guard) {
+  private static void guard(JsonGenerator out, Guard guard, boolean seesAll) {
     out.writeStartObject();
     if (guard instanceof Guard.Absent absent) {
       target(out, "absent", absent.target());
@@ -64,6 +72,9 @@ final class CommitWriter {
       properties(out, "with", exists.with());
     } else if (guard instanceof Guard.ByQuery byQuery) {
       QueryFields.write(out, byQuery);
+    }
+    if (seesAll) {
+      out.writeStringProperty("sees", "all");
     }
     out.writeEndObject();
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonToken;
 
 /**
@@ -42,15 +43,29 @@ public final class DefinitionJson {
           return;
         }
         out.writeObjectPropertyStart(name);
+        if (definition instanceof Definition.Policy policy) {
+          write(out, policy);
+          return;
+        }
         if (definition instanceof Definition.Query query) {
           QueryFields.write(out, "query", query.member());
         } else if (definition instanceof Definition.Write write) {
-          CommitWriter.fields(out, write.commit());
+          CommitWriter.fields(out, write.commit(), write.seeingAll());
         }
         out.writeBooleanProperty("console", definition.allowsConsoles()).writeEndObject();
       });
       out.writeEndObject();
     });
+  }
+
+  private static void write(JsonGenerator out, Definition.Policy policy) {
+    out.writeStringProperty(policy.isOfEdges() ? "type" : "label", policy.subject());
+    if (policy.visible().equals(Definition.Policy.PUBLIC)) {
+      out.writeBooleanProperty("visible", true);
+    } else {
+      out.writeStringProperty("visible", policy.visible());
+    }
+    out.writeEndObject();
   }
 
   private static @Nullable Definition read(JsonInput in) {
@@ -64,24 +79,38 @@ public final class DefinitionJson {
     List<Guard> guards = List.of();
     List<Change> changes = new ArrayList<>();
     Boolean console = null;
+    Set<Integer> seeingAll = new HashSet<>();
+    String subject = null;
+    String visible = null;
     for (String name; (name = in.nextField()) != null; ) {
       in.once(given.add(name));
       switch (name) {
         case "query" -> query = in.string();
         case "params" -> params = MemberJson.parameters(in);
-        case "if" -> guards = CommitReader.guards(in);
+        case "if" -> guards = CommitReader.guards(in, seeingAll);
         case "do" -> CommitReader.changes(in, changes::add);
         case "console" -> console = in.bool();
-        default -> throw in.unknownField("query, params, if, do and console");
+        case "label", "type" -> subject = in.name();
+        case "visible" ->
+            visible = in.token().isBoolean() ? String.valueOf(in.bool()) : in.string();
+        default -> throw in.unknownField("query, params, if, do, console, label, type and visible");
       }
     }
     in.checkName(in.fieldName());
+    if (subject != null || visible != null) {
+      if (subject == null || visible == null || given.size() > 2) {
+        throw in.bad(
+            "is a policy, so it needs \"visible\", either \"label\" or \"type\", and nothing else");
+      }
+      return new Definition.Policy(given.contains("type"), subject, visible);
+    }
     if (query != null && !given.contains("if") && !given.contains("do")) {
       return new Definition.Query(new Member(query, params), console == null || console);
     }
     if (query != null || given.contains("params") || !given.contains("do")) {
       throw in.bad("needs either \"query\", with any \"params\", or \"do\", with any \"if\"");
     }
-    return new Definition.Write(new Commit(guards, changes), console != null && console);
+    return new Definition.Write(
+        new Commit(guards, changes), console != null && console, Set.copyOf(seeingAll));
   }
 }

@@ -1,7 +1,7 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Edition;
@@ -103,7 +103,7 @@ final class Expressions {
    * Evaluates a condition. A flag may go before a permission, so no value's size may show in it.
    */
   @Nullable Object test(Expr condition, Row row) {
-    return run.program.edition.atLeast(Edition.FOURTH) && Permission.isFlag(condition)
+    return run.program.edition.atLeast(Edition.FOURTH) && Forms.isFlag(condition)
         ? flag(condition, row)
         : eval(condition, row);
   }

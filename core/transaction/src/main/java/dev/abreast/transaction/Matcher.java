@@ -100,7 +100,7 @@ final class Matcher {
       return Logic.accepts(run.expressions.test(test.condition(), row));
     } catch (QueryError error) {
       pending = error.atStage(stage).least(pending);
-      run.hasDoubtfulRow |= test.rejectsOnFailure();
+      run.hasDoubtfulRow |= test.rejectsOnFailure() && test.leavesDoubt();
       return !test.rejectsOnFailure();
     }
   }

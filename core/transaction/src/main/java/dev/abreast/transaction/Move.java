@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
@@ -12,9 +13,16 @@ import org.jspecify.annotations.Nullable;
 sealed interface Move {
   /**
    * Tests a condition, all of whose variables are bound by now. A permission rejects its row if it
-   * fails.
+   * fails. That leaves the row in doubt, unless it is a declared policy, which simply hides it.
    */
-  record Test(Expr condition, boolean rejectsOnFailure) implements Move {}
+  record Test(Expr condition, boolean rejectsOnFailure, boolean leavesDoubt) implements Move {
+    Test(Expr condition, Barrier barrier) {
+      this(
+          condition,
+          barrier.permissions().contains(condition),
+          barrier.sealed().isEmpty() || barrier.rank(condition) > 0);
+    }
+  }
 
   /** Rejects a row for which these moves find nothing, unless they have too many edges to try. */
   record Probe(List<Move> moves, int edges) implements Move {}

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Lookahead;
 import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entities;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Plans one MATCH from its text alone. It takes every vertex that is named by id, then follows
  * edges in the order written, and only then looks up a property or scans a label. Each condition is
- * tested as soon as it can be, and as its {@link Permission} allows.
+ * tested as soon as it can be, and as its {@link Barrier} allows, or in an old edition its {@link
+ * Permission}.
  */
 final class MoveOrder {
   /**
@@ -40,7 +44,8 @@ final class MoveOrder {
   private final Set<Variable> unbound = new HashSet<>();
   private final List<Hop> hops;
   private final List<Expr> conditions;
-  private final List<Expr> permissions;
+  private final Barrier barrier;
+  private final Edition edition;
   private final Permission permission;
 
   /** A permission is tested for more rows than a filter is, so it has to be cheap for each. */
@@ -63,9 +68,10 @@ final class MoveOrder {
   private MoveOrder(Clause.Match match, Permission permission, Edition edition) {
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
-    permissions = match.permissions();
+    barrier = match.barrier();
+    this.edition = edition;
     this.permission = permission;
-    meetsHalfway = permission.isNeeded() && edition.atLeast(Edition.FOURTH);
+    meetsHalfway = edition.atLeast(permission.isNeeded() ? Edition.FOURTH : Edition.SIXTH);
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
     match.nodes().stream()
         .filter(node -> !node.bound())
@@ -78,8 +84,7 @@ final class MoveOrder {
       throw UnsupportedCypher.searchInCommit();
     }
     MoveOrder order = new MoveOrder(match, Permission.of(match, edition), edition).complete();
-    for (var probe :
-        new Lookahead(match, order.permission).probes(order.pending, false, PROBED_EDGES)) {
+    for (var probe : new Lookahead(match, order.permission).probes(order.pending, PROBED_EDGES)) {
       var ahead =
           new MoveOrder(probe.pattern(), Permission.ofProbe(probe.pattern(), edition), edition);
       order.add(probe, ahead.complete().inOrder());
@@ -127,23 +132,42 @@ final class MoveOrder {
   }
 
   private void addTests() {
-    Set<Variable> left = new HashSet<>(unbound);
-    hops.forEach(hop -> left.add(hop.edge()));
+    Set<Variable> left = left();
+    boolean isHeld = !barrier.awaited(left).isEmpty();
     List<Ranked> ready = new ArrayList<>();
     conditions.removeIf(condition ->
         isKnown(condition)
             && Collections.disjoint(permission.waitsFor(condition), left)
+            && !(isHeld && barrier.rank(condition) > 0)
             && ready.add(
                 new Ranked(
-                    new Move.Test(condition, permissions.contains(condition)),
-                    permission.rank(condition))));
+                    new Move.Test(condition, barrier),
+                    permission.rank(condition) + rank(condition, barrier, edition))));
     pending.add(left);
     tests.add(ready);
   }
 
+  /** A barrier's ranks, and within each the cheap conditions first. */
+  static int rank(Expr condition, Barrier barrier, Edition edition) {
+    return edition.atLeast(Edition.SIXTH)
+        ? 2 * barrier.rank(condition) + (Forms.isCostly(condition) ? 1 : 0)
+        : 0;
+  }
+
+  /** The variables still to be bound, and the edges of the hops still to be followed. */
+  private Set<Variable> left() {
+    Set<Variable> left = new HashSet<>(unbound);
+    hops.forEach(hop -> left.add(hop.edge()));
+    return left;
+  }
+
   private Move next() {
-    Set<Variable> postponed = permission.postponed(unbound);
+    Set<Variable> postponed = new HashSet<>(permission.postponed(unbound));
     List<Move.Seek> seeks = seeks();
+    Set<Variable> awaited = barrier.awaited(left());
+    if (!awaited.isEmpty()) {
+      unbound.stream().filter(each -> !awaited.contains(each)).forEach(postponed::add);
+    }
     Move.Seek byId = seeks.stream().filter(Move.Seek::isById).findFirst().orElse(null);
     List<Move.Seek> due =
         seeks.stream().filter(seek -> !postponed.contains(seek.node().variable())).toList();
@@ -170,7 +194,9 @@ final class MoveOrder {
     PatternVertex start =
         nodes.values().stream()
             .filter(node -> unbound.contains(node.variable()))
-            .min(Comparator.comparing(node -> node.label() == null))
+            .min(
+                Comparator.comparing((PatternVertex node) -> !awaited.contains(node.variable()))
+                    .thenComparing(node -> node.label() == null))
             .orElseThrow();
     unbound.remove(start.variable());
     return new Move.Scan(start);
@@ -199,22 +225,26 @@ final class MoveOrder {
 
   private List<Move.Seek> seeks() {
     List<Move.Seek> seeks = new ArrayList<>();
+    boolean isHeld = !barrier.awaited(left()).isEmpty();
     for (Expr condition : conditions) {
-      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
+      if (condition instanceof Expr.Binary(var operator, var left, var right)
+          && (!isHeld || barrier.allowsDetour(condition))) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
-          addSeek(left, right, operator == BinaryOperator.IN, seeks);
+          addSeek(condition, left, right, operator == BinaryOperator.IN, seeks);
         }
         if (operator == BinaryOperator.EQUAL) {
-          addSeek(right, left, false, seeks);
+          addSeek(condition, right, left, false, seeks);
         }
       }
     }
     return seeks;
   }
 
-  private void addSeek(Expr sought, Expr key, boolean isList, List<Move.Seek> seeks) {
+  private void addSeek(
+      Expr condition, Expr sought, Expr key, boolean isList, List<Move.Seek> seeks) {
     if (sought instanceof Expr.Property(Variable subject, String name)
-        && unbound.contains(subject)) {
+        && unbound.contains(subject)
+        && (name.equals(Entities.ID) || barrier.allowsIndex(condition, subject))) {
       PatternVertex node = nodes.get(subject);
       if (node != null && node.label() != null && isKnown(key)) {
         seeks.add(new Move.Seek(node, new Data.Index(node.label(), name), key, isList));

@@ -2,7 +2,7 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Cypher.Source;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
@@ -14,6 +14,7 @@ import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -26,17 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** A query of a commit, with the plan of each of its patterns. Immutable; any thread may use it. */
 public final class Program {
   private static final int CACHED_CHARS = 1 << 19;
-
-  /** Ordered, so that texts with one hash make a tree in a map, and not a list. */
-  private record Source(String text, boolean mayWrite, Edition edition)
-      implements Comparable<Source> {
-    @Override
-    public int compareTo(Source other) {
-      int order = text.compareTo(other.text);
-      order = order != 0 ? order : Boolean.compare(mayWrite, other.mayWrite);
-      return order != 0 ? order : edition.compareTo(other.edition);
-    }
-  }
 
   private static final Cache<Source, Program> recent = new Cache<>(CACHED_CHARS);
 
@@ -61,17 +51,17 @@ public final class Program {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public static void check(Member member, boolean mayWrite) {
-    byAnyEdition(edition -> of(member.query(), mayWrite, edition).query.arguments(member.params()));
+    byAnyEdition(edition -> of(member, mayWrite, edition).query.arguments(member.params()));
   }
 
   /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */
-  public static Query parse(String text, boolean mayWrite) {
-    return byAnyEdition(edition -> of(text, mayWrite, edition).query);
+  public static Query parse(Member member, boolean mayWrite) {
+    return byAnyEdition(edition -> of(member, mayWrite, edition).query);
   }
 
   /** The same, for a text that is to be used from now on. */
-  public static Query parseNewest(String text, boolean mayWrite) {
-    return of(text, mayWrite, Edition.NEWEST).query;
+  public static Query parseNewest(Member member, boolean mayWrite) {
+    return of(member, mayWrite, Edition.NEWEST).query;
   }
 
   /**
@@ -93,17 +83,12 @@ public final class Program {
     }
   }
 
-  static Program of(String text, boolean mayWrite, Edition edition) {
-    Source source = new Source(text, mayWrite, edition);
+  static Program of(Member member, boolean mayWrite, Edition edition) {
+    Source source = new Source(member, mayWrite, edition);
     Program program = recent.get(source);
     if (program == null) {
-      program =
-          new Program(
-              mayWrite
-                  ? Cypher.parseWriting(text, edition)
-                  : new WritingQuery(Cypher.parse(text, edition), List.of()),
-              edition);
-      recent.put(source, program, text.length());
+      program = new Program(source.check(), edition);
+      recent.put(source, program, source.weight(program.query));
     }
     return program;
   }
@@ -142,7 +127,10 @@ public final class Program {
         tests.put(
             filter,
             Permission.of(filter.conditions(), filter.trusted(), edition).ordered().stream()
-                .map(each -> new Move.Test(each, filter.permissions().contains(each)))
+                .sorted(
+                    Comparator.comparingInt(
+                        each -> MoveOrder.rank(each, filter.barrier(), edition)))
+                .map(each -> new Move.Test(each, filter.barrier()))
                 .toList());
         filter.conditions().forEach(this::plan);
       }

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
@@ -74,7 +75,7 @@ public final class Transaction {
   public void prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
 
-    for (Data.Index index : Program.of(member.query(), mayWrite, edition).indexes()) {
+    for (Data.Index index : Program.of(member, mayWrite, edition).indexes()) {
       indexes.accept(index);
       reader.follow(index);
     }
@@ -91,6 +92,9 @@ public final class Transaction {
       }
       return objection(guard, !rows.isEmpty(), () -> export(run, rows));
     } catch (QueryError error) {
+      if (Policies.isMarked(guard)) {
+        return "the query fails on the data";
+      }
       throw new AbreastException(error.failure());
     }
   }
@@ -164,11 +168,7 @@ public final class Transaction {
 
   private Run start(Member member, boolean mayWrite) {
     return new Run(
-        Program.of(member.query(), mayWrite, edition),
-        member.params(),
-        reader,
-        budget,
-        clockMillis);
+        Program.of(member, mayWrite, edition), member.params(), reader, budget, clockMillis);
   }
 
   private Rows export(Run run, List<Row> rows) {

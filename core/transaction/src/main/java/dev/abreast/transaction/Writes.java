@@ -240,6 +240,10 @@ final class Writes {
         }
       }
     }
+    Write.Sight sight = delete.sight();
+    if (sight != null) {
+      vertices.stream().distinct().forEach(vertex -> requireNoHiddenEdge(vertex, sight));
+    }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
       owed.remove(edge);
@@ -258,6 +262,22 @@ final class Writes {
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
     if (deletesLeft == 0 && !owed.isEmpty()) {
       throw stillHasEdges(owed.values().iterator().next());
+    }
+  }
+
+  private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight) {
+    if (reader.isDeleted(vertex)) {
+      return;
+    }
+    Row row = new Row(run.program.query.slots());
+    for (boolean outgoing : new boolean[] {true, false}) {
+      for (Edge edge : reader.edges(vertex, null, outgoing)) {
+        row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
+        if (!Logic.accepts(
+            Logic.tentative(() -> run.expressions.eval(sight.test(), row), () -> false))) {
+          throw new QueryError(vertex.id() + " has an edge that a policy hides");
+        }
+      }
     }
   }
 

@@ -73,7 +73,7 @@ public final class Planner {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public ViewKey key(Member member) {
-    Query query = Cypher.parse(member.query());
+    Query query = Cypher.parse(member);
     @Nullable Object[] arguments = query.arguments(member.params()).toArray();
     for (int i = 0; i < arguments.length; i++) {
       Object value = arguments[i];

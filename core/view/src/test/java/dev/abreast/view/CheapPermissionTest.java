@@ -76,7 +76,7 @@ final class CheapPermissionTest {
       for (String where :
           List.of(
               "(t.late AND " + may + ") OR $auth.sub = 'root'",
-              "(t.ref =~ 'R.*' AND " + may + " AND t.late) OR $auth.sub = 'root'",
+              "t.ref =~ 'R.*' AND " + may + " AND t.late",
               "t.id IN range(0, 999) AND t.late AND " + may)) {
         Member write = query("MATCH (t:Truck) WHERE " + where + " SET t.seen = true");
         now += 10_000;

@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -169,6 +171,40 @@ final class TenantQueries {
               "((l.price >= $least AND l.open) OR (FILTER AND any(c IN $auth.carriers WHERE c = l.carrier)))"),
           new Form("MATCH LOAD", "EXISTS { " + ME + "-[m:KNOWS]->()<-[:AT]-(l) WHERE m.active }"));
 
+  private static final List<String> POLICIES =
+      List.of(
+          "this.carrier = $auth.carrier",
+          "toLower(this.carrier) STARTS WITH $auth.carrier",
+          "any(c IN $auth.carriers WHERE c CONTAINS this.carrier)",
+          "(this)<-[:OWNS]-(:Carrier {id: $auth.carrier})",
+          "(this)-[:AT]->(:Depot)<-[:MAY_SEE]-(:User {id: $auth.sub})",
+          "$auth.sub = 'root' OR EXISTS { (this)-[:FOR]->(c) WHERE c.active }");
+
+  private static final List<String> UNPROTECTED =
+      List.of(
+          "MATCH LOAD",
+          "MATCH LOAD WITH l",
+          "MATCH (:Yard {id: 1})<-[e:IN]-LOAD",
+          "MATCH (:Yard {id: 1})<-[e:IN]-(l)",
+          "MATCH (:Part {id: $id})<-[:HAS]-LOAD",
+          "MATCH (y:Yard) OPTIONAL MATCH (y)<--LOAD",
+          "MATCH " + ME + "-[:MAY_SEE]->(:Depot)<-[:AT]-LOAD",
+          "MATCH (:Yard {id: 1})<-[e:IN]-LOAD<-[:OWNS]-(:Carrier {id: $auth.carrier})",
+          "MATCH (:Depot {id: 'acme'})<-[:AT*1..2]-LOAD",
+          "MATCH w = (:Yard {id: 1})-[:IN|HAS*2]-(z) WHERE all(l IN nodes(w)[1..2] TESTS) WITH z AS l",
+          "MATCH (z:Depot) WHERE EXISTS { (z)<--LOAD TESTS } WITH z AS l",
+          "MATCH ANY SHORTEST (:Yard {id: 1}) (()<-[:IN]-(l:Load) TESTS)+ (z) WITH z AS l",
+          "MATCH ANY CHEAPEST (:Yard {id: 1}) (()<-[r:IN]-(l) TESTS COST r.bay + 1 - $least / 90)+ (z) WITH z AS l");
+
+  /** An index could answer each. */
+  private static final List<String> SOUGHT =
+      List.of(
+          "",
+          "l.late",
+          "l.price = $least",
+          "l.price > $least AND l.price < $least + 20",
+          "-1 IN l.tags");
+
   private static final String BY_IDS = "l.id IN [$id, 'bolt-1']";
 
   /** They have one answer in both graphs, though the values differ in size. */
@@ -188,6 +224,10 @@ final class TenantQueries {
           "none(t IN l.tags WHERE t IN $tags)",
           "EXISTS { (l)-[:HAS]->(p) WHERE p.n < l.price }",
           "CASE WHEN l.price > $least THEN size($tags + $tags) ELSE 0 END >= 0");
+
+  /** Within a permission, a test that no caller has a hand in is part of that permission. */
+  private static final List<String> STEERED =
+      FILTERS.stream().filter(each -> each.contains("$")).toList();
 
   private static final List<String> RESULTS =
       List.of(
@@ -216,9 +256,31 @@ final class TenantQueries {
     return all;
   }
 
+  /**
+   * Queries with no permission of their own, each under some policy that hides the other's loads.
+   */
+  static List<Member> underPolicies(long seed) {
+    var queries = new TenantQueries(seed);
+    List<Member> all = new ArrayList<>();
+    for (String match : UNPROTECTED) {
+      // An odd seed takes each vertex for a hub. In a search, the waits for their copies would use
+      // up
+      // the limit, so its policy has no subquery.
+      List<String> choice =
+          (seed % 2 == 1 && match.contains(" ANY ")) ? POLICIES.subList(0, 3) : POLICIES;
+      for (int i = 0; i < 4; i++) {
+        var policies = new Policies(Map.of("Load", queries.pick(choice)), Map.of());
+        Member query = queries.query(new Form(match, queries.pick(SOUGHT)), false);
+        all.add(
+            (i == 0 ? policies : policies.whereMixed(Set.of())).applyTo(query, Policies.Use.NAMED));
+      }
+    }
+    return all;
+  }
+
   private Member query(Form form, boolean hasFlag) {
     List<String> tests = new ArrayList<>();
-    tests.add(form.test.replace("FILTER", pick(FILTERS)).replace("FLAG", pick(COMMON_FLAGS)));
+    tests.add(form.test.replace("FILTER", pick(STEERED)).replace("FLAG", pick(COMMON_FLAGS)));
     String load = pick(List.of("(l:Load)", "(l:Load {id: $id})", "(l:Load {id: $id})"));
     if (load.equals("(l:Load)") && !form.match.contains("LOAD WITH") && random.nextBoolean()) {
       tests.add(BY_IDS);
@@ -234,6 +296,10 @@ final class TenantQueries {
     }
     if (form.match.contains("[e:") && random.nextBoolean()) {
       tests.add("e.bay > $least");
+    }
+    if (tests.stream().skip(1).noneMatch(each -> each.contains("$"))) {
+      // A caller who gives no value has nothing to search with.
+      tests.add("$least >= 0");
     }
     tests.remove("");
     Collections.shuffle(tests, random);

@@ -2,6 +2,8 @@ package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.model.AbreastException;
@@ -26,9 +28,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -46,8 +50,26 @@ final class TenantsTest {
   /** So tight that a long list of the caller's, or of the other tenant's, passes them. */
   private static final ViewLimits LIMITS = new ViewLimits(1000, 100_000, 1 << 24);
 
+  private static final Policies OWN_LOADS =
+      new Policies(Map.of("Load", "this.carrier = $auth.sub"), Map.of()).whereMixed(Set.of());
+
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("seeds", 4));
+  }
+
+  /** Each query as it is if consoles may run it, and else under a policy for its label. */
+  private static List<Member> served(long seed) {
+    // Those under policies come first, since a range that the others look up may warm other hubs.
+    return Stream.concat(
+            TenantQueries.underPolicies(seed).stream(),
+            TenantQueries.of(seed).stream().map(TenantsTest::served))
+        .toList();
+  }
+
+  private static Member served(Member query) {
+    return Cypher.parse(query).objection() == null
+        ? query
+        : OWN_LOADS.applyTo(query, Policies.Use.NAMED);
   }
 
   @ParameterizedTest
@@ -55,7 +77,7 @@ final class TenantsTest {
   void readsTakeTheSameWorkAndGiveTheSameAnswers(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      for (Member query : TenantQueries.of(seed)) {
+      for (Member query : served(seed)) {
         // The first use of a regular expression in the process pays for compiling it.
         var _ = one.read(new Member("RETURN 'x' =~ '.*x'"));
         same(query, one, other, world -> world.read(query));
@@ -68,7 +90,7 @@ final class TenantsTest {
   void viewsGiveTheRightAnswersWhateverTheOtherTenantWrites(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      for (Member query : TenantQueries.of(seed)) {
+      for (Member query : served(seed)) {
         same(query, one, other, world -> world.watch(query));
       }
     }
@@ -79,8 +101,8 @@ final class TenantsTest {
   void guardsAndStatementsTakeTheSameStepsAndGiveTheSameAnswers(long seed) {
     try (World one = new World(seed, false);
         World other = new World(seed, true)) {
-      for (Member query : TenantQueries.of(seed)) {
-        if (!query.query().contains("SHORTEST")) {
+      for (Member query : served(seed)) {
+        if (!query.query().contains(" ANY ")) {
           same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
           same(query, one, other, world -> world.stepsLeftAfter(query));
         }
@@ -121,7 +143,7 @@ final class TenantsTest {
   @Test
   void pathsAndSubqueriesThatAreTurnedRoundWaitForThePermission() {
     String path = "MATCH p = (:User {id: $auth.sub})-[:WATCHES*1..2]->(l) ";
-    String tags = " RETURN size([n IN nodes(p) | n.tags])";
+    String tags = " RETURN size([n IN nodes(p) | n.tags]) + $least";
     String owned = "(l)<-[:OWNS]-(:Carrier {id: $auth.sub})";
     String watched = "(:User {id: $auth.sub})-[:WATCHES]->(l)";
     try (World one = new World(0, false);
@@ -158,8 +180,9 @@ final class TenantsTest {
               .mapToObj(id -> World.put("Load", id, Map.of("price", id)))
               .toList());
       String text = "MATCH (l:Load) WHERE l.carrier CONTAINS %s RETURN " + total;
+      var query = new Member(text.formatted("$auth.sub"), Map.of("auth.sub", "bolt"));
       assertThat(world.explain(new Member(text.formatted("'bolt'")))).contains("in the order of");
-      assertThat(world.explain(new Member(text.formatted("$auth.sub"), Map.of("auth.sub", "bolt"))))
+      assertThat(world.explain(OWN_LOADS.applyTo(query, Policies.Use.NAMED)))
           .doesNotContain("in the order of");
     }
   }
@@ -223,8 +246,8 @@ final class TenantsTest {
     var query =
         new Member(
             "MATCH (l:Load) MATCH (:User {id: $auth.sub, admin: true})"
-                + " RETURN size(l.tags + l.tags) ORDER BY l.note LIMIT 3",
-            Map.of("auth.sub", "bolt"));
+                + " RETURN size(l.tags + l.tags) + $n ORDER BY l.note LIMIT 3",
+            Map.of("auth.sub", "bolt", "n", 1L));
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       same(query, one, other, world -> world.read(query));
@@ -261,12 +284,14 @@ final class TenantsTest {
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       for (String id : List.of("bolt-1", "acme-0", "acme-1")) {
-        var query =
+        var written =
             withGrants(
                 "MATCH (l:Load {id: $id}) WHERE l.price * 2 > $least AND %s RETURN l.id"
                     .formatted(form.formatted("size(l.tags + l.tags) > $least")),
                 id,
                 "load");
+        assertThat(Cypher.parse(written).objection()).isNotNull();
+        Member query = served(written);
         assertThat(NaiveEvaluator.evaluate(query, one.naive.newest()))
             .isInstanceOfSatisfying(
                 Rows.class,
@@ -388,13 +413,18 @@ final class TenantsTest {
     /** The answer, and the work unless an index of values is asked, which tells how many it has. */
     Object read(Member query) {
       View view = planner.read(planner.key(query), graph.pinNewest());
+      if (Policies.parameterOf(query) != null) {
+        Watched.buildIndexes(view, graph);
+      }
       Object answer =
           attempt(() -> {
             view.begin(null, graph.pinNewest(), now, Map.of());
             while (!view.proceed(1000)) {}
             return checked(query, view.result());
           });
-      return explain(query).contains("range of") ? answer : List.of(answer, view.work());
+      return (Policies.parameterOf(query) == null && explain(query).contains("range of"))
+          ? answer
+          : List.of(answer, view.work());
     }
 
     Object watch(Member query) {
@@ -439,9 +469,12 @@ final class TenantsTest {
       return planner.explain(planner.key(query), graph.pinNewest());
     }
 
-    /** The odd world has to answer as the other does, and the oracle is slow on its long values. */
+    /**
+     * The odd world has to answer as the other does, and the oracle is slow on its long values.
+     * {@link PoliciesTest} checks the rows under policies.
+     */
     private Object checked(Member query, Result result) {
-      if (!isOdd) {
+      if (!isOdd && Policies.parameterOf(query) == null) {
         assertThat(result.toMemberResult())
             .as(query.query())
             .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));

@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
@@ -28,14 +29,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the named queries and writes, and checks new ones before they enter the log. */
+/** Lists the named queries, writes and policies, and checks new ones before they enter the log. */
 record DefinitionEndpoints(Backend backend) {
   /** A JSON string value such as {@code "$auth.carrier"}. */
   private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
+
+  /** What a file does to the definitions that are there. */
+  enum Mode {
+    ADD,
+    REPLACE,
+    /** As ADD, but it also takes what consoles will be refused, so that a backup loses nothing. */
+    RESTORE
+  }
 
   CompletableFuture<Reply> list() {
     backend.requireVerified();
@@ -48,15 +58,15 @@ record DefinitionEndpoints(Backend backend) {
             backend.background());
   }
 
-  CompletableFuture<Reply> define(Route.Body body, boolean replacesAll) {
+  CompletableFuture<Reply> define(Route.Body body, Mode mode) {
     byte[] file = body.bytes();
     RetryKey key = body.retryKey();
     if (file.length > Limits.DEFINITION_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
-    return CompletableFuture.supplyAsync(
-            () -> CommitCodec.defining(checked(file), replacesAll), backend.background())
+    return CompletableFuture.completedFuture(file)
+        .thenComposeAsync(json -> commitOf(json, mode), backend.background())
         .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
         .thenCompose(bytes ->
             body.unchangedSince() == Long.MAX_VALUE
@@ -64,6 +74,22 @@ record DefinitionEndpoints(Backend backend) {
                 : backend
                     .awaitLatest()
                     .thenCompose(_ -> defineUnlessChanged(bytes, body.unchangedSince())));
+  }
+
+  /** Only a node that has seen every definition so far refuses a file for what is there already. */
+  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode) {
+    Map<String, @Nullable Definition> given = checked(file);
+    Graph graph = backend.engine().context.graph;
+    Supplier<byte[]> commit =
+        () -> {
+          new DefinitionChange(graph.definitions(), given, mode).check(graph.level());
+          return CommitCodec.defining(given, mode == Mode.REPLACE);
+        };
+    try {
+      return CompletableFuture.completedFuture(commit.get());
+    } catch (AbreastException _) {
+      return backend.awaitLatest().thenApplyAsync(_ -> commit.get(), backend.background());
+    }
   }
 
   /** It goes to the log in any case, which knows whether another copy of it has applied. */
@@ -102,6 +128,7 @@ record DefinitionEndpoints(Backend backend) {
             var _ = Cypher.parse(textOf(query.member()));
           }
           case Definition.Write write -> check(write.commit());
+          case Definition.Policy policy -> Policies.check(policy);
           case null -> {}
         }
       } catch (AbreastException e) {
@@ -143,7 +170,7 @@ record DefinitionEndpoints(Backend backend) {
   }
 
   private static void check(Member member, boolean mayWrite) {
-    var _ = Program.parseNewest(textOf(member), mayWrite);
+    var _ = Program.parseNewest(new Member(textOf(member)), mayWrite);
   }
 
   private static String textOf(Member member) {

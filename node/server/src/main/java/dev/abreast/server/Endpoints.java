@@ -23,6 +23,7 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.server.DefinitionEndpoints.Mode;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.page.PageRoutes;
@@ -75,12 +76,20 @@ final class Endpoints {
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),
         new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definitionEndpoints.list()),
         new Route(
-            POST, "/v1/definitions", Role.ADMIN, body -> definitionEndpoints.define(body, false)),
+            POST,
+            "/v1/definitions",
+            Role.ADMIN,
+            body -> definitionEndpoints.define(body, Mode.ADD)),
         new Route(
             POST,
             "/v1/definitions/replace",
             Role.ADMIN,
-            body -> definitionEndpoints.define(body, true)),
+            body -> definitionEndpoints.define(body, Mode.REPLACE)),
+        new Route(
+            POST,
+            "/v1/definitions/restore",
+            Role.ADMIN,
+            body -> definitionEndpoints.define(body, Mode.RESTORE)),
         new Route(GET, "/v1/status", Role.METRICS, _ -> aside(this::status)),
         new Route(GET, "/v1/backup", Role.ADMIN, body -> backup.answer(body.grant())),
         new Route(GET, "/v1/views", Role.ADMIN, _ -> views()),

@@ -3,6 +3,8 @@ package dev.abreast.server;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.Query;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.Account;
@@ -112,8 +114,7 @@ final class GuardConsole implements GuardViews, Outlet {
     }
     readClock =
         all.stream()
-            .anyMatch(guard ->
-                LiveEngine.readsClock(Program.parse(guard.query().query(), false).shape()));
+            .anyMatch(guard -> LiveEngine.readsClock(Program.parse(guard.query(), false).shape()));
     console = lane.open(this);
     console.account = Account.forGuards();
     console.setCaller(Caller.BOUND);
@@ -152,7 +153,7 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   private static boolean readsClaims(Guard.ByQuery guard) {
-    return guard.query().params().keySet().stream().anyMatch(Caller::isClaim);
+    return guard.query().params().keySet().stream().anyMatch(Query::isClaim);
   }
 
   private static Member watched(Guard.ByQuery guard) {
@@ -162,7 +163,7 @@ final class GuardConsole implements GuardViews, Outlet {
 
   /** A strict view's error may quote a row that the caller may not see, so it is not passed on. */
   private static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
-    return isStrict(guard)
+    return (isStrict(guard) || Policies.isMarked(guard))
             && result instanceof Failure error
             && error.code() == ErrorCode.QUERY_FAILED
         ? new Failure(ErrorCode.GUARD_FAILED, Transaction.DOUBTFUL_ROW)

@@ -47,7 +47,7 @@ public final class NaiveEvaluator {
 
   /** The same, with another limit on the rows returned. */
   public static MemberResult evaluate(Member member, NaiveGraph graph, int rowLimit) {
-    Query query = Cypher.parse(member.query());
+    Query query = Cypher.parse(member);
     NaiveEvaluator evaluator = new NaiveEvaluator(graph, query.arguments(member.params()));
     List<List<@Nullable Object>> rows = new ArrayList<>();
     try {
@@ -84,7 +84,7 @@ public final class NaiveEvaluator {
               each(rows, row -> new Matcher(match, graph).matches(row)),
               row -> search(match, 0, row, null, errors));
       case Clause.Filter filter ->
-          filter(rows, filter.conditions(), filter.permissions(), null, errors);
+          filter(rows, filter.conditions(), filter.barrier().permissions(), null, errors);
       case Clause.Let let -> each(rows, row -> List.of(let(let, row, errors)));
       case Clause.Unwind unwind -> each(rows, row -> unwind(unwind, row, errors));
       case Clause.Aggregate aggregate -> Grouping.aggregate(aggregate, rows, imports, errors);
@@ -110,7 +110,8 @@ public final class NaiveEvaluator {
   private List<Row> search(
       Clause.Match match, int index, Row row, @Nullable QueryError pending, Errors errors) {
     if (index == match.hops().size()) {
-      return filter(List.of(row), match.conditions(), match.permissions(), pending, errors);
+      return filter(
+          List.of(row), match.conditions(), match.barrier().permissions(), pending, errors);
     }
     Hop hop = match.hops().get(index);
     if (hop.search() == null) {

@@ -9,6 +9,7 @@ import dev.abreast.bench.consoles.HostOptions;
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.WorkloadFolder;
+import dev.abreast.cypher.Cypher;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
@@ -174,9 +175,11 @@ final class BenchOptions {
     if (secretFile != null) {
       Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
       var definitions =
-          host.useNames((subject, confined, claims) ->
-              tokens.mint(
-                  confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims));
+          host.useNames(
+              (subject, confined, claims) ->
+                  tokens.mint(
+                      confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims),
+              text -> Cypher.parse(text).objection() == null);
       var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(definitions));
     }
   }

@@ -1,11 +1,14 @@
 package dev.abreast.cli;
 
+import dev.abreast.cypher.Policies;
+import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,7 +25,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "define",
-    description = "Stores named queries and writes, all at one revision. With no file, lists them.",
+    description =
+        "Stores named queries, writes and policies, all at one revision. With no file, lists them.",
     footer = {
       "  echo '{\"mine\": {\"query\": \"MATCH (l:Load {carrier: $$auth.carrier}) RETURN l.id\"}}' > names.json",
       "  abreast define names.json",
@@ -41,12 +45,21 @@ final class DefineCommand implements Callable<Integer> {
   @Option(names = "--replace", description = "Also remove every name that the file leaves out.")
   private boolean replace;
 
+  @Option(
+      names = "--check",
+      description =
+          "Store nothing. List the definitions, of the file or else of the cluster, that this release refuses to consoles, and how to mend each.")
+  private boolean check;
+
   @Mixin private Format format;
 
   @Mixin private ConnectionOptions connection;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (check) {
+      return check(file == null ? connection.get(PATH) : read(file));
+    }
     if (file == null) {
       if (replace) {
         throw new IllegalArgumentException("--replace needs a file");
@@ -63,6 +76,21 @@ final class DefineCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
+  private int check(byte[] json) {
+    Map<String, Definition> all = new LinkedHashMap<>();
+    DefinitionJson.decode(json, 0, json.length)
+        .forEach((name, definition) -> all.compute(name, (_, _) -> definition));
+    Policies policies = Policies.among(all.values());
+    Map<String, List<String>> faults = new LinkedHashMap<>();
+    all.forEach((name, definition) -> faults.put(name, Fitness.faults(definition, policies)));
+    faults.values().removeIf(List::isEmpty);
+    var text = new StringBuilder(faults.isEmpty() ? "no definition is refused to consoles\n" : "");
+    faults.forEach((name, own) ->
+        own.forEach(each -> text.append(name).append(": ").append(each).append("\n\n")));
+    format.print(() -> ValueJson.encode(faults), text::toString);
+    return faults.isEmpty() ? Exit.OK : Exit.REFUSED;
+  }
+
   private static Map<String, Member> queriesIn(byte[] json) {
     Map<String, Member> queries = new LinkedHashMap<>();
     DefinitionJson.decode(json, 0, json.length)
@@ -71,7 +99,7 @@ final class DefineCommand implements Callable<Integer> {
             case Definition.Query query -> queries.put(name, query.member());
             case Definition.Write write ->
                 queries.putAll(Notices.queriesIn(write.commit(), name + "."));
-            case null -> {}
+            case null, default -> {}
           }
         });
     return queries;
@@ -86,11 +114,16 @@ final class DefineCommand implements Callable<Integer> {
   private static String table(byte[] json) {
     Table table = new Table(List.of("name", "kind", "consoles"));
     DefinitionJson.decode(json, 0, json.length)
-        .forEach((name, definition) ->
+        .forEach((name, definition) -> {
+          if (definition instanceof Definition.Policy policy) {
+            table.add(name, "policy for " + policy.subject(), "");
+          } else if (definition != null) {
             table.add(
                 name,
                 definition instanceof Definition.Query ? "query" : "write",
-                definition != null && definition.allowsConsoles() ? "yes" : "no"));
+                definition.allowsConsoles() ? "yes" : "no");
+          }
+        });
     return table.toString();
   }
 }

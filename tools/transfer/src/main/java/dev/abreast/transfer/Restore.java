@@ -133,7 +133,7 @@ public final class Restore {
   /** Stores definitions, or returns what is wrong with them. */
   private @Nullable String define(byte[] json) throws IOException, InterruptedException {
     try {
-      var _ = http.post(DEFINITIONS, json);
+      var _ = http.post(DEFINITIONS + "/restore", json);
       return null;
     } catch (AbreastException e) {
       if (FAULTS.contains(e.code())

@@ -11,6 +11,7 @@ options { caseInsensitive = true; }
 tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN }
 
 query : statement ';'? EOF ;
+policy : expression EOF ;
 statement : branch (union branch)* ;
 union : UNION (ALL | DISTINCT)? ;
 branch : clause+ result? | result ;

@@ -2,6 +2,7 @@ package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One step from a bag of rows to another. */
@@ -20,44 +21,67 @@ public sealed interface Clause {
    * @param conditions the conjuncts of WHERE, inline properties (as {@code v.name = value}), and
    *     label tests beyond {@link PatternVertex#label}. Each goes through {@link
    *     dev.abreast.cypher.value.Logic#accepts}
-   * @param trusted the claims that it reads, and the earlier variables that come from claims. They
-   *     change no row: see {@link dev.abreast.cypher.Permission}
-   * @param constants if it trusts anything, those of its parameters that were written as literals,
-   *     so that no caller can choose them
-   * @param permissions those of the conditions that reject a row for which they fail. Their errors
-   *     would tell whether a hidden row has passed the other conditions
+   * @param barrier which of the conditions may see a hidden element
+   * @param trusted empty, except in the editions that old logs replay: see {@link
+   *     dev.abreast.cypher.Permission}
+   * @param constants if it trusts anything, those of its parameters that were written as literals
    */
   record Match(
       int stage,
       List<PatternVertex> nodes,
       List<Hop> hops,
       List<Expr> conditions,
+      Barrier barrier,
       List<Expr> trusted,
-      List<Expr> constants,
-      List<Expr> permissions)
+      List<Expr> constants)
       implements Clause {
+
     public Match(int stage, List<PatternVertex> nodes, List<Hop> hops, List<Expr> conditions) {
-      this(stage, nodes, hops, conditions, List.of(), List.of(), List.of());
+      this(stage, nodes, hops, conditions, Barrier.NONE, List.of(), List.of());
     }
 
     /** A match that is made from this one. A condition that it keeps keeps its meaning. */
-    public Match with(
-        List<PatternVertex> newNodes,
-        List<Hop> newHops,
-        List<Expr> newConditions,
-        List<Expr> newTrusted) {
-      List<Expr> kept = permissions.stream().filter(newConditions::contains).toList();
-      return new Match(stage, newNodes, newHops, newConditions, newTrusted, constants, kept);
+    public Match with(List<PatternVertex> newNodes, List<Hop> newHops, List<Expr> newConditions) {
+      return new Match(
+          stage,
+          newNodes,
+          newHops,
+          newConditions,
+          barrier.keeping(newConditions),
+          trusted,
+          constants);
     }
 
-    public Match withPermissions(List<Expr> newPermissions) {
-      return new Match(stage, nodes, hops, conditions, trusted, constants, newPermissions);
+    public Match with(Barrier newBarrier) {
+      return new Match(stage, nodes, hops, conditions, newBarrier, trusted, constants);
+    }
+
+    /** The same with another condition in the place of each. */
+    public Match mapConditions(Function<Expr, Expr> change) {
+      List<Expr> others = conditions.stream().map(change).toList();
+      return new Match(
+          stage, nodes, hops, others, barrier.following(conditions, others), trusted, constants);
     }
   }
 
   /** Keeps the rows that the conditions accept, as in {@link Match}. */
-  record Filter(int stage, List<Expr> conditions, List<Expr> trusted, List<Expr> permissions)
-      implements Clause {}
+  record Filter(int stage, List<Expr> conditions, Barrier barrier, List<Expr> trusted)
+      implements Clause {
+
+    public Filter(int stage, List<Expr> conditions, Barrier barrier) {
+      this(stage, conditions, barrier, List.of());
+    }
+
+    /** As {@link Match#with(List, List, List)}. */
+    public Filter with(List<Expr> newConditions) {
+      return new Filter(stage, newConditions, barrier.keeping(newConditions), trusted);
+    }
+
+    public Filter mapConditions(Function<Expr, Expr> change) {
+      List<Expr> others = conditions.stream().map(change).toList();
+      return new Filter(stage, others, barrier.following(conditions, others), trusted);
+    }
+  }
 
   /** Adds values to each row. No binding reads another of the same clause. */
   record Let(int stage, List<Binding> bindings) implements Clause {}

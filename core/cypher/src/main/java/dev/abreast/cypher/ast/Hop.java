@@ -2,6 +2,7 @@ package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,24 @@ public record Hop(
 
   public Hop with(Search newSearch) {
     return new Hop(left, edge, right, bound, types, direction, length, newSearch);
+  }
+
+  /** The same with other expressions in the place of its search's tests and cost, if it has one. */
+  public Hop mapSearch(Function<Expr, Expr> change) {
+    return search instanceof Search(var goal, var count, var roles, var tests, var cost)
+        ? with(
+            new Search(
+                goal,
+                count,
+                roles,
+                tests.stream().map(change).toList(),
+                cost == null ? null : change.apply(cost)))
+        : this;
+  }
+
+  /** Its left end, its edge and its right end. */
+  public List<Variable> variables() {
+    return List.of(left, edge, right);
   }
 
   /** Which way the edges point. */

@@ -16,8 +16,15 @@ public sealed interface Write {
   /** SET, or REMOVE, which sets null. */
   record Assign(List<Assignment> assignments) implements Write {}
 
-  /** Deletes the vertices, edges and paths of all rows, edges first. */
-  record Delete(List<Expr> targets, boolean detach) implements Write {}
+  /**
+   * Deletes the vertices, edges and paths of all rows, edges first.
+   *
+   * @param sight null if the caller sees every edge. A vertex with a hidden one is not deleted
+   */
+  record Delete(List<Expr> targets, boolean detach, @Nullable Sight sight) implements Write {}
+
+  /** A test that the caller may see an edge and its far end. One that fails hides them. */
+  record Sight(Expr.Variable edge, Expr.Variable end, Expr test) {}
 
   /** A new part of a pattern. */
   sealed interface Element {

@@ -2,6 +2,7 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Edition;
 import java.util.ArrayList;
@@ -32,12 +33,11 @@ final class Alternatives {
   private static final int MOST_COPIED_PARTS = 4096;
 
   private final Edition edition;
-  private final Rejections rejections;
+
   private long copied;
 
-  Alternatives(Edition edition, Rejections rejections) {
+  Alternatives(Edition edition) {
     this.edition = edition;
-    this.rejections = rejections;
   }
 
   /**
@@ -73,7 +73,7 @@ final class Alternatives {
   }
 
   private static boolean isCostlyTie(Expr test, Function<Expr, Role> roles) {
-    return Permission.isCostly(test) && isTie(test, roles);
+    return Forms.isCostly(test) && isTie(test, roles);
   }
 
   /** An AND under an OR is evaluated in order, so its operands go by their roles. */
@@ -113,10 +113,6 @@ final class Alternatives {
       var wider = new Expr.Quantified(loop.quantifier(), loop.element(), loop.list(), kept);
       if (kept.equals(loop.test()) || TiedLoops.mayFailForSome(wider)) {
         return test;
-      }
-      if (rejections.areCertain()) {
-        return new Expr.Quantified(
-            loop.quantifier(), loop.element(), loop.list(), Expr.Tentative.orFalse(kept));
       }
       return edition.atLeast(Edition.FIFTH) ? TiedLoops.tentativeCopy(loop, kept) : wider;
     }

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Objection;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.value.Edition;
@@ -14,7 +15,8 @@ record CheckedQuery(
     int slots,
     List<Parameters.Source> sources,
     Edition edition,
-    boolean ordersElements)
+    boolean ordersElements,
+    @Nullable Objection objection)
     implements Query {
 
   @Override

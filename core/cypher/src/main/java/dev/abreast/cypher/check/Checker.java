@@ -1,11 +1,15 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
 import dev.abreast.cypher.grammar.CypherParser.QueryContext;
 import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
+import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of checking one query. */
 public final class Checker {
+  /** How many times larger than the limits on a text its policies may make a query. */
+  private static final int POLICY_GROWTH = 4;
+
   final Parameters parameters = new Parameters();
   final Typing typing = new Typing(parameters);
   final Statements statements = new Statements(this);
@@ -27,53 +34,112 @@ public final class Checker {
   final Calls calls = new Calls(this);
   final CompoundCalls compounds = new CompoundCalls(this);
 
+  final Objections objections = new Objections();
   final Trust trust;
   final Edition edition;
 
   private int slots;
   private int stages;
 
-  private Checker(Edition edition, boolean isStrict) {
+  private boolean addsPolicies;
+
+  private Checker(Edition edition) {
     this.edition = edition;
-    trust = new Trust(this, edition, isStrict);
+    trust = new Trust(this, edition);
   }
 
   /**
    * Checks a whole query.
    *
-   * @param isStrict whether a permission that fails is an error
+   * @param policies as {@link Policies#parameter} gives them
+   * @param isStrict whether a permission in the text that fails is an error
    * @throws AbreastException with the line and column of the first fault
    */
-  public static Query check(QueryContext syntax, Edition edition, boolean isStrict) {
-    Checker checker = new Checker(edition, isStrict);
+  public static Query check(
+      QueryContext syntax, Edition edition, @Nullable String policies, boolean isStrict) {
+    Checker checker = new Checker(edition);
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
-    return checker.finish(body);
+    return checker.finish(syntax, body, new ArrayList<>(), policies, isStrict);
   }
 
   /** Checks a whole statement that may write. */
-  public static WritingQuery check(WritingQueryContext syntax, Edition edition) {
-    Checker checker = new Checker(edition, false);
+  public static WritingQuery check(
+      WritingQueryContext syntax, Edition edition, @Nullable String policies) {
+    Checker checker = new Checker(edition);
     List<WritingQuery.Step> writes = new ArrayList<>();
     Body body = Branch.checkWriting(checker, syntax, writes);
     if (!checker.patterns.longChains.isEmpty()) {
       throw UnsupportedCypher.searchInCommit();
     }
-    return new WritingQuery(checker.finish(body), List.copyOf(writes));
+    Query reads = checker.finish(syntax, body, writes, policies, false);
+    return new WritingQuery(reads, List.copyOf(writes));
   }
 
-  private Query finish(Body body) {
+  /** Checks a policy's condition by itself. Commits test it too, and they can't search. */
+  public static void checkPolicy(ExpressionContext syntax, boolean isOfEdges) {
+    Checker checker = new Checker(Edition.NEWEST);
+    Variable element = checker.variable(null, isOfEdges ? Types.EDGE : Types.VERTEX, syntax);
+    var _ = checker.policy(syntax, element);
+    checker.typing.checkPatternsAreConditions();
+    if (checker.patterns.searches) {
+      throw Position.of(syntax)
+          .unsupported("a policy cannot search for paths; give each path a bound, as in [*0..8]");
+    }
+    for (String name : Parameters.names(checker.parameters.sources())) {
+      if (!Query.isClaim(name) || name.equals(Policies.PARAMETER)) {
+        throw Position.of(syntax)
+            .bad("a policy can read $auth, but not " + Literals.quote("$" + name));
+      }
+    }
+  }
+
+  /** A policy's condition, about a vertex or an edge. */
+  Expr policy(ExpressionContext syntax, Variable element) {
+    return expressions.condition(syntax, Scope.EMPTY.with(Policies.SUBJECT, element));
+  }
+
+  private Query finish(
+      ParserRuleContext syntax,
+      Body body,
+      List<WritingQuery.Step> writes,
+      @Nullable String policies,
+      boolean isStrict) {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
+    if (!patterns.longChains.isEmpty()) {
+      shape = Reachability.require(shape, patterns.longChains, edition);
+    }
+    if (edition.atLeast(Edition.SIXTH)) {
+      List<String> names = Parameters.names(parameters.sources());
+      if (names.contains(Policies.PARAMETER)) {
+        throw Position.of(syntax).bad("no claim can be named \"$policies\"");
+      }
+      Policies.Applied applied =
+          policies == null
+              ? new Policies.Applied(Policies.NONE, Policies.Use.NAMED)
+              : Policies.decode(policies);
+      if (applied.use() != Policies.Use.OWN && names.stream().anyMatch(Query::isClaim)) {
+        shape = new PlainForms(this, applied.policies(), isStrict).protect(shape, writes);
+      }
+      if (policies != null) {
+        addsPolicies = true;
+        shape = new Sealing(this, applied, syntax, !writes.isEmpty()).statement(shape, writes);
+      }
+    }
     return new CheckedQuery(
-        patterns.longChains.isEmpty()
-            ? shape
-            : Reachability.require(shape, patterns.longChains, edition),
+        shape,
         body.names(),
         slots,
         parameters.sources(),
         edition,
-        typing.ordersElements);
+        typing.ordersElements,
+        objections.to(syntax));
+  }
+
+  /** One of the {@link QueryLimits}, as it holds for what is being checked. */
+  int most(int limit) {
+    return addsPolicies ? POLICY_GROWTH * limit : limit;
   }
 
   /** Variables made from now on have this slot or a higher one. */
@@ -83,7 +149,7 @@ public final class Checker {
 
   /** A new variable, which is given a name if it has none. */
   Variable variable(@Nullable String name, Types types, ParserRuleContext syntax) {
-    if (slots == QueryLimits.VARIABLES) {
+    if (slots == most(QueryLimits.VARIABLES)) {
       throw Position.of(syntax).tooMany(QueryLimits.VARIABLES, "variables and columns");
     }
     Variable variable = name == null ? Variable.unnamed(slots) : new Variable(slots, name);
@@ -99,7 +165,7 @@ public final class Checker {
 
   /** The stage of a clause whose expressions have all been checked. */
   int stage(ParserRuleContext syntax) {
-    if (stages == QueryLimits.STAGES) {
+    if (stages == most(QueryLimits.STAGES)) {
       throw Position.of(syntax).tooMany(QueryLimits.STAGES, "steps");
     }
     return stages++;

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
@@ -65,7 +66,7 @@ final class ChosenPath {
     List<Expr> steering =
         (choice == null ? conditions : ofEnds)
             .stream().filter(each -> reads(List.of(each), hop)).toList();
-    List<Expr> rest = steps.takeFrom(steering, List.of());
+    List<Expr> rest = steps.takeFrom(steering, Barrier.NONE);
     steering.forEach(conditions::remove);
     conditions.addAll(rest);
 

@@ -100,10 +100,7 @@ final class Expressions {
   }
 
   List<Expr> conditions(@Nullable WhereContext syntax, Scope scope) {
-    return syntax == null
-        ? List.of()
-        : conjuncts(
-            checker.trust.rejections.inCondition(() -> condition(syntax.expression(), scope)));
+    return syntax == null ? List.of() : conjuncts(condition(syntax.expression(), scope));
   }
 
   Expr condition(ExpressionContext syntax, Scope scope) {
@@ -115,7 +112,16 @@ final class Expressions {
     if (key != null) {
       return key;
     }
-    return deeper(syntax, 1, () -> or(logical(syntax.xor(), operand -> xor(operand, scope))));
+    return deeper(
+        syntax, 1, () -> junction(syntax.xor(), operand -> xor(operand, scope), Expressions::or));
+  }
+
+  private <T extends ParserRuleContext> Expr junction(
+      List<T> syntax, Function<T, Expr> check, Function<List<Expr>, Expr> join) {
+    List<Expr> parts = logical(syntax, check);
+    Expr whole = join.apply(parts);
+    checker.objections.noteJunction(whole, parts, syntax);
+    return whole;
   }
 
   private <T extends ParserRuleContext> List<Expr> logical(
@@ -132,7 +138,8 @@ final class Expressions {
   }
 
   private Expr xor(XorContext syntax, Scope scope) {
-    Function<AndContext, Expr> conjunction = and -> and(logical(and.not(), not -> not(not, scope)));
+    Function<AndContext, Expr> conjunction =
+        and -> junction(and.not(), not -> not(not, scope), Expressions::and);
     return deeper(
         syntax,
         syntax.getChildCount() / 2,
@@ -362,7 +369,7 @@ final class Expressions {
 
   /** Counts an operand that is no constant. */
   void count(ParserRuleContext syntax) {
-    if (++operands > QueryLimits.OPERANDS) {
+    if (++operands > checker.most(QueryLimits.OPERANDS)) {
       throw Position.of(syntax).tooMany(QueryLimits.OPERANDS, "operands");
     }
   }

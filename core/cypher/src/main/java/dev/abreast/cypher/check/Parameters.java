@@ -78,6 +78,13 @@ final class Parameters {
         && Query.isClaim(parameter.name());
   }
 
+  /** Whether it is a parameter that the caller may choose, other than a count of rows. */
+  boolean isGiven(Expr expr) {
+    return expr instanceof Parameter(int index)
+        && sources.get(index) instanceof Named
+        && !isClaim(expr);
+  }
+
   boolean isConstant(Expr expr) {
     return expr instanceof Literal
         || (expr instanceof Parameter(int index) && sources.get(index) instanceof Constant);

@@ -44,6 +44,9 @@ final class Patterns {
   /** The chains that are too long to be listed, and where each is written. */
   final Map<Variable, Position> longChains = new HashMap<>();
 
+  /** Whether any pattern has such a chain, or a shortest or cheapest path. */
+  boolean searches;
+
   private final Checker checker;
   private int edges;
 
@@ -266,7 +269,7 @@ final class Patterns {
         List<Expr> conditions = inline(vertex, syntax.map(), syntax.where(), scope);
         if (vertex.slot() >= firstSlot) {
           // For the subqueries of the clause's own WHERE.
-          conditions.forEach(condition -> checker.trust.deriveTested(vertex, condition));
+          conditions.forEach(condition -> checker.trust.derive(vertex, condition));
         }
         if (chosen != null) {
           chosen.noteOfEnd(conditions);
@@ -291,8 +294,9 @@ final class Patterns {
         throw misplacedCost(Position.of(detail.cost()));
       }
       boolean isLong = length != null && length.max() > QueryLimits.PATH_LENGTH;
+      searches |= isLong || chosen != null;
       edges += length == null || isLong || chosen != null ? 1 : Math.max(1, length.max());
-      if (edges > QueryLimits.EDGES) {
+      if (edges > checker.most(QueryLimits.EDGES)) {
         throw Position.of(syntax).tooMany(QueryLimits.EDGES, "edges in its patterns");
       }
       Variable edge = edgeVariable(syntax, length != null);

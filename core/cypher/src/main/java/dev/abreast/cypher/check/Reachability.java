@@ -1,6 +1,7 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -15,6 +16,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,11 +98,7 @@ public final class Reachability {
       Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
       case Clause.Match match -> match(match, read, lengths, isCounted);
-      case Clause.Filter(int stage, var conditions, var trusted, var permissions) -> {
-        List<Expr> rewritten = all(conditions);
-        yield new Clause.Filter(
-            stage, rewritten, trusted, counterparts(permissions, conditions, rewritten));
-      }
+      case Clause.Filter filter -> filter.mapConditions(this::expr);
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
       case Clause.Unwind(int stage, var list, var element, var position) ->
@@ -137,8 +135,9 @@ public final class Reachability {
 
   private Clause match(
       Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
-    List<Expr> conditions = all(match.conditions());
-    List<Expr> permissions = counterparts(match.permissions(), match.conditions(), conditions);
+    Clause.Match tested = match.mapConditions(this::expr);
+    Barrier barrier = tested.barrier();
+    List<Expr> conditions = tested.conditions();
     List<Hop> hops = new ArrayList<>();
     for (Hop hop : match.hops()) {
       Search search = hop.search();
@@ -153,7 +152,10 @@ public final class Reachability {
       boolean wantsShortest = match.hops().size() == 1 && lengths.has(hop.edge());
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
-        List<Expr> rest = steps.takeFrom(conditions, permissions);
+        List<Expr> rest =
+            steps.takeFrom(
+                conditions.stream().sorted(Comparator.comparingInt(barrier::rank)).toList(),
+                barrier);
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
             && avoidOthers(hop, match.hops(), steps)) {
           Search reach =
@@ -161,6 +163,7 @@ public final class Reachability {
           if (isWanted.test(hop, reach)) {
             hops.add(hop.with(reach));
             conditions = rest;
+            barrier = barrier.withFirst(steps.firstOfStart);
             continue;
           }
         }
@@ -168,14 +171,7 @@ public final class Reachability {
       refuse(hop, required.get(hop.edge()));
       hops.add(hop);
     }
-    return match
-        .withPermissions(permissions)
-        .with(match.nodes(), List.copyOf(hops), List.copyOf(conditions), match.trusted());
-  }
-
-  /** What has become of some of the conditions. */
-  private static List<Expr> counterparts(List<Expr> some, List<Expr> before, List<Expr> after) {
-    return some.stream().map(each -> after.get(before.indexOf(each))).toList();
+    return tested.with(barrier).with(match.nodes(), List.copyOf(hops), List.copyOf(conditions));
   }
 
   /** A match uses no edge twice. That can be tested only against hops that list all their edges. */

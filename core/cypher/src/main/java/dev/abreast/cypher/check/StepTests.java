@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
@@ -20,6 +21,9 @@ final class StepTests {
   final Map<Variable, Search.Role> roles = new LinkedHashMap<>();
   final List<Expr> tests = new ArrayList<>();
 
+  /** What is left, for the hop's start, of the conditions that a barrier puts first. */
+  final List<Expr> firstOfStart = new ArrayList<>();
+
   private final Hop hop;
 
   /** The lists of the pattern's chains, which no test may read. */
@@ -39,9 +43,9 @@ final class StepTests {
   /**
    * Takes over each all() or none() of the hop's edges or vertices, and returns what is left.
    *
-   * @param permissions the conditions that forbid a step for which they fail
+   * @param barrier its permissions forbid a step for which they fail
    */
-  List<Expr> takeFrom(List<Expr> conditions, List<Expr> permissions) {
+  List<Expr> takeFrom(List<Expr> conditions, Barrier barrier) {
     List<Expr> rest = new ArrayList<>();
     for (Expr condition : conditions) {
       if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
@@ -51,12 +55,15 @@ final class StepTests {
         Search.Role role = Objects.requireNonNull(roleOf(list));
         roles.put(element, role);
         Expr step = quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test);
-        boolean isPermission = permissions.contains(condition);
+        boolean isPermission = barrier.permissions().contains(condition);
         tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
         if (role == Search.Role.RIGHT) {
           Expr start =
               new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test);
           rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);
+          if (barrier.first().contains(condition)) {
+            firstOfStart.add(rest.getLast());
+          }
         }
       } else {
         rest.add(condition);

@@ -1,8 +1,8 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Quantified;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Quantifier;
@@ -87,7 +87,7 @@ final class TiedLoops {
           test.children().stream().map(each -> onElementAlone(each, element)).toList();
       return test instanceof Expr.And ? new Expr.And(operands) : new Expr.Or(operands);
     }
-    return !Permission.isCostly(test) && Set.of(element).containsAll(Parts.freeVariables(test))
+    return !Forms.isCostly(test) && Set.of(element).containsAll(Parts.freeVariables(test))
         ? test
         : new Expr.Literal(true);
   }

@@ -1,9 +1,11 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
@@ -21,7 +23,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 
 /**
  * Follows a token's claims through a query, to the variables that come from them. A {@link
- * Permission} starts from those.
+ * Permission} starts from those. It finds none in the newest edition.
  *
  * <p>A variable is <em>steered</em> if the caller has a hand in it too, as in {@code
  * coalesce($least, user.least)}. It may be a permission or a filter's operand, so a clause trusts
@@ -30,27 +32,19 @@ import org.antlr.v4.runtime.ParserRuleContext;
 final class Trust {
   private final Checker checker;
   private final Alternatives alternatives;
-  final Rejections rejections;
+
   private final Set<Variable> firm = new HashSet<>();
 
   /** Those that are firm or steered. */
   private final Set<Variable> derived = new HashSet<>();
 
-  Trust(Checker checker, Edition edition, boolean isStrict) {
+  Trust(Checker checker, Edition edition) {
     this.checker = checker;
-    boolean mayReject = edition.atLeast(Edition.SIXTH) && !isStrict;
-    rejections = new Rejections(mayReject, this::isClaim, this::readsParameter);
-    alternatives = new Alternatives(edition, rejections);
+    alternatives = new Alternatives(edition);
   }
 
-  /** Notes that a variable is computed from an expression. */
+  /** Notes that a variable is computed from an expression, or tested by it. */
   void derive(Variable variable, Expr from) {
-    rejections.derive(variable, from);
-    deriveTested(variable, from);
-  }
-
-  /** Notes that a variable is tested by an expression. */
-  void deriveTested(Variable variable, Expr from) {
     Set<Expr> inputs = Parts.inputs(from);
     inputs.remove(variable);
     if (inputs.stream().anyMatch(this::isDerived)) {
@@ -92,23 +86,15 @@ final class Trust {
             .filter(part -> part instanceof Expr.Parameter && checker.parameters.isConstant(part))
             .distinct()
             .toList();
-    var tied =
-        new Clause.Match(
-            match.stage(), match.nodes(), match.hops(), conditions, trusted, constants, List.of());
-    return tied.withPermissions(
-        rejections.among(conditions, () -> Permission.of(tied, checker.edition)));
+    return new Clause.Match(
+        match.stage(), match.nodes(), match.hops(), conditions, Barrier.NONE, trusted, constants);
   }
 
   /** A filter with what it trusts. */
   Clause.Filter filter(int stage, List<Expr> written, int firstSlot) {
     List<Expr> trusted = among(written.stream().flatMap(Parts::of), firstSlot);
-    if (trusted.isEmpty()) {
-      return new Clause.Filter(stage, written, trusted, List.of());
-    }
-    List<Expr> conditions = prepared(written, trusted);
-    List<Expr> permissions =
-        rejections.among(conditions, () -> Permission.of(conditions, trusted, checker.edition));
-    return new Clause.Filter(stage, conditions, trusted, permissions);
+    return new Clause.Filter(
+        stage, trusted.isEmpty() ? written : prepared(written, trusted), Barrier.NONE, trusted);
   }
 
   /** The conditions of a clause, written so that a permission under an OR can go first. */
@@ -183,7 +169,7 @@ final class Trust {
   }
 
   private boolean isFlag(Expr test, Set<Expr> sources) {
-    return Permission.isFlag(test) && role(test, sources) == Alternatives.Role.FIXED;
+    return Forms.isFlag(test) && role(test, sources) == Alternatives.Role.FIXED;
   }
 
   private Alternatives.Role role(Expr test, Set<Expr> sources) {
@@ -191,9 +177,7 @@ final class Trust {
     if (Parts.inputs(test).stream().anyMatch(sources::contains)) {
       return isSteered ? Alternatives.Role.STEERED_TIE : Alternatives.Role.TIE;
     }
-    return isSteered || Permission.isCostly(test)
-        ? Alternatives.Role.FILTER
-        : Alternatives.Role.FIXED;
+    return isSteered || Forms.isCostly(test) ? Alternatives.Role.FILTER : Alternatives.Role.FIXED;
   }
 
   /** What is trusted in a clause whose own variables begin at this slot. */
@@ -229,9 +213,7 @@ final class Trust {
   }
 
   private boolean isPlainTie(Expr test) {
-    return Parts.of(test).anyMatch(this::isFirm)
-        && !readsParameter(test)
-        && !Permission.isCostly(test);
+    return Parts.of(test).anyMatch(this::isFirm) && !readsParameter(test) && !Forms.isCostly(test);
   }
 
   /** Whether the caller may have a hand in a condition, also through an earlier clause. */
@@ -258,6 +240,8 @@ final class Trust {
   }
 
   private boolean isClaim(Expr part) {
-    return checker.edition.atLeast(Edition.SECOND) && checker.parameters.isClaim(part);
+    return checker.edition.atLeast(Edition.SECOND)
+        && !checker.edition.atLeast(Edition.SIXTH)
+        && checker.parameters.isClaim(part);
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
@@ -7,6 +8,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.cypher.value.ValueType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,6 +51,36 @@ final class Typing {
           .next()
           .bad("a pattern is a condition, not a value; use EXISTS { }, COUNT { } or [pattern | x]");
     }
+  }
+
+  /** False only if no row can make a condition fail. */
+  boolean mayFail(Expr condition) {
+    return switch (condition) {
+      case Expr.Literal _ -> false;
+      case Expr.HasLabel(var subject, _) -> !isElement(subject);
+      case Expr.Binary(var operator, var left, var right) ->
+          operator.canFail() || !isSafe(left) || !isSafe(right);
+      case Expr.Unary(var operator, var operand) ->
+          operator == UnaryOperator.NOT ? mayFail(operand) : !isSafe(operand);
+      case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(this::mayFail);
+      case Expr.Exists(var body) ->
+          !body.clauses().stream()
+              .allMatch(clause ->
+                  clause instanceof Clause.Match match
+                      && match.hops().stream().allMatch(hop -> hop.search() == null)
+                      && match.conditions().stream().noneMatch(this::mayFail));
+      default -> true;
+    };
+  }
+
+  private boolean isSafe(Expr value) {
+    return value instanceof Expr.Property property
+        ? isElement(property.subject())
+        : (value.children().isEmpty() && !(value instanceof Expr.Subquery));
+  }
+
+  private boolean isElement(Expr value) {
+    return value instanceof Variable && of(value).isAmong(Types.ENTITY);
   }
 
   /** Returns the expression if it could be a boolean. */

@@ -85,7 +85,9 @@ final class Writes {
       DeleteContext delete = syntax.delete();
       write =
           new Write.Delete(
-              delete.expression().stream().map(this::deleted).toList(), delete.DETACH() != null);
+              delete.expression().stream().map(this::deleted).toList(),
+              delete.DETACH() != null,
+              null);
     }
     if (unlabelled != null) {
       throw Position.of(unlabelled)

@@ -43,6 +43,11 @@ public final class Syntax {
     return parse(text, CypherParser::writingQuery);
   }
 
+  /** The same for a policy's condition. */
+  public static CypherParser.ExpressionContext parseCondition(String text) {
+    return parse(text, CypherParser::policy).expression();
+  }
+
   private static <T> T parse(String text, Function<CypherParser, T> rule) {
     if (text.length() > QueryLimits.TEXT_CHARS) {
       throw new Position(1, 1)

@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -12,8 +13,10 @@ import dev.abreast.model.Limits;
 import dev.abreast.protocol.DefinitionJson;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,11 @@ public final class DefinitionHistory {
   /** Newest first. Those of the running block are here before their revisions can be read. */
   private volatile List<Version> versions;
 
+  /** The last answer of {@link #forLabelsInUse}, and what it was made from. */
+  private record Narrowed(Definitions general, long labelsVersion, Definitions answer) {}
+
+  private volatile @Nullable Narrowed narrowed;
+
   DefinitionHistory(Store store) {
     this.store = store;
     versions = List.of(new Version(load(store.registers.get(Register.DEFINITIONS)), 0));
@@ -49,10 +57,28 @@ public final class DefinitionHistory {
     List<Version> all = versions;
     for (int i = 0; i < all.size(); i++) {
       if (all.get(i).definitions.revision() <= revision) {
-        return all.get(i).definitions;
+        return forLabelsInUse(all.get(i).definitions);
       }
     }
     return null;
+  }
+
+  /** Tells the policies which labels share a vertex, at any revision in history. */
+  @SuppressWarnings("ReferenceEquality") // Comparing them would take as long as the work saved.
+  private Definitions forLabelsInUse(Definitions general) {
+    if (general.policies().isEmpty()) {
+      return general;
+    }
+    OtherLabels others = store.otherLabelsInHistory;
+    long version = others.version();
+    Narrowed known = narrowed;
+    if (known == null || known.general != general || known.labelsVersion != version) {
+      Set<String> mixed = new HashSet<>(others.all().toList());
+      List.copyOf(mixed).forEach(label -> mixed.addAll(others.carriersOf(label)));
+      known = new Narrowed(general, version, general.with(general.policies().whereMixed(mixed)));
+      narrowed = known;
+    }
+    return known.answer;
   }
 
   /** Refuses, for now, a commit whose names were replaced by what they no longer stand for. */
@@ -86,7 +112,7 @@ public final class DefinitionHistory {
             changed.put(name, definition);
           }
         });
-    var next = new Definitions(revision, byName);
+    Definitions next = old.next(revision, byName);
     byte[] json = DefinitionJson.encode(next.all());
     if (json.length > Limits.DEFINITION_BYTES) {
       return new Failure(

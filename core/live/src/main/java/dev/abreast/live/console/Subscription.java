@@ -67,7 +67,7 @@ final class Subscription {
   /** The caller and definitions by which the cursor's roster is known to be current. */
   private @Nullable Caller checkedCaller;
 
-  private long checkedDefinitions;
+  private @Nullable Definitions checkedDefinitions;
 
   private long reservedBytes;
   private long pushedMillis;
@@ -179,13 +179,13 @@ final class Subscription {
     Caller caller = console.caller();
     Definitions definitions = context.graph.definitions();
     @SuppressWarnings("ReferenceEquality") // Each token makes a new caller.
-    boolean isChecked = caller == checkedCaller && definitions.revision() == checkedDefinitions;
+    boolean isChecked = caller == checkedCaller && definitions == checkedDefinitions;
     if (isChecked || cursor == null || rebinding != null) {
       return rebinding == null;
     }
     if (cursor.roster().isCurrent(caller, definitions)) {
       checkedCaller = caller;
-      checkedDefinitions = definitions.revision();
+      checkedDefinitions = definitions;
       return true;
     }
     owedSinceMillis = Math.min(owedSinceMillis, lane.nowMillis());

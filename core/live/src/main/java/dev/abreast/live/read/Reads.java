@@ -345,7 +345,9 @@ public final class Reads {
             ? graph.pin(revision)
             : graph.pinNewest();
     Definitions definitions =
-        usesNames(query.members()) ? graph.definitionsAt(snapshot.revision()) : Definitions.NONE;
+        (caller.isConfined() || usesNames(query.members()))
+            ? graph.definitionsAt(snapshot.revision())
+            : Definitions.NONE;
     Roster roster =
         planned.isCurrent(caller, definitions)
             ? planned

@@ -1,6 +1,7 @@
 package dev.abreast.live.terms;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.Definitions;
 import dev.abreast.model.AbreastException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * share its view.
  *
  * @param claims those of the caller's token, which queries read as {@code $auth}
- * @param isConfined whether it may use only the names that allow consoles
+ * @param isConfined whether it is a console, which sees only what the policies allow
  */
 @SuppressWarnings("ReferenceEquality") // BOUND equals ANONYMOUS.
 public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
@@ -30,6 +31,9 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
 
   /** The node itself, when it runs a query of a commit, which has its client's claims already. */
   public static final Caller BOUND = new Caller(Map.of(), false);
+
+  /** The claim that lets a console send queries of its own, if it is true. */
+  public static final String OWN_QUERIES = "abreast_queries";
 
   private static final String CLAIM_PREFIX = Query.AUTH + ".";
 
@@ -42,13 +46,27 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return resolve(asked, definitions, Cypher::parse);
   }
 
-  public Member resolve(Member asked, Definitions definitions, Function<String, Query> parser) {
+  public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
     String name = asked.name();
-    if (name == null) {
+    if (name == null && !(isConfined && Objects.equals(claims.get(OWN_QUERIES), true))) {
       return bindText(asked, parser);
     }
-    Member defined = find(name, Definition.Query.class, definitions).member();
-    return bind(defined, parser.apply(defined.query()), asked.params());
+    if (name == null && definitions.policies().isEmpty()) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "a console's own queries need policies, and the cluster has none");
+    }
+    Member text = name == null ? asked : find(name, Definition.Query.class, definitions).member();
+    Member confined = confine(text, definitions.policies(), useOf(asked));
+    return bind(confined, parser.apply(confined), asked.params());
+  }
+
+  static Policies.Use useOf(Member asked) {
+    return asked.name() == null ? Policies.Use.OWN : Policies.Use.NAMED;
+  }
+
+  /** Puts a query under the policies, if this is a console. */
+  public Member confine(Member member, Policies policies, Policies.Use use) {
+    return isConfined ? policies.applyTo(member, use) : member;
   }
 
   /** The definition of this name and kind, if this caller may use it. */
@@ -66,7 +84,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   }
 
   /** Gives the caller's own text the claims that it reads. */
-  public Member bindText(Member asked, Function<String, Query> parser) {
+  public Member bindText(Member asked, Function<Member, Query> parser) {
     if (isConfined) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "a console sends no query text; give the \"name\" of a query");
@@ -75,14 +93,17 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
       return asked;
     }
     refuseClaimsIn(asked.params());
-    return asked.query().contains(Query.AUTH)
-        ? bind(asked, parser.apply(asked.query()), Map.of())
-        : asked;
+    return asked.query().contains(Query.AUTH) ? bind(asked, parser.apply(asked), Map.of()) : asked;
   }
 
   /** Adds what a query reads and has no value for: claims, and parameters out of {@code given}. */
   public Member bind(Member member, Query query, Map<String, @Nullable Object> given) {
     refuseClaimsIn(given);
+    if (isConfined && query.objection() != null) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN,
+          "this definition is not safe for consoles; 'abreast define --check' tells an admin how to mend it");
+    }
     Map<String, @Nullable Object> params = new LinkedHashMap<>(member.params());
     for (String name : query.parameterNames()) {
       if (isClaim(name)) {
@@ -125,7 +146,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   /** Throws if parameters that a client or a definition gives would pose as claims. */
   public static void refuseClaimsIn(Map<String, @Nullable Object> params) {
     for (String name : params.keySet()) {
-      if (isClaim(name)) {
+      if (Query.isClaim(name)) {
         throw new AbreastException(
             ErrorCode.BAD_REQUEST, "params: $auth holds the token's claims, and cannot be given");
       }
@@ -134,7 +155,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
 
   /** Whether a parameter stands for all claims, or for one. */
   public static boolean isClaim(String parameter) {
-    return Query.isClaim(parameter);
+    return Query.isClaim(parameter) && !parameter.equals(Policies.PARAMETER);
   }
 
   private @Nullable Object claim(String parameter) {

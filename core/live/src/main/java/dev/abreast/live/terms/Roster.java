@@ -51,7 +51,14 @@ public record Roster(List<Panel> panels) {
         Member member = caller.resolve(asked, definitions);
         long definedAt = definitions.revisionOf(asked.name());
         panels.add(
-            new Panel(name, member, planner.key(member), asked, definedAt, caller.isConfined()));
+            new Panel(
+                name,
+                member,
+                planner.key(member),
+                asked,
+                definedAt,
+                definitions.policiesRevision(),
+                caller.isConfined()));
       } catch (RuntimeException e) {
         throw new AbreastException(Refusals.inMember(name, Refusals.of(e)));
       }

@@ -43,7 +43,7 @@ record Candidates(
     if (!draft.mayCopy(draft.within(condition).count())) {
       return null;
     }
-    var finder = new Finder(node, match);
+    var finder = new Finder(node, match.stage());
     if (!finder.add(condition)) {
       return null;
     }
@@ -90,11 +90,11 @@ record Candidates(
 
     boolean isExact = true;
     private final PatternVertex node;
-    private final Clause.Match outer;
+    private final int stage;
 
-    Finder(PatternVertex node, Clause.Match outer) {
+    Finder(PatternVertex node, int stage) {
       this.node = node;
-      this.outer = outer;
+      this.stage = stage;
     }
 
     boolean add(Expr condition) {
@@ -122,10 +122,7 @@ record Candidates(
     }
 
     private boolean addPlain(Expr condition) {
-      Clause.Match pattern =
-          outer
-              .withPermissions(List.of())
-              .with(List.of(node), List.of(), List.of(condition), trustedOf(outer));
+      Clause.Match pattern = new Clause.Match(stage, List.of(node), List.of(), List.of(condition));
       if (!Parts.freeVariables(condition).contains(node.variable())) {
         gates.add(pattern);
       }
@@ -205,9 +202,8 @@ record Candidates(
               match, Stream.concat(match.conditions().stream(), Stream.of(equality)).toList());
     }
 
-    /** Under a permission, a pattern that doesn't start from the claims may come to hidden rows. */
     private boolean addPattern(Clause.Match inner, List<Expr> conditions) {
-      List<Expr> trusted = trustedOf(inner);
+
       List<PatternVertex> nodes = new ArrayList<>(inner.nodes());
       PatternVertex own = node;
       for (PatternVertex each : inner.nodes()) {
@@ -219,12 +215,7 @@ record Candidates(
         }
       }
       nodes.add(own);
-      return (outer.trusted().isEmpty() || !trusted.isEmpty())
-          && patterns.add(inner.with(nodes, inner.hops(), conditions, trusted));
-    }
-
-    private List<Expr> trustedOf(Clause.Match match) {
-      return match.trusted().stream().filter(each -> !each.equals(node.variable())).toList();
+      return patterns.add(inner.with(nodes, inner.hops(), conditions));
     }
   }
 }

@@ -61,22 +61,16 @@ final class Chain {
   }
 
   void plan() {
-    boolean mayTest = filters.mayTestAlong(move);
-    boolean isAccepted = filters.isAcceptedAlong(move);
-    if (mayTest) {
-      filters.rulesOf(move.hop()).forEach(this::adopt);
-    }
+    boolean isClear = filters.enter(move);
+    filters.rulesOf(move.hop()).forEach(this::adopt);
     walk();
-    Route route = new Route(null, legs(lengthSlot), lengthSlot, mayTest);
+    Route route = new Route(null, legs(lengthSlot), lengthSlot, true);
     filters.bind(move.hop().edge(), new Binding.Stored(listSlot, Kind.ANY, route));
-    if (hasOneEnd() || (mayTest && !move.closes())) {
+    if (hasOneEnd() || (isClear && !move.closes())) {
       filters.append(null, "", List.of());
     }
     if (!hasOneEnd()) {
       patterns.arrive(move, endSlot);
-    }
-    if (!isAccepted) {
-      flow.bind(move.hop().edge(), new Binding.Stored(listSlot, Kind.ANY, route.unreadable()));
     }
   }
 

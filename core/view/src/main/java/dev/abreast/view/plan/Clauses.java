@@ -3,11 +3,11 @@ package dev.abreast.view.plan;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the steps of each kind of clause to a flow. */
@@ -41,15 +42,11 @@ final class Clauses {
   }
 
   void plan(List<Clause> clauses) {
-    plan(clauses, Set.of());
-  }
-
-  /** The same, where it is known that no permission in them rejects the {@code admitted}. */
-  void plan(List<Clause> clauses, Set<Variable> admitted) {
     for (Clause clause : clauses) {
-      if (checksPermission(clause)) {
-        flow.forgetLookups(
-            variable -> !flow.accepted.contains(variable) && !admitted.contains(variable));
+      if (clause instanceof Clause.Apply || clause instanceof Clause.Union) {
+        barriersIn(clause)
+            .filter(Barrier::hidesAny)
+            .forEach(each -> flow.forgetLookups(each::hides));
       }
       switch (clause) {
         case Clause.Match match -> Patterns.plan(match, flow);
@@ -62,36 +59,25 @@ final class Clauses {
         case Clause.Apply apply -> Subqueries.apply(apply, flow);
         case Clause.Union union -> union(union);
       }
-      noteAccepted(clause);
     }
   }
 
   /**
-   * Whether it may reject rows as another tenant's. What later clauses want of those, named here or
-   * not, must then not be read or computed by an earlier lookup.
+   * Those that may reject the clause's incoming rows. What later clauses want of such a row must
+   * not be read or computed by an earlier lookup.
    */
-  static boolean checksPermission(Clause clause) {
+  private static Stream<Barrier> barriersIn(Clause clause) {
     return switch (clause) {
-      case Clause.Match match -> !match.trusted().isEmpty();
-      case Clause.Filter filter -> !filter.trusted().isEmpty();
-      case Clause.Apply apply ->
-          !apply.optional() && apply.body().clauses().stream().anyMatch(Clauses::checksPermission);
+      case Clause.Match match -> Stream.of(match.barrier());
+      case Clause.Filter filter -> Stream.of(filter.barrier());
+      case Clause.Apply apply when !apply.optional() ->
+          apply.body().clauses().stream().flatMap(Clauses::barriersIn);
       case Clause.Union union ->
           union.branches().stream()
-              .anyMatch(branch -> branch.clauses().stream().anyMatch(Clauses::checksPermission));
-      default -> false;
+              .flatMap(each -> each.clauses().stream())
+              .flatMap(Clauses::barriersIn);
+      default -> Stream.empty();
     };
-  }
-
-  private void noteAccepted(Clause clause) {
-    Set<Expr> accepted = flow.accepted;
-    if (clause instanceof Clause.Match match && checksPermission(match)) {
-      accepted.addAll(Reach.from(match.trusted()::contains, match.hops(), match.conditions()));
-    } else if (clause instanceof Clause.Let let) {
-      let.bindings().stream()
-          .filter(each -> each.value() instanceof Variable && accepted.contains(each.value()))
-          .forEach(each -> accepted.add(each.variable()));
-    }
   }
 
   void slice(List<SortKey> order, SortStep.Range range, String text) {

@@ -2,12 +2,12 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Lookahead;
-import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -80,6 +80,7 @@ final class CutVertices {
     return switch (expr) {
       case Expr.Literal _, Expr.Parameter _, Variable _ -> true;
       case Expr.Property(var subject, _) -> entities.contains(subject);
+      case Expr.HasLabel(var subject, _) -> entities.contains(subject);
       case Expr.Binary(var operator, var left, var right) ->
           !operator.canFail() && isSafe(left, entities) && isSafe(right, entities);
       case Expr.Unary _, Expr.And _, Expr.Or _ ->
@@ -232,46 +233,31 @@ final class CutVertices {
     var nodes = partition(match.nodes(), each -> beyond.contains(each.variable()));
     Set<Variable> entities = entitiesOf(match);
     // A row that a condition rejects raises no error, so one that can't fail may come earlier.
-    Permission permission = Permission.of(match);
+    Barrier barrier = match.barrier();
+    Predicate<Expr> isBeyond = each -> Syntax.within(each).anyMatch(beyond::contains);
     var conditions =
         partition(
             match.conditions(),
-            each ->
-                Syntax.within(each).anyMatch(beyond::contains)
-                    || !isSafeTest(each, entities)
-                    || !Collections.disjoint(permission.waitsFor(each), beyond));
-    boolean keepsOrder =
-        conditions.tail.stream().noneMatch(each -> permission.guards(each, vertex))
-            || conditions.head.stream()
-                .allMatch(each -> permission.rank(each) == 0 || isAnchor(each));
+            isBeyond.or(
+                each -> !isSafeTest(each, entities) && !barrier.permissions().contains(each)));
+    // The head alone has to decide whether its rows may be seen.
+    boolean keepsBarrier =
+        barrier.awaited(beyond).isEmpty()
+            && conditions.tail.stream()
+                .filter(barrier.first()::contains)
+                .allMatch(isBeyond.or(Forms::isFlag));
     boolean mayReuseEdge =
         hops.head.stream()
             .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
     boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
-    // The tail would trust the vertex, which a few edges may yet show to be another tenant's.
-    boolean cutsPermission =
-        new Lookahead(match, permission).mayReject(vertex, beyond)
-            && degree(vertex, first) <= Clearance.PROBED_VISITS;
-    if (!mayReuseEdge && !hasAnchor && keepsOrder && !cutsPermission) {
+    if (!mayReuseEdge && !hasAnchor && keepsBarrier) {
       nodes.tail.add(new PatternVertex(vertex, true, null));
       List<Clause> head = new ArrayList<>(clauses.subList(0, index));
-      head.add(match.with(nodes.head, hops.head, conditions.head, match.trusted()));
+      head.add(match.with(nodes.head, hops.head, conditions.head));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
-      List<Expr> trusted = new ArrayList<>(match.trusted());
-      if (permission.isNeeded()) {
-        trusted.add(vertex);
-      }
-      tail.set(0, match.with(nodes.tail, hops.tail, conditions.tail, trusted));
+      tail.set(0, match.with(nodes.tail, hops.tail, conditions.tail));
       add(head, vertex, tail);
     }
-  }
-
-  private static boolean isAnchor(Expr condition) {
-    return condition.children().stream()
-        .anyMatch(side ->
-            side instanceof Expr.Property(_, String name)
-                && name.equals(Entities.ID)
-                && isAnchor(condition, side));
   }
 
   private boolean isAnchor(PatternVertex node) {

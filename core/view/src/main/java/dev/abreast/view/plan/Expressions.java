@@ -1,8 +1,8 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
@@ -100,7 +100,7 @@ final class Expressions {
 
   /** Compiles a condition. A flag may go before a permission, so no value's size may show in it. */
   Code test(Expr condition) {
-    flow.flagged = flow.isGuarded ? Permission.flagged(condition) : null;
+    flow.flagged = flow.isGuarded ? Forms.flagged(condition) : null;
     Code code = compile(condition).code();
     flow.flagged = null;
     return code;

@@ -1,6 +1,6 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -17,11 +17,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions of one clause. Each is tested as soon as its variables are bound, and its {@link
- * Clearance} allows.
+ * Barrier} allows.
  */
 final class Filters {
   private final int stage;
@@ -37,13 +34,7 @@ final class Filters {
   private final List<Expr> waiting;
   private final List<Expr> permissions;
   private final Set<Variable> unbound;
-  private final Clearance clearance;
-
-  /** The variables that the next step binds. */
-  private final List<Variable> reached = new ArrayList<>();
-
-  /** An OR and the copy of its permission hold the same subqueries, which run only once. */
-  private final Map<Expr, Typed> answered = new HashMap<>();
+  private final Holdback holdback;
 
   /** Tests of the next lookup that follow from conditions which it can't test itself. */
   private List<Condition> fenced = List.of();
@@ -51,51 +42,26 @@ final class Filters {
   /** The slot that holds a row's least error so far. */
   private int mark = Conditions.NO_MARK;
 
-  private Filters(
-      int stage,
-      List<Expr> conditions,
-      List<Expr> permissions,
-      Set<Variable> unbound,
-      Clearance clearance,
-      Flow flow) {
-    this.stage = stage;
+  private Filters(Clause.Match match, List<Expr> more, Flow flow) {
+    this.stage = match.stage();
     this.flow = flow;
-    this.waiting = new ArrayList<>(conditions);
-    this.permissions = permissions;
-    this.unbound = new HashSet<>(unbound);
-    this.clearance = clearance;
-    clearance.passed(List.of(), waiting);
+    this.waiting = new ArrayList<>(match.conditions());
+    this.permissions = match.barrier().permissions();
+    this.unbound = MoveOrder.newVariables(match);
+    this.holdback = new Holdback(match, flow);
+    waiting.addAll(more);
+    more.forEach(holdback::letThrough);
+    passed(List.of());
   }
 
-  /**
-   * Those of a match, and some {@code more} that its pattern implies.
-   *
-   * @param order that of its moves, or null if it is a probe, which has no probes of its own
-   */
-  static Filters of(
-      Clause.Match match,
-      Permission permission,
-      List<Expr> more,
-      MoveOrder.@Nullable Chosen order,
-      Flow flow) {
-    List<Expr> conditions = new ArrayList<>(match.conditions());
-    conditions.addAll(more);
-    Set<Variable> unbound = MoveOrder.newVariables(match);
-    Clearance clearance = Clearance.of(match, permission, flow);
-    if (order != null) {
-      conditions.addAll(clearance.lookAhead(match, order));
-    }
-    return new Filters(match.stage(), conditions, match.permissions(), unbound, clearance, flow);
+  /** Those of a match, and some {@code more} that its pattern implies. */
+  static Filters of(Clause.Match match, List<Expr> more, Flow flow) {
+    return new Filters(match, more, flow);
   }
 
   static Filters of(Clause.Filter filter, Flow flow) {
-    return new Filters(
-        filter.stage(),
-        filter.conditions(),
-        filter.permissions(),
-        Set.of(),
-        Clearance.of(filter, flow),
-        flow);
+    var match = new Clause.Match(filter.stage(), List.of(), List.of(), filter.conditions());
+    return new Filters(match.with(filter.barrier()), List.of(), flow);
   }
 
   void bind(Variable variable, Binding binding) {
@@ -106,24 +72,22 @@ final class Filters {
 
   /** Notes that the next step binds a variable, or follows an edge that is bound already. */
   void reach(Variable variable) {
-    clearance.reach(variable);
-    reached.add(variable);
+    holdback.reach(variable);
   }
 
   /** Notes that the next lookup seeks a range of this property. */
   void useRange(Expr.Property property) {
-    clearance.useRange(property, waiting);
+    holdback.useRange(property, waiting);
   }
 
   /**
    * Binds the vertex of a seek in a label, with {@link Fences} for what it compares with the clock.
    */
   void bindFenced(Variable variable, Binding.Found vertex, Name label) {
-    clearance.reach(variable);
-    List<Expr> later = waiting.stream().filter(each -> clearance.rank(each) > 0).toList();
+    holdback.reach(variable);
     List<Expr> usable = new ArrayList<>(waiting);
-    if (clearance.isDoubtful(variable, later)) {
-      usable.removeIf(each -> clearance.rank(each) > 0);
+    if (!holdback.mayNarrow(variable, waiting)) {
+      usable.removeIf(each -> holdback.rank(each) > 0);
     }
     var fences = new Fences(variable, label, usable, this::isReady, flow);
     bind(variable, vertex);
@@ -138,6 +102,7 @@ final class Filters {
   List<StepRule> rulesOf(Hop chain) {
     flow.draft.charge(waiting.size());
     return waiting.stream()
+        .filter(holdback.allowed())
         .map(each -> StepRule.of(each, chain))
         .filter(rule -> rule != null && isReady(rule.loop().test()))
         .toList();
@@ -148,16 +113,12 @@ final class Filters {
     flow.bind(rule.loop().element(), element);
     Expr test = rule.test();
     waiting.add(element.kind() == Kind.ANY ? Expr.Tentative.orFalse(test) : test);
+    holdback.letThrough(waiting.getLast());
   }
 
-  /** Whether this clause's conditions may have a chain's lookups read what they find. */
-  boolean mayTestAlong(Move.Follow chain) {
-    return clearance.mayTestAlong(chain, waiting);
-  }
-
-  /** The same for later clauses. */
-  boolean isAcceptedAlong(Move.Follow chain) {
-    return clearance.isAcceptedAlong(chain, waiting);
+  /** Begins a chain, and says whether the caller may see all that it comes to. */
+  boolean enter(Move.Follow chain) {
+    return holdback.enter(chain, waiting);
   }
 
   /** Drops a condition that a lookup ensures by itself. */
@@ -176,9 +137,9 @@ final class Filters {
     Deque<List<Expr>> ranks =
         new ArrayDeque<>(
             waiting.stream()
-                .filter(each -> clearance.probedBy(each) != null || isReady(each))
-                .filter(clearance::allows)
-                .collect(Collectors.groupingBy(clearance::rank, TreeMap::new, Collectors.toList()))
+                .filter(this::isReady)
+                .filter(holdback.allowed())
+                .collect(Collectors.groupingBy(holdback::rank, TreeMap::new, Collectors.toList()))
                 .values());
     flow.testing = lookup;
     var first = new Batch(own);
@@ -197,6 +158,9 @@ final class Filters {
     }
     first.appendRest();
     for (List<Expr> rank : ranks) {
+      if (holdback.failsAtOnce()) {
+        raise();
+      }
       var next = new Batch(List.of());
       next.add(rank);
       appendStep(next.cheap);
@@ -206,8 +170,10 @@ final class Filters {
 
   /** One that reads only earlier variables would have those read before the lookup has run. */
   private boolean fitsIn(List<Expr> rank, @Nullable LookupStep lookup) {
-    return clearance.rank(rank.getFirst()) == 0
-        || (lookup != null && rank.stream().noneMatch(clearance::readsDoubtful));
+    return holdback.rank(rank.getFirst()) == 0
+        || (lookup != null
+            && !holdback.failsAtOnce()
+            && rank.stream().noneMatch(holdback::readsDoubtful));
   }
 
   /** Notes that a step has been appended which makes these tests. */
@@ -215,8 +181,7 @@ final class Filters {
     Set<Expr> done = Collections.newSetFromMap(new IdentityHashMap<>());
     done.addAll(tested);
     waiting.removeIf(done::contains);
-    clearance.passed(reached, waiting);
-    reached.clear();
+    holdback.passed(waiting.stream().filter(this::isReady));
   }
 
   /** Whether a condition has marked any row as failing. */
@@ -236,13 +201,20 @@ final class Filters {
     var constraints = new Constraints(lookup, flow);
     List<Condition> conditions = new ArrayList<>(fenced);
     fenced = List.of();
+    boolean isSealed = holdback.seals(tests.shown);
+    if (isSealed) {
+      lookup.seal();
+    }
     for (int i = 0; i < tests.codes.size(); i++) {
       Code code = tests.codes.get(i);
       Expr shown = i < implied ? null : tests.shown.get(i - implied);
       conditions.add(
           shown == null
               ? new Condition(code)
-              : new Condition(code, Derivations.parameters(shown, flow), constraints.of(shown)));
+              : new Condition(
+                  code,
+                  Derivations.parameters(shown, flow),
+                  isSealed && holdback.rank(shown) > 0 ? null : constraints.of(shown)));
     }
     if (keepsOrder) {
       lookup.keepOrderOfTests();
@@ -274,15 +246,10 @@ final class Filters {
 
   /** A condition also fails, with a {@link QueryError}, if its value is no boolean. */
   private Code compile(Expr condition) {
-    Clause.Match probed = clearance.probedBy(condition);
-    if (probed != null) {
-      return Subqueries.probe((Expr.Subquery) condition, probed, flow);
-    }
-    flow.answered = answered;
-    flow.isGuarded = clearance.isNeeded();
+    flow.isGuarded = holdback.isNeeded();
     Code code = new Expressions(flow).test(condition).failingIf(!Syntax.isBoolean(condition));
     flow.isGuarded = false;
-    flow.answered = null;
+
     return code.canFail() && permissions.contains(condition)
         ? new Code(
             Scalars.tentative(code.scalar(), _ -> false), code.reads(), false, code.tracked())

@@ -15,11 +15,9 @@ import dev.abreast.view.operator.lookup.LookupStep;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +45,7 @@ final class Flow {
   /** The lookup whose own conditions are being compiled, if any. */
   @Nullable LookupStep testing;
 
-  /** While a condition is being compiled, the subqueries that its clause has run so far. */
-  @Nullable Map<Expr, Typed> answered;
-
-  /** Whether a condition of a clause with a permission is being compiled. */
+  /** Whether a condition of a clause with a barrier is being compiled. */
   boolean isGuarded;
 
   /** While a flag in such a condition is being compiled, the property that it asks about. */
@@ -58,9 +53,6 @@ final class Flow {
 
   /** Whether a {@linkplain Derivations derived} value is being compiled. */
   boolean isDeriving;
-
-  /** The variables that a pattern of this block, or of one around it, has tied to the claims. */
-  final Set<Expr> accepted = new HashSet<>();
 
   /** The plain hops whose edges and ends a {@link Route} may read, by their edges. */
   final Map<Expr, Hop> hops = new HashMap<>();
@@ -92,7 +84,7 @@ final class Flow {
   private Flow(Flow outer, int scope, int errorScope) {
     this.draft = outer.draft;
     this.outer = outer;
-    accepted.addAll(outer.accepted);
+
     hops.putAll(outer.hops);
     this.depth = outer.depth + 1;
     this.scope = scope;

@@ -1,11 +1,12 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.value.Entities;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
@@ -62,7 +62,7 @@ final class MoveOrder {
   private final Clause.Match match;
   private final Statistics statistics;
   private final Draft draft;
-  private final Permission permission;
+  private final Barrier barrier;
   private final Starts starts;
 
   /** The conditions that read each variable. */
@@ -87,8 +87,8 @@ final class MoveOrder {
     this.match = match;
     this.draft = draft;
     this.statistics = draft.statistics;
-    this.permission = Permission.of(match);
-    this.starts = new Starts(match, permission, draft);
+    this.barrier = match.barrier();
+    this.starts = new Starts(match, draft);
     this.hasOwnAnchor = starts.hasOwnAnchor();
     for (Expr condition : match.conditions()) {
       var filter =
@@ -103,16 +103,10 @@ final class MoveOrder {
   /**
    * An order of moves.
    *
-   * @param pending the variables still to be bound at the start, and after each move
    * @param visits a guess at how many vertices and edges it visits for each row
    * @param rows a guess at how many matches it finds for each
    */
-  record Chosen(
-      List<Move> moves,
-      List<Set<Variable>> pending,
-      double visits,
-      double rows,
-      boolean hasOwnAnchor) {}
+  record Chosen(List<Move> moves, double visits, double rows, boolean hasOwnAnchor) {}
 
   static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
@@ -142,20 +136,7 @@ final class MoveOrder {
     double visits;
 
     Chosen chosen() {
-      Set<Variable> left = newVariables(match);
-      match.hops().forEach(hop -> left.add(hop.edge()));
-      List<Set<Variable>> pending = new ArrayList<>();
-      for (int step = 0; permission.isNeeded() && step <= moves.size(); step++) {
-        if (step > 0) {
-          Move move = moves.get(step - 1);
-          left.remove(target(move));
-          if (move instanceof Move.Follow follow) {
-            left.remove(follow.hop().edge());
-          }
-        }
-        pending.add(Set.copyOf(left));
-      }
-      return new Chosen(moves, pending, visits, rows, hasOwnAnchor);
+      return new Chosen(moves, visits, rows, hasOwnAnchor);
     }
 
     double weighedCost() {
@@ -221,6 +202,7 @@ final class MoveOrder {
           options.add(start(new Move.Scan(node), node, statistics.vertices(node.label())));
         }
       }
+      keepToBarrier(options);
       // A path of variable length is walked whole for each row, even if both its ends are known.
       if (options.stream().anyMatch(Option::walksPaths)) {
         options.removeIf(option ->
@@ -230,28 +212,47 @@ final class MoveOrder {
                         ? FEW_VERTICES
                         : 1));
       }
-      if (options.stream().anyMatch(option -> !option.walksPaths())) {
-        options.removeIf(this::searchesUnpermitted);
-      }
       // Many rows and many more ends would be searched pair by pair.
       if (rows > FEW_VERTICES && options.stream().anyMatch(Option::searches)) {
         options.removeIf(option -> !option.walksPaths() && option.kept > FEW_VERTICES);
-      }
-      Set<Variable> postponed = permission.postponed(unbound);
-      if (options.stream()
-          .anyMatch(
-              option -> !(option.move instanceof Move.Scan || multiplies(option, postponed)))) {
-        options.removeIf(option -> multiplies(option, postponed));
       }
       options.sort(Comparator.comparingDouble(option -> option.visits + option.kept));
       return options;
     }
 
-    /**
-     * Whether it finds many vertices, whose conditions must wait for another part of the pattern.
-     */
-    private static boolean multiplies(Option option, Set<Variable> postponed) {
-      return option.visits > 1 && postponed.contains(target(option.move));
+    /** No filter can thin the rows while a variable is awaited, so the plan goes there next. */
+    private void keepToBarrier(List<Option> options) {
+      if (!barrier.hidesAny()) {
+        return;
+      }
+      Set<Variable> pending = new HashSet<>(unbound);
+      hops.forEach(hop -> pending.add(hop.edge()));
+      draft.charge(barrier.witnesses().size());
+      Set<Variable> awaited = barrier.awaited(pending);
+      if (!awaited.isEmpty()) {
+        options.removeIf(option -> !isAllowedDetour(option.move));
+        if (options.stream().anyMatch(option -> leadsTo(option.move, awaited))) {
+          options.removeIf(option -> !leadsTo(option.move, awaited) && !findsById(option.move));
+        }
+      }
+    }
+
+    private boolean isAllowedDetour(Move move) {
+      return switch (move) {
+        case Move.Seek seek -> barrier.allowsDetour(seek.condition());
+        case Move.Accepted(Candidates found) -> barrier.allowsDetour(found.condition());
+        case Move.Range _, Move.Same _, Move.SeekEdges _ -> barrier.sealed().isEmpty();
+        case Move.Scan _, Move.EndOf _, Move.Follow _ -> true;
+      };
+    }
+
+    private static boolean leadsTo(Move move, Set<Variable> awaited) {
+      return awaited.contains(
+          move instanceof Move.Follow follow ? follow.hop().edge() : target(move));
+    }
+
+    private static boolean findsById(Move move) {
+      return move instanceof Move.Seek seek && seek.property().equals(Entities.ID);
     }
 
     private static Variable target(Move move) {
@@ -267,22 +268,12 @@ final class MoveOrder {
       };
     }
 
-    /** Whether it would test steps from a vertex that the rest of the pattern may yet reject. */
-    private boolean searchesUnpermitted(Option option) {
-      return option.move instanceof Move.Follow follow
-          && follow.hop().search() != null
-          && permission.leadingTo(follow.near().variable()).stream()
-              .anyMatch(each -> unbound.contains(each) && !each.equals(follow.hop().edge()));
-    }
-
     private boolean canFind(Candidates found) {
       Variable vertex = found.node().variable();
       // Later in a pattern that has an anchor, they would be paired with the rows of its hops.
       return unbound.contains(vertex)
           && (!hasOwnAnchor || moves.isEmpty() || !found.imports().isEmpty())
-          && Stream.concat(
-                  found.imports().stream(), permission.waitsFor(found.condition()).stream())
-              .noneMatch(each -> !each.equals(vertex) && unbound.contains(each));
+          && Collections.disjoint(found.imports(), unbound);
     }
 
     private Option find(Candidates found) {

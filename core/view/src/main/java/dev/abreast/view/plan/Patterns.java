@@ -2,7 +2,6 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -53,7 +52,7 @@ final class Patterns {
   /** The handle of an edge that the match has taken. It is null beyond the end of a chain. */
   private record Used(List<String> types, Code handle) {}
 
-  private Patterns(Clause.Match match, Permission permission, Flow flow, boolean looksAhead) {
+  private Patterns(Clause.Match match, Flow flow) {
     this.match = match;
     this.flow = flow;
     this.expressions = new Expressions(flow);
@@ -63,24 +62,24 @@ final class Patterns {
         .forEach(node ->
             conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
     this.order = MoveOrder.of(match, flow.draft);
-    this.filters = Filters.of(match, permission, conditions, looksAhead ? order : null, flow);
+    this.filters = Filters.of(match, conditions, flow);
   }
 
   static void plan(Clause.Match match, Flow flow) {
-    var patterns = new Patterns(match, Permission.of(match), flow, true);
+    var patterns = new Patterns(match, flow);
     patterns.plan();
     patterns.filters.raise();
   }
 
   /** Keeps a row for which a condition fails, and says whether one can. */
-  static boolean planLeniently(Clause.Match match, Permission permission, Flow flow) {
-    var patterns = new Patterns(match, permission, flow, false);
+  static boolean planLeniently(Clause.Match match, Flow flow) {
+    var patterns = new Patterns(match, flow);
     patterns.plan();
     return patterns.filters.canFail();
   }
 
   private void plan() {
-    offerHops(match.trusted().isEmpty());
+    offerHops(!match.barrier().hidesAny());
     filters.append(null, "", testsOfBoundNodes());
     for (Move move : order.moves()) {
       site = move.site();
@@ -112,12 +111,14 @@ final class Patterns {
 
   /** Says whether paths may be read hop by hop, which they may not before their permission. */
   private void offerHops(boolean areReadable) {
-    for (Hop hop : match.hops()) {
-      if (areReadable && hop.length() == null && !hop.bound()) {
-        flow.hops.put(hop.edge(), hop);
-      } else {
-        flow.hops.remove(hop.edge());
-      }
+    match.hops().forEach(hop -> offerHop(hop, areReadable));
+  }
+
+  private void offerHop(Hop hop, boolean isReadable) {
+    if (isReadable && hop.length() == null && !hop.bound()) {
+      flow.hops.put(hop.edge(), hop);
+    } else {
+      flow.hops.remove(hop.edge());
     }
   }
 
@@ -272,7 +273,7 @@ final class Patterns {
     find(seek.left(), SeekStep.visit(left, label(seek.left())), "visit " + Text.of(seek.left()));
     find(
         seek.right(), SeekStep.visit(right, label(seek.right())), "visit " + Text.of(seek.right()));
-    flow.hops.put(hop.edge(), hop);
+    offerHop(hop, !match.barrier().hidesAny());
   }
 
   /**
@@ -404,7 +405,9 @@ final class Patterns {
   /** A hop of which only the best chains match. */
   private void search(Move.Follow move, Search search) {
     leadOn(move.near());
-    SearchStep step = SearchRules.step(move, search, match.trusted(), edges(move), flow);
+    SearchStep step =
+        SearchRules.step(
+            move, search, match.barrier().sealed().contains(move.hop().edge()), edges(move), flow);
     flow.append(step, Text.of(search) + " " + describe(move) + Text.ofSteps(search));
     filters.bind(move.hop().edge(), new Binding.Stored(step.slots.path(), Kind.ANY));
     if (step.canFail()) {

@@ -29,7 +29,7 @@ public final class Plans {
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
   public static Planned ofQuery(Block query, int rowLimit, Statistics statistics) {
-    return new Plans(statistics).finish(query, rowLimit, true);
+    return new Plans(statistics).finish(query, rowLimit);
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
@@ -46,7 +46,7 @@ public final class Plans {
     Plans plans = new Plans(statistics);
     new Clauses(plans.flow).plan(sharing.before());
     plans.takePart(sharing, keys);
-    return plans.finish(sharing.rest(), rowLimit, false);
+    return plans.finish(sharing.rest(), rowLimit);
   }
 
   public static boolean readsClock(Block query) {
@@ -81,7 +81,7 @@ public final class Plans {
   }
 
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */
-  private Planned finish(Block query, int rowLimit, boolean isWhole) {
+  private Planned finish(Block query, int rowLimit) {
     List<Clause> clauses = query.clauses();
     flow.draft.lateReads = new LateReads(clauses);
     Clause.Slice slice = new Clause.Slice(0, query.order(), null, null);
@@ -91,11 +91,7 @@ public final class Plans {
       slice = last;
       clauses = clauses.subList(0, clauses.size() - 1);
     }
-    if (isWhole && query.clauses().stream().anyMatch(Plans::isLimit)) {
-      Admission.plan(clauses, flow);
-    } else {
-      new Clauses(flow).plan(clauses);
-    }
+    new Clauses(flow).plan(clauses);
     SortStep.Range range = Clauses.range(slice, rowLimit + 1L);
     query.columns().forEach(new Expressions(flow)::slot);
     if (query.columns().stream().allMatch(column -> flow.binding(column).kind() == Kind.PLAIN)) {
@@ -103,10 +99,6 @@ public final class Plans {
     }
     new Clauses(flow).slice(query.order(), range, Clauses.describe(slice));
     return result(query, export(query.columns()), SortStep.Range.ALL, "");
-  }
-
-  private static boolean isLimit(Clause clause) {
-    return clause instanceof Clause.Slice slice && slice.limit() != null;
   }
 
   /** Gives vertices and edges their properties, and returns the columns that then hold them. */

@@ -219,15 +219,12 @@ final class Routes {
   /** The value of a body whose element is the member at some place, or null if there is none. */
   private Typed choose(Expr place, Members members, Variable element, Expr body) {
     Code chosen = expressions.compile(place).code();
-    // A subquery in the body has another answer for each member.
-    var answered = flow.answered;
-    flow.answered = null;
+
     List<Typed> values = new ArrayList<>();
     for (Binding member : members.all) {
       flow.bind(element, member);
       values.add(expressions.compile(body));
     }
-    flow.answered = answered;
     Scalar[] scalars = values.stream().map(Typed::scalar).toArray(Scalar[]::new);
     Scalar choice =
         frame ->

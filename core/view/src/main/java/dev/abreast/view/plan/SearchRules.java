@@ -2,7 +2,6 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -38,12 +37,17 @@ public final class SearchRules {
 
   private final Search search;
   private final Flow flow;
+
+  /** Whether its first tests are policies. */
+  private final boolean isSealed;
+
   private final List<Expr> parts;
   private final List<SearchStep.Read> reads = new ArrayList<>();
   private final Map<Variable, Binding.Stored> declared = new LinkedHashMap<>();
   private final List<Code> compiled = new ArrayList<>();
 
-  private SearchRules(Search search, Flow flow) {
+  private SearchRules(Search search, boolean isSealed, Flow flow) {
+    this.isSealed = isSealed;
     this.search = search;
     this.flow = flow;
     this.parts = search.expressions().stream().flatMap(flow.draft::within).toList();
@@ -59,7 +63,9 @@ public final class SearchRules {
           return length.max() - length.min() >= LONG_CHAIN
               && search.tests().stream()
                   .allMatch(test ->
-                      Syntax.isBoolean(test) && CutVertices.isSafe(test, search.roles().keySet()));
+                      test instanceof Expr.Tentative
+                          || (Syntax.isBoolean(test)
+                              && CutVertices.isSafe(test, search.roles().keySet())));
         });
   }
 
@@ -76,8 +82,8 @@ public final class SearchRules {
   }
 
   static SearchStep step(
-      Move.Follow move, Search search, List<Expr> trusted, Edges edges, Flow flow) {
-    SearchStep.Rules rules = new SearchRules(search, flow).rules(trusted, edges, move.fromLeft());
+      Move.Follow move, Search search, boolean isSealed, Edges edges, Flow flow) {
+    SearchStep.Rules rules = new SearchRules(search, isSealed, flow).rules(edges, move.fromLeft());
     var expressions = new Expressions(flow);
     return new SearchStep(
         expressions.handle(move.near().variable(), Kind.VERTEX),
@@ -97,15 +103,12 @@ public final class SearchRules {
     return Code.pure(frame -> error.eval(frame) == null, step.slots.error()).failingIf(true);
   }
 
-  private SearchStep.Rules rules(List<Expr> trusted, Edges edges, boolean fromLeft) {
+  private SearchStep.Rules rules(Edges edges, boolean fromLeft) {
     search
         .roles()
         .forEach((variable, role) ->
             declare(variable, role == Search.Role.EDGE, (role == Search.Role.LEFT) == fromLeft));
-    flow.isGuarded = !trusted.isEmpty();
-    List<Condition> tests =
-        Permission.of(search.tests(), trusted).ordered().stream().map(this::test).toList();
-    flow.isGuarded = false;
+    List<Condition> tests = search.tests().stream().map(this::test).toList();
     SearchStep.Cost cost = search.cost() == null ? null : cost(search.cost(), edges);
     if (parts.stream().noneMatch(Expr.Subquery.class::isInstance)) {
       reads.removeIf(read -> compiled.stream().noneMatch(code -> code.reads().get(read.slot())));
@@ -118,6 +121,7 @@ public final class SearchRules {
     return new Condition(code, Derivations.parameters(test, flow), null);
   }
 
+  /** Suspects are picked among hidden steps too, so under a policy only by a plain property. */
   private SearchStep.Cost cost(Expr cost, Edges edges) {
     Code code = compile(cost);
     List<Code> fixed = new ArrayList<>();
@@ -130,6 +134,8 @@ public final class SearchRules {
         hasOthers = true;
       } else if (flow.draft.within(term).noneMatch(search.roles()::containsKey)) {
         fixed.add(part);
+      } else if (isSealed && !(term instanceof Expr.Property(Variable _, _))) {
+        hasOthers = true;
       } else {
         ofStep.add(part);
         parameters.or(Derivations.parameters(term, flow));

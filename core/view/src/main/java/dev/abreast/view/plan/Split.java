@@ -4,9 +4,11 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Entities;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,13 @@ public final class Split {
   }
 
   private static Sharing at(List<Clause> prefix, Block rest) {
-    Set<Expr> known = Syntax.within(prefix).collect(Collectors.toSet());
+    Set<Expr> known = Syntax.within(prefix).collect(Collectors.toCollection(HashSet::new));
+    // A policy's loop may stand in both halves, with the same variables of its own.
+    for (Expr loop : Syntax.within(prefix).filter(Expr.Quantified.class::isInstance).toList()) {
+      Set<Variable> own = Syntax.variables(Syntax.within(loop));
+      own.removeAll(Parts.freeVariables(loop));
+      known.removeAll(own);
+    }
     List<Variable> columns =
         Syntax.within(rest)
             .flatMap(each -> each instanceof Variable variable ? Stream.of(variable) : Stream.of())

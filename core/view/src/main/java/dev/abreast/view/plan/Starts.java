@@ -2,7 +2,7 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Permission;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -50,7 +50,7 @@ final class Starts {
   final Map<Variable, Double> soughtShares = new HashMap<>();
 
   private final Clause.Match match;
-  private final Permission permission;
+  private final Barrier barrier;
   private final Draft draft;
   private final Statistics statistics;
   private final Map<Variable, PatternVertex> nodes = new HashMap<>();
@@ -66,13 +66,19 @@ final class Starts {
   /** A seek, how many vertices it finds, and the pattern's variables that its value needs. */
   record Anchor(Move.Seek seek, double visits, Set<Variable> needs) {}
 
-  Starts(Clause.Match match, Permission permission, Draft draft) {
+  Starts(Clause.Match match, Draft draft) {
     this.match = match;
-    this.permission = permission;
+    this.barrier = match.barrier();
     this.draft = draft;
     this.statistics = draft.statistics;
     match.nodes().forEach(node -> nodes.put(node.variable(), node));
-    match.conditions().forEach(this::add);
+    for (Expr condition : match.conditions()) {
+      int known = bounds.size();
+      add(condition);
+      bounds
+          .subList(known, bounds.size())
+          .removeIf(each -> !barrier.allowsIndex(condition, each.node.variable()));
+    }
     match.conditions().forEach(this::addCandidates);
   }
 
@@ -135,7 +141,9 @@ final class Starts {
     }
     Set<Variable> reads = Parts.freeVariables(condition);
     for (PatternVertex node : match.nodes()) {
-      if (!node.bound() && reads.contains(node.variable()) && mayGoFirst(condition, node)) {
+      if (!node.bound()
+          && reads.contains(node.variable())
+          && (!barrier.hides(node.variable()) || barrier.rank(condition) == 0)) {
         Stream.ofNullable(Candidates.of(condition, node, match, draft))
             .filter(this::beatsRanking)
             .forEach(candidates::add);
@@ -150,7 +158,7 @@ final class Starts {
    */
   private boolean beatsRanking(Candidates found) {
     Variable vertex = found.node().variable();
-    if (permission.isNeeded() || !draft.lateReads.ranks(vertex)) {
+    if (barrier.hides(vertex) || !draft.lateReads.ranks(vertex)) {
       return true;
     }
     boolean isInHop =
@@ -159,36 +167,6 @@ final class Starts {
     return (isInHop && hasOwnAnchor())
         ? found.rows() <= RANKED_ROWS
         : found.rows() * found.rows() < RANKED_ROWS * statistics.vertices(found.node().label());
-  }
-
-  /**
-   * Whether a condition may see a node's vertices before any other does. One that a caller's
-   * parameters steer must be the whole permission. Any other need not wait for flags.
-   */
-  private boolean mayGoFirst(Expr condition, PatternVertex node) {
-    if (!permission.isNeeded()) {
-      return true;
-    }
-    boolean isSteered =
-        draft
-            .within(condition)
-            .anyMatch(part ->
-                part instanceof Expr.Parameter
-                    && !match.trusted().contains(part)
-                    && !match.constants().contains(part));
-    List<Expr> others =
-        permission.ordered().stream().filter(each -> !each.equals(condition)).toList();
-    if (isSteered
-        && (match.nodes().stream().anyMatch(each -> match.trusted().contains(each.variable()))
-            || others.stream().flatMap(draft::within).anyMatch(match.trusted()::contains))) {
-      return false;
-    }
-    return permission.ordered().stream()
-        .filter(each -> variablesOf(each).contains(node.variable()))
-        .filter(each -> isSteered || !Permission.isFlag(each))
-        .findFirst()
-        .filter(condition::equals)
-        .isPresent();
   }
 
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {
@@ -205,16 +183,16 @@ final class Starts {
       addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
     }
     addSeek(condition, side, Terms.VALUE, value, anyOf);
-    addEdgeSeek(side, value, anyOf);
+    addEdgeSeek(condition, side, value, anyOf);
     addSeek(condition, argumentOf(ScalarFunction.TO_LOWER, side), Terms.LOWER, value, anyOf);
     addSeek(condition, argumentOf(ScalarFunction.TO_UPPER, side), Terms.UPPER, value, anyOf);
   }
 
-  /** Not under a permission, which would have to say when each end may be read. */
-  private void addEdgeSeek(Expr side, Expr value, boolean anyOf) {
+  /** An edge is hidden if either of its ends is, so any policy in the clause rules this out. */
+  private void addEdgeSeek(Expr condition, Expr side, Expr value, boolean anyOf) {
     if (!(side instanceof Expr.Property(Variable edge, String property))
         || nodes.containsKey(edge)
-        || permission.isNeeded()
+        || !barrier.allowsDetour(condition)
         || Syntax.within(value).anyMatch(Expr.Subquery.class::isInstance)) {
       return;
     }
@@ -249,7 +227,9 @@ final class Starts {
     if (side instanceof Expr.Property(Variable owner, String property)
         && nodes.containsKey(owner)
         && !node(owner).bound()
-        && (property.equals(Entities.ID) ? terms == Terms.VALUE : node(owner).label() != null)
+        && (property.equals(Entities.ID)
+            ? terms == Terms.VALUE
+            : (node(owner).label() != null && barrier.allowsIndex(condition, owner)))
         && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
       Move.Seek seek = new Move.Seek(node(owner), condition, property, terms, value, anyOf);
       anchors.add(new Anchor(seek, visits(seek), variablesOf(value)));
@@ -273,7 +253,7 @@ final class Starts {
       addAnchor(any, other, any.list(), true);
     } else if (operator == BinaryOperator.IN
         && left.equals(any.element())
-        && !permission.isNeeded()) {
+        && barrier.rank(any) == 0) {
       // Each vertex's list is read at once, to keep it from coming twice.
       for (List<Expr> pair : List.of(List.of(any.list(), other), List.of(other, any.list()))) {
         if (isArguments(pair.getLast())) {

@@ -1,11 +1,9 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.value.Edition;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Routines;
@@ -52,7 +50,7 @@ final class Subqueries {
     boolean canFail = false;
     for (Clause.Match pattern : candidates.patterns()) {
       Flow branch = inner.branch();
-      canFail |= Patterns.planLeniently(pattern, Permission.of(pattern), branch);
+      canFail |= Patterns.planLeniently(pattern, branch);
       Code found = new Expressions(branch).compile(vertex).code();
       branch.assign(stage, List.of(new Assignment(slot, found)), "");
       ends.addAll(branch.tails);
@@ -67,9 +65,6 @@ final class Subqueries {
   private static void export(Clause.Apply apply, JoinStep join, Flow flow, Flow inner) {
     for (Variable column : apply.body().columns()) {
       flow.bind(column, exported(column, apply, inner));
-      if (inner.accepted.contains(column)) {
-        flow.accepted.add(column);
-      }
     }
     join.setYields(new Yields.Rows(apply.optional()));
     close(join, flow, inner);
@@ -81,30 +76,9 @@ final class Subqueries {
     if (body.imports().stream().anyMatch(each -> flow.binding(each) instanceof Binding.Local)) {
       return inLoop(subquery, flow);
     }
-    var answered = flow.answered;
-    Typed earlier = answered == null ? null : answered.get(subquery);
-    if (earlier != null) {
-      return earlier;
-    }
     Flow inner = flow.subquery(true);
     JoinStep join = open(body, Text.of(subquery), flow, inner);
     new Clauses(inner).plan(body.clauses());
-    Typed answer = outcome(subquery, join, flow, inner);
-    if (answered != null) {
-      answered.put(subquery, answer);
-    }
-    return answer;
-  }
-
-  /** The EXISTS of a {@link dev.abreast.cypher.Lookahead.Probe}. */
-  static Code probe(Expr.Subquery subquery, Clause.Match pattern, Flow flow) {
-    Flow inner = flow.subquery(true);
-    JoinStep join = open(subquery.body(), "look ahead to the permission", flow, inner);
-    var _ = Patterns.planLeniently(pattern, Permission.ofProbe(pattern, Edition.NEWEST), inner);
-    return outcome(subquery, join, flow, inner).code();
-  }
-
-  private static Typed outcome(Expr.Subquery subquery, JoinStep join, Flow flow, Flow inner) {
     join.setYields(yields(subquery, inner));
     int slot = inner.newSlot();
     close(join, flow, inner);

@@ -63,7 +63,7 @@ final class Alternatives {
       }
     }
     List<Expr> conditions = Trees.concat(Trees.without(match.conditions(), List.of(or)), tests);
-    return new Clause.Match(match.stage(), nodes, match.hops(), conditions);
+    return match.with(nodes, match.hops(), conditions);
   }
 
   private static Clause union(Clause.Match match, Expr.Or or, Context context) {

@@ -42,7 +42,7 @@ final class Anchoring {
       if (clause instanceof Clause.Match match && !Trees.isGuarded(match)) {
         clauses.addAll(new Anchoring(match, context).clauses());
       } else if (clause instanceof Clause.Filter filter && !Trees.isGuarded(filter)) {
-        clauses.add(Trees.filter(filter.stage(), apart(filter.conditions(), context.facts())));
+        clauses.add(filter.with(apart(filter.conditions(), context.facts())));
       } else {
         clauses.add(clause);
       }
@@ -121,8 +121,7 @@ final class Anchoring {
     return match.with(
         Trees.map(match.nodes(), old -> old.variable().equals(node.variable()) ? node : old),
         match.hops(),
-        Trees.without(match.conditions(), List.of(condition)),
-        match.trusted());
+        Trees.without(match.conditions(), List.of(condition)));
   }
 
   /** The conditions that hold whichever alternative does. */

@@ -59,7 +59,7 @@ final class Calls {
             block, index, index + 1, List.of(new Clause.Apply(call.stage(), call.body(), false)));
       }
       for (Expr condition : Trees.conditions(clause)) {
-        if (!Trees.trustsClaims(clause) && needsNoMatch(condition, call.body())) {
+        if (!Trees.barrierOf(clause).hidesAny() && needsNoMatch(condition, call.body())) {
           return Trees.replace(block, index, index + 1, withoutMatch(call, context));
         }
       }

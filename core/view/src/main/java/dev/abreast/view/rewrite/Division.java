@@ -135,8 +135,8 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
         }
       }
       var otherNodes = match.nodes().stream().filter(n -> !own.contains(n.variable())).toList();
-      others.add(new Clause.Match(match.stage(), otherNodes, otherHops, otherTests));
-      branch.add(new Clause.Match(match.stage(), List.copyOf(nodes), hops, tests));
+      others.add(match.with(otherNodes, otherHops, otherTests));
+      branch.add(match.with(List.copyOf(nodes), hops, tests));
       return !Trees.isGuarded(match)
           && !Trees.searches(match)
           // An edge that is a pivot stays with the others, and needs both of its ends there.

@@ -56,7 +56,7 @@ final class EarlyConditions {
           List<Clause> left =
               clause instanceof Clause.Match match
                   ? List.of(Trees.withConditions(match, rest))
-                  : rest.isEmpty() ? List.of() : List.of(Trees.filter(clause.stage(), rest));
+                  : rest.isEmpty() ? List.of() : List.of(((Clause.Filter) clause).with(rest));
           return Trees.replace(block, 0, index + 1, Trees.concat(before, left));
         }
       }
@@ -65,11 +65,12 @@ final class EarlyConditions {
   }
 
   /** Conditions that can fail move only together, and only where they meet the same rows. */
-  private @Nullable Block merged(Clause.Filter filter, int index) {
-    List<Expr> conditions = filter.conditions();
+  private @Nullable Block merged(Clause.Filter written, int index) {
+    Clause.Filter filter = written;
     for (int i = index - 1; i >= 0 && mayPass(block.clauses().get(i)); i--) {
       Clause clause = block.clauses().get(i);
       List<Variable> bound = Trees.binds(clause);
+      List<Expr> conditions = filter.conditions();
       if (clause instanceof Clause.Match match
           && conditions.stream().anyMatch(each -> Trees.readsAny(each, bound))) {
         List<Clause> clauses = new ArrayList<>(block.clauses());
@@ -77,17 +78,18 @@ final class EarlyConditions {
         clauses.set(
             i,
             new Clause.Match(
-                filter.stage(),
-                match.nodes(),
-                match.hops(),
-                Trees.concat(match.conditions(), conditions)));
+                    filter.stage(),
+                    match.nodes(),
+                    match.hops(),
+                    Trees.concat(match.conditions(), conditions))
+                .with(Trees.joined(match, filter)));
         return Trees.with(block, clauses);
       }
       if (!(clause instanceof Clause.Let let)) {
         return null;
       }
-      conditions = Trees.map(conditions, each -> spelledOut(each, let));
-      if (conditions.stream().anyMatch(each -> Trees.readsAny(each, bound))) {
+      filter = filter.mapConditions(each -> spelledOut(each, let));
+      if (filter.conditions().stream().anyMatch(each -> Trees.readsAny(each, bound))) {
         return null;
       }
     }

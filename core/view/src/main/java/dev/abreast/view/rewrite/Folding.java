@@ -4,7 +4,6 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -76,34 +75,16 @@ final class Folding {
 
   private Clause clause(Clause clause) {
     return switch (clause) {
-      case Clause.Match match ->
-          Trees.withConditions(
-              match, conditions(match.conditions(), match.trusted(), match.permissions()));
-      case Clause.Filter(int stage, var conditions, var trusted, var permissions) ->
-          new Clause.Filter(
-              stage, conditions(conditions, trusted, permissions), trusted, permissions);
+      case Clause.Match match -> {
+        Clause.Match folded = match.mapConditions(each -> test(each, true));
+        yield Trees.withConditions(folded, Trees.without(folded.conditions(), List.of(TRUE)));
+      }
+      case Clause.Filter filter -> {
+        Clause.Filter folded = filter.mapConditions(each -> test(each, true));
+        yield folded.with(Trees.without(folded.conditions(), List.of(TRUE)));
+      }
       default -> Trees.mapExpressions(clause, expr -> fold(expr, false));
     };
-  }
-
-  /**
-   * Beside a permission, a plain filter may only go away. In a simpler form it might be looked up
-   * in an index, whose work would show how many hidden rows pass it.
-   */
-  private List<Expr> conditions(List<Expr> conditions, List<Expr> trusted, List<Expr> permissions) {
-    if (trusted.isEmpty()) {
-      return conditions.stream()
-          .map(each -> test(each, true))
-          .filter(c -> !c.equals(TRUE))
-          .toList();
-    }
-    return conditions.stream()
-        .filter(each ->
-            permissions.contains(each)
-                || Parts.freeVariables(each).size() > 1
-                || Parts.of(each).anyMatch(trusted::contains)
-                || !test(each, true).equals(TRUE))
-        .toList();
   }
 
   /** The same as {@link #fold}, for an expression that has to be a boolean or null. */

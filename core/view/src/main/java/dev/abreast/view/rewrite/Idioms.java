@@ -42,7 +42,7 @@ final class Idioms {
   }
 
   private Clause clause(Clause clause) {
-    if (Trees.trustsClaims(clause)) {
+    if (Trees.barrierOf(clause).hidesAny()) {
       return clause;
     }
     if (clause instanceof Clause.Unwind(int stage, Expr.Collect(Block rows), var element, var place)

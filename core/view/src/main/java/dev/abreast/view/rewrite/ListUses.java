@@ -161,7 +161,7 @@ final class ListUses {
   }
 
   private Clause tested(Clause clause) {
-    return Trees.trustsClaims(clause)
+    return Trees.barrierOf(clause).hidesAny()
         ? clause
         : Trees.mapExpressions(
             clause, expr -> tested(expr, Trees.conditions(clause).contains(expr)));

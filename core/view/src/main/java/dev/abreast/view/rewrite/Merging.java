@@ -91,9 +91,10 @@ final class Merging {
       }
     }
     return new Clause.Match(
-        second.stage(),
-        List.copyOf(nodes.values()),
-        Trees.concat(first.hops(), second.hops()),
-        List.copyOf(conditions));
+            second.stage(),
+            List.copyOf(nodes.values()),
+            Trees.concat(first.hops(), second.hops()),
+            List.copyOf(conditions))
+        .with(Trees.joined(first, second));
   }
 }

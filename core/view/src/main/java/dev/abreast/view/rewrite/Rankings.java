@@ -65,7 +65,7 @@ final class Rankings {
         Trees.map(
             block.clauses(),
             clause ->
-                Trees.trustsClaims(clause)
+                Trees.barrierOf(clause).hidesAny()
                     ? clause
                     : Trees.mapExpressions(
                         clause, expr -> Trees.mapParts(expr, part -> ofSubquery(part, context)))));

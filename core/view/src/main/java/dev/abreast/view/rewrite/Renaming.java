@@ -81,13 +81,14 @@ final class Renaming {
   Clause clause(Clause old) {
     return switch (Trees.mapExpressions(old, this::expr)) {
       case Clause.Match match ->
-          match.with(
-              Trees.map(match.nodes(), this::node),
-              Trees.map(match.hops(), this::hop),
-              match.conditions(),
-              Trees.map(match.trusted(), this::expr));
-      case Clause.Filter(int stage, var conditions, var trusted, var permissions) ->
-          new Clause.Filter(stage, conditions, Trees.map(trusted, this::expr), permissions);
+          match
+              .with(
+                  Trees.map(match.nodes(), this::node),
+                  Trees.map(match.hops(), this::hop),
+                  match.conditions())
+              .with(match.barrier().renamed(names));
+      case Clause.Filter filter ->
+          new Clause.Filter(filter.stage(), filter.conditions(), filter.barrier().renamed(names));
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(
               stage,

@@ -136,8 +136,7 @@ public final class Rewriter {
       }
       List<Clause> clauses = new ArrayList<>();
       for (Clause clause : block.clauses()) {
-        // A permission may be there twice, and is known by being the same in both places.
-        clauses.add(Trees.trustsClaims(clause) ? clause : Trees.mapBlocks(clause, this::over));
+        clauses.add(Trees.mapBlocks(clause, this::over));
       }
       return hasChanged ? Trees.with(block, clauses) : block;
     }

@@ -1,6 +1,7 @@
 package dev.abreast.view.rewrite;
 
 import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -8,7 +9,6 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
-import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -164,20 +164,11 @@ final class Trees {
   static Clause mapExpressions(Clause clause, Function<Expr, Expr> change) {
     return switch (clause) {
       case Clause.Match match -> {
-        List<Expr> conditions = map(match.conditions(), change);
-        yield match
-            .withPermissions(counterparts(match.permissions(), match.conditions(), conditions))
-            .with(
-                match.nodes(),
-                map(match.hops(), hop -> mapSearch(hop, change)),
-                conditions,
-                match.trusted());
+        Clause.Match tested = match.mapConditions(change);
+        yield tested.with(
+            match.nodes(), map(match.hops(), hop -> hop.mapSearch(change)), tested.conditions());
       }
-      case Clause.Filter(int stage, var old, var trusted, var permissions) -> {
-        List<Expr> conditions = map(old, change);
-        yield new Clause.Filter(
-            stage, conditions, trusted, counterparts(permissions, old, conditions));
-      }
+      case Clause.Filter filter -> filter.mapConditions(change);
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(
               stage,
@@ -222,9 +213,9 @@ final class Trees {
     return change.apply(expr.mapOperands(operand -> mapParts(operand, change)));
   }
 
-  /** The same for a clause, and within its subqueries too, except where claims are trusted. */
+  /** The same for a clause, and within its subqueries too, except behind a barrier. */
   static Clause mapAllParts(Clause clause, Function<Expr, Expr> change) {
-    if (trustsClaims(clause)) {
+    if (barrierOf(clause).hidesAny()) {
       return clause;
     }
     Clause within =
@@ -232,15 +223,22 @@ final class Trees {
     return mapExpressions(within, expr -> mapParts(expr, change));
   }
 
-  /** Whether the planner infers a permission from the conditions of this very clause. */
-  static boolean trustsClaims(Clause clause) {
-    return (clause instanceof Clause.Match match && !match.trusted().isEmpty())
-        || (clause instanceof Clause.Filter filter && !filter.trusted().isEmpty());
+  static Barrier barrierOf(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match -> match.barrier();
+      case Clause.Filter filter -> filter.barrier();
+      default -> Barrier.NONE;
+    };
   }
 
-  /** Whether it does so here, or in a subquery. */
+  /** That of one clause with the conditions of two, neither of which hides anything. */
+  static Barrier joined(Clause one, Clause other) {
+    return Barrier.rejecting(concat(barrierOf(one).permissions(), barrierOf(other).permissions()));
+  }
+
+  /** Whether a clause may come to hidden elements, itself or in a subquery. */
   static boolean isGuarded(Clause clause) {
-    return trustsClaims(clause)
+    return barrierOf(clause).hidesAny()
         || blocks(clause).stream().anyMatch(body -> isGuarded(body.clauses()));
   }
 
@@ -318,7 +316,7 @@ final class Trees {
 
   static Clause mapConditions(Clause clause, Function<Expr, Expr> change) {
     return clause instanceof Clause.Match match
-        ? withConditions(match, map(match.conditions(), change))
+        ? match.mapConditions(change)
         : mapExpressions(clause, change);
   }
 
@@ -365,11 +363,11 @@ final class Trees {
   }
 
   static Clause.Match withConditions(Clause.Match match, List<Expr> conditions) {
-    return match.with(match.nodes(), match.hops(), List.copyOf(conditions), match.trusted());
+    return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
   }
 
   static Clause.Filter filter(int stage, List<Expr> conditions) {
-    return new Clause.Filter(stage, List.copyOf(conditions), List.of(), List.of());
+    return new Clause.Filter(stage, List.copyOf(conditions), Barrier.NONE);
   }
 
   static Clause.Let let(int stage, Variable variable, Expr value) {
@@ -430,17 +428,5 @@ final class Trees {
 
   static <T> List<T> without(Collection<T> all, Collection<? extends T> some) {
     return all.stream().filter(each -> !some.contains(each)).toList();
-  }
-
-  private static Hop mapSearch(Hop hop, Function<Expr, Expr> change) {
-    return hop.search() instanceof Search(var goal, var count, var roles, var tests, var cost)
-        ? hop.with(
-            new Search(
-                goal, count, roles, map(tests, change), cost == null ? null : change.apply(cost)))
-        : hop;
-  }
-
-  private static List<Expr> counterparts(List<Expr> some, List<Expr> before, List<Expr> after) {
-    return map(some, each -> after.get(before.indexOf(each)));
   }
 }

@@ -13,8 +13,9 @@
  *   <li>Rows, their order and the least error stay the same. So an expression is skipped for some
  *       rows, or computed for more, only if it {@linkplain Facts#canFail cannot fail}. The one
  *       exception is that a list or a map which is no longer built is not too large.
- *   <li>A clause that {@linkplain Trees#isGuarded reads a token's claims} keeps its form, since the
- *       planner infers the permission from that. Nothing moves into it or ahead of it.
+ *   <li>A clause that {@linkplain Trees#isGuarded may come to hidden elements} keeps its pattern,
+ *       and nothing moves into it or ahead of it. Any other keeps its barrier's permissions, so
+ *       make a match from another with {@code Match.with}.
  *   <li>Tuning leaves the query's own sort keys and their values alone, since the results of two
  *       plans of one shape are compared by those.
  * </ul>

@@ -3,6 +3,7 @@ package dev.abreast.server.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.ClaimHashes;
 import dev.abreast.graph.CommitCodec;
@@ -89,7 +90,9 @@ public final class CommitEncoder {
     this.codec = codec;
     this.grant = grant;
     this.caller = grant.caller();
-    this.definitions = definitions;
+    // A commit runs on a later graph than this node's, in which any labels may share a vertex.
+    this.definitions =
+        caller.isConfined() ? definitions.with(definitions.policies().forAnyGraph()) : definitions;
     codec.reset();
   }
 
@@ -102,7 +105,7 @@ public final class CommitEncoder {
     grant.require(Role.WRITE);
     codec.add(
         change instanceof Change.Cypher(Member statement)
-            ? new Change.Cypher(caller.bindText(statement, text -> Program.parse(text, true)))
+            ? new Change.Cypher(caller.bindText(statement, member -> Program.parse(member, true)))
             : change);
   }
 
@@ -191,7 +194,7 @@ public final class CommitEncoder {
         }
         usesNames |= named > 0;
         Member bound =
-            caller.resolve(byQuery.query(), definitions, text -> Program.parse(text, false));
+            caller.resolve(byQuery.query(), definitions, member -> Program.parse(member, false));
         guards.add(byQuery.on(noteClaims(bound)));
       } else {
         grant.require(Role.WRITE);
@@ -228,7 +231,7 @@ public final class CommitEncoder {
   private void requireDecidable(Guard guard) {
     if (level == FeatureLevel.TWO
         && guard instanceof Guard.ByQuery byQuery
-        && Program.parse(byQuery.query().query(), false).ordersElements()) {
+        && Program.parse(byQuery.query(), false).ordersElements()) {
       askForLevel.run();
       throw new AbreastException(
           new Failure(
@@ -242,25 +245,27 @@ public final class CommitEncoder {
   /** A write's own guards come after the caller's, so that an error's index fits the request. */
   private void expand(Member named, List<Guard> guards) {
     Caller.refuseClaimsIn(named.params());
-    Commit write =
-        caller.find(String.valueOf(named.name()), Definition.Write.class, definitions).commit();
-    for (Guard guard : write.guards()) {
+    Definition.Write write =
+        caller.find(String.valueOf(named.name()), Definition.Write.class, definitions);
+    int first = guards.size();
+    for (Guard guard : write.commit().guards()) {
+      Policies.Use use = Policies.Use.of(write, guards.size() - first);
       guards.add(
           guard instanceof Guard.ByQuery byQuery
-              ? byQuery.on(bind(byQuery.query(), false, named))
+              ? byQuery.on(bind(byQuery.query(), use, false, named))
               : guard);
     }
-    for (Change change : write.changes()) {
+    for (Change change : write.commit().changes()) {
       codec.add(
           change instanceof Change.Cypher(Member statement)
-              ? new Change.Cypher(bind(statement, true, named))
+              ? new Change.Cypher(bind(statement, Policies.Use.NAMED, true, named))
               : change);
     }
   }
 
-  private Member bind(Member defined, boolean mayWrite, Member named) {
-    return noteClaims(
-        caller.bind(defined, Program.parse(defined.query(), mayWrite), named.params()));
+  private Member bind(Member defined, Policies.Use use, boolean mayWrite, Member named) {
+    Member confined = caller.confine(defined, definitions.policies(), use);
+    return noteClaims(caller.bind(confined, Program.parse(confined, mayWrite), named.params()));
   }
 
   private Member noteClaims(Member bound) {

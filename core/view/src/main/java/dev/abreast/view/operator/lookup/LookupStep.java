@@ -78,6 +78,9 @@ public abstract class LookupStep extends StatefulStep {
   /** Whether no test may run before one that is listed earlier. */
   boolean keepsOrder;
 
+  /** Whether its first tests are policies, so that nothing else may pick or order its elements. */
+  boolean isSealed;
+
   /** As in {@link Conditions}. */
   int stage;
 
@@ -129,6 +132,10 @@ public abstract class LookupStep extends StatefulStep {
 
   public final void keepOrderOfTests() {
     keepsOrder = true;
+  }
+
+  public final void seal() {
+    isSealed = true;
   }
 
   /** Has its {@code Surprise}s reported under this name. */

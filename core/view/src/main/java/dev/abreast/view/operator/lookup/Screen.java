@@ -91,7 +91,10 @@ public final class Screen {
     readsMark = lookup.mark != Conditions.NO_MARK && needed.get(lookup.mark);
     reads = readsMark ? Step.without(needed, Step.slotSet(lookup.mark)) : needed;
 
-    fetches = readsMark || lookup.offers.loadsFor(reads).stream().anyMatch(Load::readsRecord);
+    fetches =
+        readsMark
+            || lookup.isSealed
+            || lookup.offers.loadsFor(reads).stream().anyMatch(Load::readsRecord);
     BitSet varying = Step.slotSet(lookup.output);
     BitSet steady = Step.without(needed, varying);
     var fixed = new ArrayList<Assignment>();
@@ -106,14 +109,15 @@ public final class Screen {
       }
     }
     ofRow = fixed.toArray(Assignment[]::new);
-    Load own = onlyKeyFails ? lookup.offers.load(key) : null;
+    boolean mayOrder = onlyKeyFails && !lookup.isSealed;
+    Load own = mayOrder ? lookup.offers.load(key) : null;
     boolean scans = lookup instanceof SeekStep && !lookup.watchesFound();
     load =
         own != null && (own.canChange() || (scans && own.kind() == Load.Kind.VERTEX_ID))
             ? own
             : null;
     sortKey =
-        onlyKeyFails
+        mayOrder
             ? slopes.stream()
                 .filter(s -> s.step().equals(lookup) && Step.without(s.reads(), steady).isEmpty())
                 .findAny()

@@ -1,0 +1,217 @@
+package dev.abreast.cypher;
+
+import dev.abreast.cypher.check.Checker;
+import dev.abreast.cypher.syntax.Syntax;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Guard;
+import dev.abreast.model.Member;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which vertices and edges a console may see: a condition for each of some labels and edge types.
+ * They go with a query as its {@link #PARAMETER}, as claims do, so whatever keys, sends or stores a
+ * query has them too. Any thread may use an instance.
+ */
+public final class Policies {
+  /** It is named as a claim is, so no client can give it. No query can read it. */
+  public static final String PARAMETER = Query.AUTH + ".$policies";
+
+  /** What a policy's condition calls its vertex or edge. */
+  public static final String SUBJECT = "this";
+
+  public static final Policies NONE = new Policies(Map.of(), Map.of());
+
+  private static final String OF_MARKED_GUARD = NONE.encode(Use.MARKED_GUARD);
+
+  /** What a query is run for. */
+  public enum Use {
+    /** A definition's query or statement. It sees what has no policy. */
+    NAMED,
+    /** A console's own text, which doesn't. */
+    OWN,
+    /** A definition's guard that wants some row. Hiding a row must never make it hold. */
+    SOME_GUARD,
+    /** Any other guard of a definition. */
+    OTHER_GUARD,
+    /** A guard that is marked as seeing the whole graph. It tells nothing but whether it holds. */
+    MARKED_GUARD;
+
+    /** That of one of a named write's guards. */
+    public static Use of(Definition.Write write, int guard) {
+      if (write.seesAll(guard)) {
+        return MARKED_GUARD;
+      }
+      return write.commit().guards().get(guard) instanceof Guard.Some ? SOME_GUARD : OTHER_GUARD;
+    }
+  }
+
+  /** The policies of one query, and its use. */
+  public record Applied(Policies policies, Use use) {}
+
+  private final SortedMap<String, String> labels;
+  private final SortedMap<String, String> types;
+  private final @Nullable Set<String> mixed;
+  private final @Nullable Policies general;
+  private final Map<Use, String> parameters = new ConcurrentHashMap<>();
+
+  public Policies(Map<String, String> labels, Map<String, String> types) {
+    this.labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
+    this.types = Collections.unmodifiableSortedMap(new TreeMap<>(types));
+    this.mixed = null;
+    this.general = null;
+  }
+
+  private Policies(Policies general, Set<String> mixed) {
+    this.labels = general.labels;
+    this.types = general.types;
+    this.mixed = Collections.unmodifiableSet(new TreeSet<>(mixed));
+    this.general = general;
+  }
+
+  /** Those among some definitions. Two for one label or type must both hold. */
+  public static Policies among(Collection<Definition> definitions) {
+    Map<String, String> labels = new TreeMap<>();
+    Map<String, String> types = new TreeMap<>();
+    for (Definition definition : definitions) {
+      if (definition
+          instanceof Definition.Policy(boolean isOfEdges, String subject, String visible)) {
+        (isOfEdges ? types : labels)
+            .merge(subject, visible, (a, b) -> "(" + a + "\n) AND (" + b + "\n)");
+      }
+    }
+    return new Policies(labels, types);
+  }
+
+  /**
+   * Checks a policy's condition.
+   *
+   * @throws dev.abreast.model.AbreastException as for a faulty query
+   */
+  public static void check(Definition.Policy policy) {
+    Checker.checkPolicy(Syntax.parseCondition(policy.visible()), policy.isOfEdges());
+  }
+
+  public SortedMap<String, String> labels() {
+    return labels;
+  }
+
+  public SortedMap<String, String> types() {
+    return types;
+  }
+
+  /** The labels of the vertices that have several, or null if those may be any. */
+  public @Nullable Set<String> mixed() {
+    return mixed;
+  }
+
+  /** The same for a graph in which only these labels share a vertex. Its queries test less. */
+  public Policies whereMixed(Set<String> someLabels) {
+    return new Policies(forAnyGraph(), someLabels);
+  }
+
+  public Policies forAnyGraph() {
+    return general == null ? this : general;
+  }
+
+  public boolean isEmpty() {
+    return labels.isEmpty() && types.isEmpty();
+  }
+
+  /** The value of the {@link #PARAMETER}, or null if there is no policy. */
+  public @Nullable String parameter(Use use) {
+    if (use == Use.MARKED_GUARD) {
+      return OF_MARKED_GUARD;
+    }
+    return isEmpty() ? null : parameters.computeIfAbsent(use, this::encode);
+  }
+
+  /** The member with that parameter. */
+  public Member applyTo(Member member, Use use) {
+    if (parameter(use) == null) {
+      return member;
+    }
+    Map<String, @Nullable Object> params = new LinkedHashMap<>(member.params());
+    params.put(PARAMETER, parameter(use));
+    return member.withParams(params);
+  }
+
+  /** That value in a member, if it has one. */
+  public static @Nullable String parameterOf(Member member) {
+    return member.params().get(PARAMETER) instanceof String value ? value : null;
+  }
+
+  public static boolean isMarked(Guard.ByQuery guard) {
+    return OF_MARKED_GUARD.equals(parameterOf(guard.query()));
+  }
+
+  /** Reads what {@link #parameter} gave. */
+  public static Applied decode(String parameter) {
+    Deque<String> words = new ArrayDeque<>();
+    for (int at = 0; at < parameter.length(); ) {
+      int start = parameter.indexOf(':', at) + 1;
+      at = start + Integer.parseInt(parameter, at, start - 1, 10);
+      words.add(parameter.substring(start, at));
+    }
+    Use use = Use.valueOf(words.remove());
+    var policies = new Policies(takeMap(words), takeMap(words));
+    boolean isNarrowed = Boolean.parseBoolean(words.remove());
+    return new Applied(isNarrowed ? policies.whereMixed(Set.copyOf(words)) : policies, use);
+  }
+
+  private static Map<String, String> takeMap(Deque<String> words) {
+    Map<String, String> map = new TreeMap<>();
+    for (int left = Integer.parseInt(words.remove()); left > 0; left--) {
+      map.put(words.remove(), words.remove());
+    }
+    return map;
+  }
+
+  private String encode(Use use) {
+    var out = new StringBuilder();
+    append(out, use.name());
+    append(out, labels);
+    append(out, types);
+    append(out, String.valueOf(mixed != null));
+    if (mixed != null) {
+      mixed.forEach(label -> append(out, label));
+    }
+    return out.toString();
+  }
+
+  private static void append(StringBuilder out, Map<String, String> map) {
+    append(out, String.valueOf(map.size()));
+    map.forEach((name, condition) -> {
+      append(out, name);
+      append(out, condition);
+    });
+  }
+
+  private static void append(StringBuilder out, String word) {
+    out.append(word.length()).append(':').append(word);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Policies that
+        && labels.equals(that.labels)
+        && types.equals(that.types)
+        && Objects.equals(mixed, that.mixed);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(labels, types, mixed);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.abreast.cypher.ast;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the conditions of one clause away from what its caller may not see. Their order changes no
+ * row, but it changes the work, and a caller who fills the limit on work learns of a single step.
+ *
+ * <p>Every planner follows two rules. While a variable is {@linkplain #awaited awaited}, it tests
+ * only the {@code first} conditions, reads nothing else, and goes on towards that variable. The
+ * conditions that it can test at one point go by their {@linkplain #rank ranks}.
+ *
+ * @param permissions the conditions that reject a row for which they fail. This alone changes
+ *     results, and a clause that hides nothing may have some too
+ * @param first the conditions that may see any element
+ * @param second those that wait, and then go before all others
+ * @param witnesses for each variable that may hold a hidden element, those that have to be bound
+ *     before that is known. An edge counts as bound once its hop has been followed
+ * @param sealed the variables under a declared policy. No index finds or orders them, except by an
+ *     id or by a first condition
+ * @param failsAtOnce whether an error ends the query before the conditions of later ranks can
+ *     reject its row
+ */
+public record Barrier(
+    List<Expr> permissions,
+    List<Expr> first,
+    List<Expr> second,
+    Map<Variable, Set<Variable>> witnesses,
+    Set<Variable> sealed,
+    boolean failsAtOnce) {
+
+  public static final Barrier NONE = rejecting(List.of());
+
+  /** The rank of a condition that is neither first nor second. */
+  public static final int LAST = 2;
+
+  /** One that hides nothing. */
+  public static Barrier rejecting(List<Expr> permissions) {
+    return new Barrier(permissions, List.of(), List.of(), Map.of(), Set.of(), false);
+  }
+
+  public boolean hidesAny() {
+    return !witnesses.isEmpty();
+  }
+
+  public boolean hides(Variable variable) {
+    return witnesses.containsKey(variable);
+  }
+
+  /** A condition is tested only on rows that those of lower ranks have not rejected. */
+  public int rank(Expr condition) {
+    return (!hidesAny() || first.contains(condition)) ? 0 : second.contains(condition) ? 1 : LAST;
+  }
+
+  /** Those of the variables still to be bound that decide whether a bound one may be seen. */
+  public Set<Variable> awaited(Set<Variable> pending) {
+    if (!hidesAny()) {
+      return Set.of();
+    }
+    Set<Set<Variable>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Variable> awaited = new HashSet<>();
+    witnesses.forEach((variable, needed) -> {
+      if (!pending.contains(variable) && seen.add(needed)) {
+        awaited.addAll(needed);
+      }
+    });
+    awaited.retainAll(pending);
+    return awaited;
+  }
+
+  /** Whether an index may find a variable by a condition that is not on its id. */
+  public boolean allowsIndex(Expr condition, Variable variable) {
+    return !sealed.contains(variable) || rank(condition) == 0;
+  }
+
+  /** Whether a condition may find a vertex while another variable is awaited. */
+  public boolean allowsDetour(Expr condition) {
+    return sealed.isEmpty() || rank(condition) == 0;
+  }
+
+  /** That of a clause with other conditions. One that it keeps keeps its meaning. */
+  public Barrier keeping(List<Expr> conditions) {
+    return map(some -> some.stream().filter(conditions::contains).toList());
+  }
+
+  /** That of a clause in which each condition has been replaced by the one at its index. */
+  public Barrier following(List<Expr> before, List<Expr> after) {
+    return map(some -> some.stream().map(each -> after.get(before.indexOf(each))).toList());
+  }
+
+  /** The same with some more first conditions. */
+  public Barrier withFirst(List<Expr> more) {
+    List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
+    return new Barrier(permissions, all, second, witnesses, sealed, failsAtOnce);
+  }
+
+  /** That of a clause with other variables. Its conditions have them already. */
+  public Barrier renamed(UnaryOperator<Variable> names) {
+    UnaryOperator<Set<Variable>> all = some -> some.stream().map(names).collect(Collectors.toSet());
+    IdentityHashMap<Set<Variable>, Set<Variable>> shared = new IdentityHashMap<>();
+    Map<Variable, Set<Variable>> others = new HashMap<>();
+    witnesses.forEach((variable, needed) ->
+        others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
+    return new Barrier(permissions, first, second, others, all.apply(sealed), failsAtOnce);
+  }
+
+  private Barrier map(UnaryOperator<List<Expr>> change) {
+    return equals(NONE)
+        ? this
+        : new Barrier(
+            change.apply(permissions),
+            change.apply(first),
+            change.apply(second),
+            witnesses,
+            sealed,
+            failsAtOnce);
+  }
+}

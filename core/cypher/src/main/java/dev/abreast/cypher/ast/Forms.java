@@ -1,0 +1,43 @@
+package dev.abreast.cypher.ast;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Tells some kinds of condition by their text. */
+public final class Forms {
+  private Forms() {}
+
+  /** Whether it only asks if one property is true, false or null. */
+  public static boolean isFlag(Expr condition) {
+    return flagged(condition) != null;
+  }
+
+  /** The property that a flag asks about. Its answer is the same for all texts, and all lists. */
+  public static Expr.@Nullable Property flagged(Expr condition) {
+    return switch (condition) {
+      case Expr.Property property when property.subject() instanceof Variable -> property;
+      case Expr.Unary(_, Expr operand) -> flagged(operand);
+      case Expr.Binary(var operator, Expr left, Expr.Literal _)
+          when operator == BinaryOperator.EQUAL ->
+          flagged(left);
+      default -> null;
+    };
+  }
+
+  /** Whether its work may be out of proportion to its operands. */
+  public static boolean isCostly(Expr condition) {
+    return Parts.of(condition).anyMatch(Forms::loops);
+  }
+
+  private static boolean loops(Expr part) {
+    return switch (part) {
+      case Expr.Subquery _, Expr.Comprehension _, Expr.Quantified _, Expr.Reduce _ -> true;
+      case Expr.Binary binary -> binary.operator() == BinaryOperator.MATCHES;
+      case Expr.Call call ->
+          call.function() == ScalarFunction.RANGE || call.function() == ScalarFunction.REPLACE;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,296 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the declared policies. Only a pattern can bring a vertex or an edge into a query, so each
+ * pattern gets the policies of all that it finds, as conditions in front of a {@link Barrier}.
+ */
+final class Sealing extends Traversal {
+  private static final int MOST_KNOWN_PATTERNS = 32;
+
+  private record Test(Variable element, Expr condition) {}
+
+  private final Checker checker;
+  private final PolicyTests policies;
+  private final boolean isGuard;
+  private final boolean writes;
+
+  /** The patterns that are known to match wherever a variable is not null. */
+  private final Map<Variable, List<Clause.Match>> known = new HashMap<>();
+
+  /** Whether the current clause could make a guard hold by finding less. */
+  private boolean gainsByHiding;
+
+  Sealing(Checker checker, Policies.Applied applied, ParserRuleContext query, boolean writes) {
+    this.checker = checker;
+    this.policies = new PolicyTests(checker, applied, query);
+    this.writes = writes;
+    gainsByHiding = applied.use() == Policies.Use.OTHER_GUARD;
+    isGuard = gainsByHiding || applied.use() == Policies.Use.SOME_GUARD;
+  }
+
+  @Override
+  List<Clause> clauses(List<Clause> clauses) {
+    List<Clause> sealed = new ArrayList<>();
+    for (Clause clause : clauses) {
+      boolean isSummed = isGuard && sumsUp(clauses.subList(sealed.size(), clauses.size()));
+      sealed.add(gainingIf(isSummed, () -> clause(clause)));
+    }
+    return List.copyOf(sealed);
+  }
+
+  /** Whether some clauses may give a row for fewer rows, where they give none for more. */
+  private static boolean sumsUp(List<Clause> clauses) {
+    return clauses.stream()
+        .dropWhile(clause ->
+            !(clause instanceof Clause.Slice
+                || (clause instanceof Clause.Aggregate total
+                    && total.aggregations().stream()
+                        .anyMatch(each -> each.kind() != Aggregation.Kind.FIRST))))
+        .anyMatch(clause ->
+            !(clause instanceof Clause.Let
+                || clause instanceof Clause.Slice
+                || clause instanceof Clause.Aggregate));
+  }
+
+  private <T> T gainingIf(boolean gains, Supplier<T> part) {
+    boolean outer = gainsByHiding;
+    gainsByHiding |= gains;
+    T result = part.get();
+    gainsByHiding = outer;
+    return result;
+  }
+
+  @Override
+  Block aside(Block body) {
+    return gainingIf(isGuard, () -> block(body));
+  }
+
+  @Override
+  Expr condition(Expr condition) {
+    return switch (condition) {
+      case Expr.Exists(Block body) -> new Expr.Exists(block(body));
+      case Expr.And _, Expr.Or _ -> condition.mapOperands(this::condition);
+      default -> value(condition);
+    };
+  }
+
+  @Override
+  Write write(Write write) {
+    Write next = super.write(write);
+    if (!(next instanceof Write.Delete delete)) {
+      return next;
+    }
+    Variable edge = policies.variable(Types.EDGE);
+    Variable end = policies.variable(Types.VERTEX);
+    List<Expr> tests = concat(policies.ofEdge(edge, List.of()), policies.ofVertex(end, null));
+    return tests.isEmpty()
+        ? next
+        : new Write.Delete(
+            delete.targets(), delete.detach(), new Write.Sight(edge, end, Expressions.and(tests)));
+  }
+
+  @Override
+  Clause.Match match(Clause.Match written) {
+    Clause.Match match = super.match(written);
+    if (gainsByHiding) {
+      requireAllVisible(match);
+      return match;
+    }
+    List<Test> tests = new ArrayList<>();
+    for (PatternVertex node : match.nodes()) {
+      if (!node.bound()) {
+        add(node.variable(), policies.ofVertex(node.variable(), node.label()), tests);
+      }
+    }
+    Map<Variable, Set<Variable>> witnesses = new HashMap<>();
+    List<Hop> hops = new ArrayList<>();
+    for (Hop hop : match.hops()) {
+      List<Expr> own = hop.search() != null || hop.bound() ? List.of() : testsOf(hop);
+      add(hop.edge(), own, tests);
+      hops.add(hop.search() == null ? hop : hop.with(sealed(hop.search(), hop.types())));
+      if (!own.isEmpty() || !hops.getLast().equals(hop)) {
+        witnesses.put(hop.edge(), new HashSet<>(hop.variables()));
+      }
+    }
+    tests.forEach(test -> witnesses.putIfAbsent(test.element, new HashSet<>()));
+    List<Expr> proving = dropImplied(tests, match, witnesses);
+    remember(match, tests, !witnesses.isEmpty());
+    if (witnesses.isEmpty()) {
+      return match;
+    }
+    List<Expr> added = tests.stream().map(Test::condition).toList();
+    return match
+        .with(match.nodes(), List.copyOf(hops), concat(added, match.conditions()))
+        .with(merged(match.barrier(), added, proving, witnesses));
+  }
+
+  private static void add(Variable element, List<Expr> conditions, List<Test> tests) {
+    conditions.forEach(condition -> tests.add(new Test(element, condition)));
+  }
+
+  /** A chain's are rules for each of its steps. */
+  private List<Expr> testsOf(Hop hop) {
+    if (hop.length() == null) {
+      return policies.ofEdge(hop.edge(), hop.types());
+    }
+    Variable edge = policies.variable(Types.EDGE);
+    List<Expr> tests = new ArrayList<>();
+    policies
+        .ofEdge(edge, hop.types())
+        .forEach(each -> tests.add(PolicyTests.all(edge, hop.edge(), each)));
+    if (hop.length().max() > 1) {
+      Variable vertex = policies.variable(Types.VERTEX);
+      Expr vertices = new Expr.Call(ScalarFunction.NODES, List.of(StepTests.pathOf(hop)));
+      policies
+          .ofVertex(vertex, null)
+          .forEach(each -> tests.add(PolicyTests.all(vertex, vertices, each)));
+    }
+    return tests;
+  }
+
+  /** A search may come to a step from either end. */
+  private Search sealed(Search search, List<String> types) {
+    Map<Variable, Search.Role> roles = new LinkedHashMap<>(search.roles());
+    List<Expr> tests = new ArrayList<>();
+    for (Search.Role role : Search.Role.values()) {
+      boolean isEdge = role == Search.Role.EDGE;
+      Variable part = policies.variable(isEdge ? Types.EDGE : Types.VERTEX);
+      for (Expr test : isEdge ? policies.ofEdge(part, types) : policies.ofVertex(part, null)) {
+        roles.put(part, role);
+        tests.add(checker.typing.mayFail(test) ? Expr.Tentative.orFalse(test) : test);
+      }
+    }
+    return new Search(
+        search.goal(), search.count(), roles, concat(tests, search.tests()), search.cost());
+  }
+
+  /**
+   * Drops each test that follows from the match and the other tests. Its element then waits for the
+   * variables that show so.
+   *
+   * @return the match's conditions that have a part in that
+   */
+  private List<Expr> dropImplied(
+      List<Test> tests, Clause.Match match, Map<Variable, Set<Variable>> witnesses) {
+    List<Expr> proving = new ArrayList<>();
+    for (int i = tests.size() - 1; i >= 0; i--) {
+      Test test = tests.remove(i);
+      Implication.Proof proof =
+          tests.size() < MOST_KNOWN_PATTERNS
+              ? new Implication(checker, knownWith(match, tests)).of(test.condition)
+              : null;
+      if (proof == null) {
+        tests.add(i, test);
+      } else {
+        witnesses.computeIfAbsent(test.element, _ -> new HashSet<>()).addAll(proof.variables());
+        proof.conditions().stream().filter(match.conditions()::contains).forEach(proving::add);
+      }
+    }
+    return proving;
+  }
+
+  private List<Clause.Match> knownWith(Clause.Match match, List<Test> tests) {
+    return Stream.of(
+            Stream.of(match),
+            tests.stream()
+                .flatMap(test -> Stream.ofNullable(Implication.patternOf(test.condition))),
+            match.nodes().stream()
+                .filter(PatternVertex::bound)
+                .flatMap(node -> known.getOrDefault(node.variable(), List.of()).stream()))
+        .flatMap(each -> each)
+        .limit(MOST_KNOWN_PATTERNS)
+        .toList();
+  }
+
+  /**
+   * Lets later clauses count on a match. A write may undo it, and a rewrite may put off some hops
+   * of one that has no barrier.
+   */
+  private void remember(Clause.Match match, List<Test> tests, boolean isSealed) {
+    if (!writes && (isSealed || match.nodes().size() == 1)) {
+      List<Clause.Match> patterns = knownWith(match, tests);
+      match.nodes().stream()
+          .filter(node -> !node.bound())
+          .forEach(node -> known.put(node.variable(), patterns));
+    }
+  }
+
+  /** Of the query's own conditions, only plain tests of claims still go first. */
+  private Barrier merged(
+      Barrier own, List<Expr> tests, List<Expr> proving, Map<Variable, Set<Variable>> witnesses) {
+    List<Expr> first =
+        Stream.of(tests, proving, own.first().stream().filter(this::isPlainClaim).toList())
+            .flatMap(List::stream)
+            .toList();
+    Map<Variable, Set<Variable>> all = new HashMap<>(own.witnesses());
+    witnesses.forEach((element, needed) -> needed.addAll(all.getOrDefault(element, Set.of())));
+    all.putAll(witnesses);
+    return new Barrier(
+        concat(tests.stream().filter(checker.typing::mayFail).toList(), own.permissions()),
+        first,
+        concat(own.first(), own.second()),
+        all,
+        Set.copyOf(witnesses.keySet()),
+        own.failsAtOnce());
+  }
+
+  private boolean isPlainClaim(Expr condition) {
+    return condition instanceof Expr.Binary
+        && !Forms.isCostly(condition)
+        && condition.children().stream().anyMatch(checker.parameters::isClaim)
+        && condition.children().stream().anyMatch(Expr.Property.class::isInstance)
+        && Parts.of(condition).noneMatch(checker.parameters::isGiven);
+  }
+
+  /** Such a match is not sealed, so even a vertex that a further label hides is found. */
+  private void requireAllVisible(Clause.Match match) {
+    match.nodes().stream()
+        .filter(node -> !node.bound())
+        .forEach(node -> object(policies.restrictedLabel(node.label())));
+    for (Hop hop : match.hops()) {
+      object(hop.bound() ? null : policies.restrictedType(hop.types()));
+      object(hop.length() == null ? null : policies.restrictedLabel(null));
+    }
+  }
+
+  private void object(@Nullable String restricted) {
+    if (restricted != null) {
+      checker.objections.note(
+          "it could hold because the policy for "
+              + Literals.quote(restricted)
+              + " hides a row. Add \"sees\": \"all\" to it, and put it after the guards that check permission");
+    }
+  }
+
+  private static List<Expr> concat(List<Expr> some, List<Expr> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveGraph;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.RandomCommits;
+import dev.abreast.oracle.RandomPolicies;
+import dev.abreast.oracle.RandomQueries;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
+import dev.abreast.view.watch.Interest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Under random policies, a random query gives the rows or the error that it gives with no policy on
+ * a graph that lacks all hidden elements. {@code -Dseeds=N} runs more seeds.
+ */
+final class PoliciesTest {
+  private static final int QUERIES = 5;
+  private static final int COMMITS = 12;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 24));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void readsViewsAndStatementsSeeOnlyTheVisibleGraph(long seed) {
+    var random = new RandomPolicies(seed);
+    var commits =
+        seed % 3 == 0 ? new RandomCommits(seed) : new RandomCommits(seed).withSeveralLabels();
+    Policies policies =
+        switch ((int) (seed % 3)) {
+          case 0 -> random.policies.whereMixed(Set.of());
+          case 1 -> random.policies.whereMixed(RandomPolicies.LABELS);
+          default -> random.policies;
+        };
+    var naive = new NaiveStore();
+    try (Graph graph = new Graph()) {
+      var planner =
+          new Planner(
+              ViewLimits.DEFAULT,
+              seed % 4 == 0 ? Tuning.DEFAULT : Tuning.small(seed),
+              new Interest());
+      List<Member> queries = queries(seed, random);
+      List<Watched> views = new ArrayList<>();
+      long now = 0;
+      for (int step = 0; step < COMMITS; step++) {
+        now += 500;
+        Commit commit = step == 0 ? commits.population(now) : commits.next(naive.newest());
+        graph.apply(now, commit);
+        naive.apply(now, commit);
+        NaiveGraph visible = random.visiblePart(naive.newest());
+        for (int i = 0; i < queries.size(); i++) {
+          Member query = queries.get(i);
+          var key = planner.key(policies.applyTo(query, random.use));
+          if (step == 0) {
+            views.add(new Watched(planner, key, graph));
+          }
+          MemberResult expected = NaiveEvaluator.evaluate(query, visible);
+          assertThat(List.of(Watched.read(planner, key, graph.pinNewest()), views.get(i).catchUp()))
+              .as(() -> query + " under " + random + "\n" + planner.explain(key, graph.pinNewest()))
+              .map(Result::toMemberResult)
+              .containsOnly(expected);
+        }
+      }
+      NaiveGraph visible = random.visiblePart(naive.newest());
+      int decided = 0;
+      for (Member query : queries) {
+        now += 10_000;
+        Object outcome = asStatement(random.policies.applyTo(query, random.use), graph, now);
+        if (outcome != ErrorCode.UNSUPPORTED
+            && outcome != ErrorCode.BAD_QUERY
+            && outcome != ErrorCode.TOO_EXPENSIVE) {
+          MemberResult expected = NaiveEvaluator.evaluate(query, visible.atTime(now));
+          assertThat(outcome)
+              .as(() -> query + " under " + random)
+              .isEqualTo(expected instanceof Failure failure ? failure.code() : expected);
+          decided++;
+        }
+      }
+      assertThat(decided).isGreaterThan(queries.size() / 2);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGuardThatIsAllowedNeverHoldsBecauseARowIsHidden(long seed) {
+    var random = new RandomPolicies(seed);
+    var naive = new NaiveStore();
+    naive.apply(0, new RandomCommits(seed).withSeveralLabels().population(0));
+    for (Member query : queries(seed, random)) {
+      for (Policies.Use use : List.of(Policies.Use.SOME_GUARD, Policies.Use.OTHER_GUARD)) {
+        Member guard = random.policies.applyTo(query, use);
+        boolean wantsNone = use == Policies.Use.OTHER_GUARD;
+        if (Cypher.parse(guard).objection() == null
+            && NaiveEvaluator.evaluate(guard, naive.newest()) instanceof Rows seen
+            && seen.rows().isEmpty() == wantsNone
+            && NaiveEvaluator.evaluate(query, naive.newest()) instanceof Rows all) {
+          assertThat(all.rows().isEmpty())
+              .as(() -> query + " under " + random)
+              .isEqualTo(wantsNone);
+        }
+      }
+    }
+  }
+
+  private static List<Member> queries(long seed, RandomPolicies policies) {
+    var random = new RandomQueries(seed);
+    List<Member> queries = new ArrayList<>();
+    for (int i = 0; i < QUERIES; i++) {
+      queries.addAll(List.of(random.next(), random.nextOfPanels(), random.nextOfPaths()));
+      queries.addAll(List.of(random.nextOfChains(), random.nextOfSemiJoins()));
+      queries.addAll(List.of(policies.nextLikeAPolicy(), policies.nextLikeAPolicy()));
+    }
+    queries.replaceAll(RandomPolicies::withClaims);
+    return queries;
+  }
+
+  private static Object asStatement(Member query, Graph graph, long now) {
+    try {
+      return switch (graph.apply(now, Commit.of(new Change.Cypher(query)))) {
+        case Committed done -> done.results().getFirst();
+        case Failure failure -> failure.code();
+      };
+    } catch (AbreastException refused) {
+      return refused.code();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.abreast.server;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.OutcomeCodec;
+import dev.abreast.live.terms.Fitness;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.server.DefinitionEndpoints.Mode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a file of definitions fits those that are there. Two files may pass side by side and
+ * not fit each other. That is safe, since each use by a console is checked again.
+ */
+record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given, Mode mode) {
+  void check(FeatureLevel level) {
+    Map<String, Definition> all = new TreeMap<>(mode == Mode.REPLACE ? Map.of() : old.all());
+    given.forEach((name, definition) -> all.compute(name, (_, _) -> definition));
+    if (!level.atLeast(FeatureLevel.SEVEN)
+        && all.values().stream().anyMatch(DefinitionChange::needsSeven)) {
+      throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
+    }
+    if (mode != Mode.RESTORE) {
+      requireOnePolicyEach(all);
+      all.forEach(DefinitionChange::requirePermissionsFirst);
+      requireFit(all);
+    }
+  }
+
+  private static boolean needsSeven(Definition definition) {
+    return definition instanceof Definition.Policy
+        || (definition instanceof Definition.Write write && !write.seeingAll().isEmpty());
+  }
+
+  private static void requireOnePolicyEach(Map<String, Definition> all) {
+    Map<List<Object>, String> names = new HashMap<>();
+    all.forEach((name, definition) -> {
+      if (definition instanceof Definition.Policy(boolean isOfEdges, String subject, _)
+          && names.putIfAbsent(List.of(isOfEdges, subject), name) != null) {
+        throw refusal(
+            name,
+            "\"%s\" is a policy for \"%s\" too; keep one, and join their conditions with AND or OR"
+                .formatted(names.get(List.of(isOfEdges, subject)), subject));
+      }
+    });
+  }
+
+  private static void requirePermissionsFirst(String name, Definition definition) {
+    if (definition instanceof Definition.Write(var commit, _, var seeingAll)
+        && !seeingAll.isEmpty()
+        && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
+      throw refusal(
+          name, "put the guards that see all last, so that the others check permission first");
+    }
+  }
+
+  /** One that was unfit before may stay as it is. */
+  private void requireFit(Map<String, Definition> all) {
+    Policies before = old.policies().forAnyGraph();
+    Policies after = Policies.among(all.values());
+    boolean keepsPolicies = after.equals(before);
+    all.forEach((name, definition) -> {
+      boolean isKept = definition.equals(old.find(name));
+      List<String> faults =
+          (isKept && keepsPolicies) ? List.of() : Fitness.faults(definition, after);
+      if (!faults.isEmpty() && (!isKept || Fitness.faults(definition, before).isEmpty())) {
+        throw refusal(name, faults.getFirst());
+      }
+    });
+  }
+
+  private static AbreastException refusal(String name, String problem) {
+    return new AbreastException(ErrorCode.BAD_REQUEST, "\"" + name + "\": " + problem);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.abreast.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Declared policies, as an admin and two carriers' consoles meet them. */
+final class PoliciesTest extends WithTenants {
+  private static final String LOADS =
+      "'loads':{'label':'Load','visible':'this.carrier = $auth.carrier'}";
+
+  private static final String MIXED =
+      "{'mixed':{'query':'MATCH (l:Load) WHERE (l.note > $from AND l.carrier = $auth.carrier)"
+          + " OR $auth.root RETURN l.id'}}";
+
+  @Test
+  void aConsoleSeesWhatThePoliciesOfEachRevisionAllow() throws Exception {
+    start(0);
+    define("{'every':{'query':'MATCH (l:Load) RETURN l.id'}}");
+    String bolt = token("console", "ann", "carrier=bolt");
+    String builder = token("console", "ann", "carrier=bolt", "abreast_queries=true");
+    String own = "'query':'MATCH (n) RETURN n.id'";
+    assertThat(code(read(builder, own))).isEqualTo("forbidden");
+
+    try (Wire wire = connect(port, bolt)) {
+      send(wire, "{'op':'subscribe','id':1,'members':{'m':{'name':'every'}}}");
+      wire.expect("subscribed");
+      assertThat(rows(wire.expect("snapshot"))).isEqualTo("[[1],[2]]");
+      long defined = define("{" + LOADS + ",'secrets':{'label':'Secret','visible':false}}");
+      JsonNode narrowed = wire.expect("snapshot");
+      assertThat(rows(narrowed)).isEqualTo("[[1]]");
+      assertThat(narrowed.get("revision").asLong()).isGreaterThanOrEqualTo(defined);
+
+      assertThat(rows(read(builder, own))).isEqualTo("[[1]]");
+      assertThat(code(read(bolt, own))).isEqualTo("forbidden");
+      assertThat(code(read(builder, own + ",'params':{'auth.$policies':null}")))
+          .isEqualTo("bad_request");
+      assertThat(code(read(builder, "'query':'RETURN $auth.`$policies`'"))).isEqualTo("bad_query");
+      assertThat(rows(read(admin, "'name':'every'"))).isEqualTo("[[1],[2]]");
+
+      commit("{'put':['Load',1],'add_labels':['Secret']}");
+      assertThat(rows(wire.expect("snapshot"))).isEqualTo("[]");
+      assertThat(rows(read(builder, own))).isEqualTo("[]");
+    }
+  }
+
+  @Test
+  void aHiddenRowIsNeitherChangedNorBookedOver() throws Exception {
+    start(0);
+    commit("{'put':['Bay',1]}, {'link':[['Load',2],'AT',['Bay',1]]}");
+    String park =
+        "'park':{'console':true,"
+            + "'if':[{'none':'MATCH (:Bay {id: 1})<-[:AT]-(l:Load) WHERE l.id / $by > 0 RETURN l'%s}],"
+            + "'do':[]}";
+    define(
+        "{"
+            + park.formatted("")
+            + ",'mark':{'console':true,'do':[{'cypher':'MATCH (l:Load) SET l.seen = true RETURN l.id'}]}"
+            + ",'take':{'console':true,'do':[{'cypher':'MERGE (l:Load {id: 2}) SET l.seen = true'}]}"
+            + ",'close':{'console':true,'do':[{'cypher':'MATCH (b:Bay) DETACH DELETE b'}]}}");
+
+    assertThat(
+            post(port, admin, "/v1/definitions", "{" + LOADS + "}").findPath("message").asString())
+        .startsWith("\"park\": if[0]: it could hold because");
+    define("{" + LOADS + "," + park.formatted(",'sees':'all'") + "}");
+    assertThat(code(post(port, admin, "/v1/definitions", "{" + park.formatted("") + "}")))
+        .isEqualTo("bad_request");
+
+    String bolt = token("console", "ann", "carrier=bolt");
+    assertThat(code(call(bolt, "'park','params':{'by':1}"))).isEqualTo("guard_failed");
+    assertThat(code(call(bolt, "'park','params':{'by':0}"))).isEqualTo("guard_failed");
+    assertThat(code(call(bolt, "'park','params':{'by':-1}"))).isEqualTo("ok");
+    assertThat(code(call(bolt, "'weigh','params':{'id':2,'kg':1}"))).isEqualTo("guard_failed");
+    assertThat(rows(call(bolt, "'mark'"))).isEqualTo("[[1]]");
+    assertThat(code(call(bolt, "'take'"))).isEqualTo("query_failed");
+    assertThat(code(call(bolt, "'close'"))).isEqualTo("query_failed");
+    assertThat(rows(read(admin, "'query':'MATCH (l:Load)-->(:Bay) RETURN l.id, l.seen'")))
+        .isEqualTo("[[2,null]]");
+    assertThat(code(call(token("console", "bob", "carrier=dash"), "'close'"))).isEqualTo("ok");
+  }
+
+  @Test
+  void aFormThatCannotBeProtectedIsRefusedWithOneThatCan() throws Exception {
+    start(0);
+    String bolt = token("console", "ann", "carrier=bolt");
+    String mixed = "'name':'mixed','params':{'from':''}";
+    String refusal = post(port, admin, "/v1/definitions", MIXED).findPath("message").asString();
+    String rewrite = refusal.substring(refusal.indexOf("MATCH"));
+    assertThat(rewrite).contains("CASE WHEN l.carrier = $auth.carrier THEN l.note > $from");
+
+    assertThat(code(post(port, admin, "/v1/definitions/restore", MIXED))).isEqualTo("ok");
+    assertThat(code(read(bolt, mixed))).isEqualTo("forbidden");
+    var check = shell.abreast("define", url, "--token", admin, "--check");
+    assertThat(check.exitCode()).isEqualTo(3);
+    assertThat(check.out()).startsWith("mixed: ").contains(rewrite);
+
+    define("{" + LOADS + "}");
+    assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
+    define("{'loads':null,'mixed':{'query':'" + rewrite + "'}}");
+    assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
+  }
+
+  private JsonNode read(String token, String member) throws Exception {
+    return post(port, token, "/v1/query", "{'members':{'m':{" + member + "}}}");
+  }
+
+  private JsonNode call(String token, String name) throws Exception {
+    return post(port, token, "/v1/commit", "{'name':" + name + "}");
+  }
+}

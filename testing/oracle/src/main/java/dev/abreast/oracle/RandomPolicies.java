@@ -1,0 +1,150 @@
+package dev.abreast.oracle;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.model.Edge;
+import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
+import dev.abreast.model.Vertex;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Seeded policies for the random graphs, and what they leave of one, found element by element. */
+public final class RandomPolicies {
+  public static final Set<String> LABELS = Set.copyOf(TinySchema.LABELS);
+
+  private static final Map<String, Object> CLAIMS =
+      Map.of("auth.n", 1L, "auth.ns", List.of(0L, 1L, 3L), "auth.id", TinySchema.IDS.getFirst());
+
+  public final Policies policies;
+  public final Policies.Use use;
+
+  private final Dice dice;
+
+  /** Policies and queries share these hops, so that some imply others. */
+  private final String toUser;
+
+  private final String middle;
+  private final String toMiddle;
+
+  public RandomPolicies(long seed) {
+    dice = new Dice(seed);
+    use = seed % 5 == 4 ? Policies.Use.OWN : Policies.Use.NAMED;
+    toUser =
+        arrow()
+            + "(u"
+            + dice.pick("", ":" + dice.pick(TinySchema.LABELS))
+            + dice.pick(" {id: $auth.id})", " WHERE u.n >= $auth.n)", " WHERE u.n <> 2)");
+    middle = dice.pick(TinySchema.LABELS);
+    toMiddle = arrow() + "(m:" + middle + ")";
+    Map<String, String> labels = new HashMap<>();
+    Map<String, String> types = new HashMap<>();
+    for (String label : TinySchema.LABELS) {
+      if (labels.isEmpty() || dice.chance(80)) {
+        labels.put(label, dice.chance(50) ? plain() : byEdges(label));
+      }
+    }
+    for (String type : TinySchema.TYPES) {
+      if (dice.chance(use == Policies.Use.OWN ? 85 : 40)) {
+        types.put(type, dice.chance(80) ? plain() : "startNode(this).n >= $auth.n");
+      }
+    }
+    policies = new Policies(labels, types);
+  }
+
+  private String arrow() {
+    return dice.pick("-[:%s]->", "<-[:%s]-", "-[:%s]-").formatted(dice.pick(TinySchema.TYPES));
+  }
+
+  private String plain() {
+    return dice.pick(
+        "true",
+        "true",
+        "this.n <> $auth.n",
+        "this.n IN $auth.ns",
+        "this.n >= $auth.n AND this.s IS NOT NULL",
+        "6 / this.n > $auth.n",
+        "this.n = $auth.n OR any(x IN this.l WHERE x IN $auth.ns)");
+  }
+
+  private String byEdges(String label) {
+    String way = "EXISTS { (this)" + (label.equals(middle) ? "" : toMiddle) + toUser + " }";
+    return dice.pick(
+        way,
+        way,
+        way,
+        way + " OR this.n = 0",
+        "NOT " + way,
+        "EXISTS { (this)-[*0..2]->({id: $auth.id}) }");
+  }
+
+  /** A query that has some or all of a policy's pattern, or one that is nearly the same. */
+  public Member nextLikeAPolicy() {
+    String rows =
+        "(a:" + dice.pick(TinySchema.LABELS) + ")" + (dice.chance(80) ? toMiddle : arrow() + "(m)");
+    String user =
+        dice.pick(toUser, toUser, toUser.replace("2", "3").replace(">=", "<="), arrow() + "(u)");
+    String mine = "MATCH (m:" + middle + ")" + user;
+    return new Member(
+        dice.pick(
+                "MATCH " + rows,
+                "MATCH " + rows + user,
+                mine + " WITH DISTINCT m MATCH " + rows,
+                mine + " OPTIONAL MATCH " + rows,
+                "MATCH (m) OPTIONAL " + mine + " MATCH " + rows)
+            + dice.pick("", " WHERE 2 / a.n > 0")
+            + " RETURN a, m, count(*)");
+  }
+
+  public static Member withClaims(Member query) {
+    Map<String, @Nullable Object> params = new HashMap<>(query.params());
+    params.putAll(CLAIMS);
+    return query.withParams(params);
+  }
+
+  /** The graph without what the policies hide. */
+  public NaiveGraph visiblePart(NaiveGraph graph) {
+    var vertices = new LinkedHashMap<>(graph.vertices());
+    var edges = new LinkedHashMap<>(graph.edges());
+    for (String pattern : List.of("(this)", "()-[this]->()")) {
+      var all = new Member("MATCH " + pattern + " RETURN this, elementId(this)");
+      for (var row : ((Rows) NaiveEvaluator.evaluate(all, graph)).rows()) {
+        var one = new Member("MATCH " + pattern, Map.of("it", String.valueOf(row.getLast())));
+        if (row.getFirst() instanceof Vertex vertex
+            && !Stream.concat(Stream.of(vertex.id().label()), vertex.otherLabels().stream())
+                .allMatch(label -> allows(policies.labels().get(label), one, graph))) {
+          vertices.remove(vertex.id());
+        } else if (row.getFirst() instanceof Edge edge
+            && !allows(policies.types().get(edge.id().type()), one, graph)) {
+          edges.remove(edge.id());
+        }
+      }
+    }
+    edges
+        .keySet()
+        .removeIf(edge -> !vertices.containsKey(edge.from()) || !vertices.containsKey(edge.to()));
+    var others = new HashMap<>(graph.otherLabels());
+    others.keySet().retainAll(vertices.keySet());
+    return new NaiveGraph(graph.revision(), graph.timeMillis(), vertices, edges, others);
+  }
+
+  private boolean allows(@Nullable String policy, Member element, NaiveGraph graph) {
+    if (policy == null) {
+      return use != Policies.Use.OWN;
+    }
+    var test =
+        new Member(
+            element.query() + " WHERE elementId(this) = $it RETURN " + policy, element.params());
+    return NaiveEvaluator.evaluate(withClaims(test), graph) instanceof Rows rows
+        && rows.rows().equals(List.of(List.of(true)));
+  }
+
+  @Override
+  public String toString() {
+    return use + " " + policies.labels() + " " + policies.types();
+  }
+}
