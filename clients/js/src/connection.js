@@ -34,11 +34,13 @@ export class Connection {
    *   onText(text: string): void,
    *   onEnd(reason: string, wasSilent: boolean): void,
    * }} listener
+   * @param {string} [near] the key by which the node should place this client
    */
-  constructor(node, openSocket, { onOpen, onPart, onText, onEnd }) {
+  constructor(node, openSocket, { onOpen, onPart, onText, onEnd }, near) {
     this.node = node;
     this.#onEnd = onEnd;
-    this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?parts=1`);
+    const query = new URLSearchParams({ parts: "1", ...(near !== undefined && { near }) });
+    this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?${query}`);
     this.#socket.addEventListener("open", () => {
       this.#isOpen = true;
       if (!this.#ended) onOpen();

@@ -9,6 +9,7 @@ import { Nodes } from "./nodes.js";
 import { Tokens } from "./tokens.js";
 
 const PROTOCOL = 1;
+const LONGEST_KEY = 200;
 
 /** A node breaks a silence within a second. */
 const SILENCE_MS = 2000;
@@ -42,6 +43,7 @@ export class Link {
   /** The length of the message that is being received. */
   messageLength = 0;
   #nodes;
+  #near;
   #listener;
   #openSocket;
   #tokens;
@@ -81,7 +83,11 @@ export class Link {
    * @param {ClientOptions & { timeoutMs: number }} options
    * @param {LinkListener} listener
    */
-  constructor(urls, { token, cluster, followHints = true, openSocket, timeoutMs }, listener) {
+  constructor(urls, { token, cluster, followHints = true, near, openSocket, timeoutMs }, listener) {
+    if (near !== undefined && (typeof near !== "string" || near.length > LONGEST_KEY)) {
+      throw new TypeError(`near takes a string of at most ${LONGEST_KEY} characters`);
+    }
+    this.#near = near;
     this.#timeoutMs = timeoutMs;
     this.#nodes = new Nodes(urls, followHints);
     this.#listener = listener;
@@ -122,6 +128,16 @@ export class Link {
    */
   hasFeature(name) {
     return this.#current?.hello?.features?.includes(name) ?? false;
+  }
+
+  /**
+   * Whether a refusal by the node in use means that no other has room either.
+   * @param {Failure & { nodes?: string[] }} refusal
+   */
+  isLastResort({ code, nodes }) {
+    return (
+      code === "overloaded" && !nodes?.length && this.sharedBy === 1 && this.hasFeature("placement")
+    );
   }
 
   /** @param {string} request */
@@ -217,27 +233,32 @@ export class Link {
    * @param {number} helloMs
    */
   #dial(node, helloMs) {
-    const connection = new Connection(node, this.#openSocket, {
-      onOpen: () => this.#present(),
-      onPart: (ms) => {
-        if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
+    const connection = new Connection(
+      node,
+      this.#openSocket,
+      {
+        onOpen: () => this.#present(),
+        onPart: (ms) => {
+          if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
+        },
+        onText: (text) => {
+          if (connection !== this.#current) return;
+          this.messageLength = text.length;
+          this.#receive(connection, decode(text));
+        },
+        onEnd: (reason, wasSilent) => {
+          if (wasSilent) this.#silences++;
+          const to = connection.hello ? undefined : this.#noteUnreached(node);
+          const { heardAt, isDraining } = connection;
+          const loss = { name: this.nodeName, heardAt, isDraining };
+          // A late node makes every query wait, so no query is to blame for that.
+          const blame = this.#lookout.isLate ? {} : { loss };
+          if (connection === this.#current) this.#move(reason, { to, ...blame });
+          else if (connection === this.#spare) this.#spare = undefined;
+        },
       },
-      onText: (text) => {
-        if (connection !== this.#current) return;
-        this.messageLength = text.length;
-        this.#receive(connection, decode(text));
-      },
-      onEnd: (reason, wasSilent) => {
-        if (wasSilent) this.#silences++;
-        const to = connection.hello ? undefined : this.#noteUnreached(node);
-        const { heardAt, isDraining } = connection;
-        const loss = { name: this.nodeName, heardAt, isDraining };
-        // A late node makes every query wait, so no query is to blame for that.
-        const blame = this.#lookout.isLate ? {} : { loss };
-        if (connection === this.#current) this.#move(reason, { to, ...blame });
-        else if (connection === this.#spare) this.#spare = undefined;
-      },
-    });
+      this.#near,
+    );
     this.#current = connection;
     connection.watchSilence(helloMs);
   }
@@ -253,7 +274,8 @@ export class Link {
         const message = decode(text);
         if (message.op === "hello" && !this.#objection(message)) {
           this.#nodes.reached(node);
-          this.#lookout.onScoutLag(0);
+          if (message.full) scout.end("is full");
+          else this.#lookout.onScoutLag(0);
         } else if (message.op === "node_lag") {
           this.#lookout.onScoutLag(message.ms);
         } else if (message.op === "hello" || message.op === "error") {
@@ -417,7 +439,10 @@ export class Link {
     this.#nodes.reached(connection.node);
     this.#nodes.learn(hello.nodes);
     if (hello.time !== undefined) this.#tokens?.setClock(hello.time);
-    const home = this.#hasBeenGreeted ? connection.node : this.#nodes.spreadFrom(connection.node);
+    const home =
+      this.#hasBeenGreeted || hello.stay
+        ? connection.node
+        : this.#nodes.spreadFrom(connection.node);
     this.#hasBeenGreeted = true;
     if (home === connection.node) {
       this.#spare?.close();

@@ -20,6 +20,8 @@ export interface Hello {
   time?: number;
   epoch?: number;
   shared_by?: number;
+  stay?: boolean;
+  full?: boolean;
   features?: string[];
   nodes?: string[];
 }

@@ -1,7 +1,8 @@
 const SHUNNED_MS = 10_000;
 
 /**
- * Chooses the next node to try: at random, so that the clients of a failed node spread out.
+ * Chooses the next node to try. Each client gets hints in an order of its own, and draws among the
+ * caller's addresses, so the clients of a failed node spread out.
  *
  * Nodes hint at others that have room, so hints come before the caller's addresses. Behind a load
  * balancer they may be out of reach, so once a hint has failed and none has ever worked, the
@@ -81,7 +82,7 @@ export class Nodes {
   }
 
   next() {
-    const untried = this.besides(undefined, this.#troubleAt);
+    const untried = this.besides(undefined, this.#troubleAt, 1);
     if (untried) return untried;
     const seedIsDue = this.#doubtsHints || this.#seeds.some((node) => !this.#isShunned(node));
     const others = seedIsDue && !this.#seedFailedLast ? [] : this.#hints;
@@ -94,13 +95,13 @@ export class Nodes {
    * Another node that has not failed lately.
    * @param {string | undefined} other
    * @param {number} [at] the time from which "lately" counts back
+   * @param {number} [bestHints] among how many hints it draws
    */
-  besides(other, at) {
-    for (const nodes of this.#doubtsHints ? [this.#seeds] : [this.#hints, this.#seeds]) {
-      const untried = nodes.filter((node) => node !== other && !this.#isShunned(node, at));
-      if (untried.length > 0) return draw(untried);
-    }
-    return undefined;
+  besides(other, at, bestHints) {
+    /** @param {string} node */
+    const isUntried = (node) => node !== other && !this.#isShunned(node, at);
+    const hints = this.#doubtsHints ? [] : this.#hints.filter(isUntried).slice(0, bestHints);
+    return draw(hints) ?? draw(this.#seeds.filter(isUntried));
   }
 
   get #doubtsHints() {
@@ -108,11 +109,11 @@ export class Nodes {
   }
 
   /**
-   * Where a new client should settle: at the node that it reached, or at a hinted one.
+   * Where a new client should settle, if the node that it reached has not asked it to stay.
    * @param {string} reached
    */
   spreadFrom(reached) {
-    return draw([...this.#hints.filter((n) => n !== reached && !this.#isShunned(n)), reached]);
+    return this.#hints.find((node) => !this.#isShunned(node)) ?? reached;
   }
 
   /** @param {string} node */
@@ -141,5 +142,5 @@ function parse(text) {
 
 /** @param {readonly string[]} nodes */
 function draw(nodes) {
-  return /** @type {string} */ (nodes[Math.floor(Math.random() * nodes.length)]);
+  return nodes[Math.floor(Math.random() * nodes.length)];
 }

@@ -232,7 +232,7 @@ export class Session {
   }
 
   /**
-   * A node that still serves a group is worth keeping, so the operation tries it again.
+   * The operation tries the same node again if that still serves a group, or no other has room.
    * @param {Operation} operation
    * @param {Failure} failure
    */
@@ -243,7 +243,8 @@ export class Session {
       else if (waitMs > 0) this.#startIn(waitMs, operation);
       return;
     }
-    if (operation.refused(failure) && ![...this.#subscriptions].some(({ served }) => served)) {
+    const wantsToMove = operation.refused(failure) && !this.link.isLastResort(failure);
+    if (wantsToMove && ![...this.#subscriptions].some(({ served }) => served)) {
       this.link.leave(failure);
       return;
     }

@@ -166,6 +166,8 @@ export interface ClientOptions {
   cluster?: string;
   /** Whether to use the other nodes that a node names. Default: true. */
   followHints?: boolean;
+  /** Brings clients with the same key to the same nodes. Default: the token's claim `near`. */
+  near?: string;
   /** How long a commit, a read or a sync keeps trying. Default: 30,000. Groups try for ever. */
   timeoutMs?: number;
   /** Opens a WebSocket, for example with certificates of your own. */

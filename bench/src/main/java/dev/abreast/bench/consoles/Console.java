@@ -157,7 +157,7 @@ final class Console implements Link.Owner {
   }
 
   void giveUp(String reason) {
-    lose(reason + (link.isUp() ? "" : ": " + link.lastProblem()));
+    lose(reason + (link.isUp() && !hasMoved ? "" : ": " + link.lastProblem()));
   }
 
   void close() {
@@ -217,7 +217,11 @@ final class Console implements Link.Owner {
         change = null;
         samples.accept(new Sample.ChangeRefused(number, reason));
       } else if (failure.code().isTransient()) {
-        link.leave(reason);
+        if (!link.retryHere(refused, this::onUp)) {
+          link.leave(reason);
+        } else if (subscribed || state.isEmpty()) {
+          onDown(readNanos);
+        }
       } else {
         lose(reason);
       }

@@ -44,7 +44,7 @@ public final class Link {
   private URI node;
   private @Nullable Attempt attempt;
   private boolean up;
-  private boolean hasBeenGreeted;
+  private Response.@Nullable Hello greeting;
   private boolean closed;
   private int failuresInARow;
   private String lastProblem = "no answer";
@@ -110,6 +110,31 @@ public final class Link {
     move(reason, stoppedAt(Clock.nanos()));
   }
 
+  /**
+   * Runs {@code retry} later, on this connection, if no other node has room, and says whether so.
+   */
+  public boolean retryHere(Response.Refused refusal, Runnable retry) {
+    Attempt refused = attempt;
+    if (refused == null
+        || greeting == null
+        || !greeting.isLastResort(refusal)
+        || linkOwner.thread().isShuttingDown()) {
+      return false;
+    }
+    lastProblem = refusal.failure().code().wireName() + ": " + refusal.failure().message();
+    long delay =
+        refusal.failure().retryAfterMillis()
+            + random.nextLong(FIRST_BACKOFF_MILLIS << MOST_DOUBLINGS);
+    Runnable ifStillHere =
+        () -> {
+          if (refused.equals(attempt)) {
+            retry.run();
+          }
+        };
+    var _ = linkOwner.thread().schedule(ifStillHere, delay, TimeUnit.MILLISECONDS);
+    return true;
+  }
+
   public void close() {
     closed = true;
     hangUp();
@@ -153,12 +178,12 @@ public final class Link {
     }
   }
 
-  /** A new link goes on to a hinted node, or stays, at random. */
+  /** A new link goes on to a hinted node, or stays, as its node says. */
   private void greet(Response.Hello hello) {
     nodes.reached(node);
     nodes.learn(hello.nodes());
-    URI home = hasBeenGreeted ? node : nodes.spreadFrom(node);
-    hasBeenGreeted = true;
+    URI home = greeting != null ? node : nodes.spreadFrom(node, hello);
+    greeting = hello;
     if (home.equals(node)) {
       up = true;
       owner.onUp();

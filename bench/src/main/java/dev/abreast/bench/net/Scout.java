@@ -40,6 +40,7 @@ final class Scout implements Lookout.Scout, Socket.Listener {
   public void onMessage(byte[] json, long readNanos) {
     ifOpen(() -> {
       switch (ResponseJson.decode(json, 0, json.length)) {
+        case Response.Hello hello when hello.full() -> lookout.onScoutLost();
         case Response.Hello _ -> lookout.onScoutLag(0);
         case Response.NodeLag(long millis) -> lookout.onScoutLag(millis);
         case Response.Refused _ -> lookout.onScoutLost();

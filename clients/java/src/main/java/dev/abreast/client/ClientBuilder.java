@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link Client}. */
 public final class ClientBuilder {
+  private static final int LONGEST_KEY = 200;
+
   private final List<URI> nodes;
   private final HttpClient.Builder http = HttpClient.newBuilder();
   private boolean followHints = true;
+  private @Nullable String near;
   private @Nullable String cluster;
   private @Nullable Supplier<? extends CompletionStage<String>> tokens;
   private boolean renewsTokens;
@@ -79,6 +82,18 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Brings clients with the same key to the same nodes, where they share views. It grants nothing.
+   * Default: the claim {@code near} of the token, if it has one.
+   */
+  public ClientBuilder near(String key) {
+    if (key.length() > LONGEST_KEY) {
+      throw new IllegalArgumentException("near takes at most " + LONGEST_KEY + " characters");
+    }
+    near = key;
+    return this;
+  }
+
   /** How long a commit, a read or a sync keeps trying. Default: 30 s. Groups try for ever. */
   public ClientBuilder timeout(Duration limit) {
     if (limit.isNegative() || limit.isZero()) {
@@ -98,7 +113,14 @@ public final class ClientBuilder {
   public Client connect() {
     var options =
         new ClientOptions(
-            nodes, followHints, cluster, tokens, renewsTokens, onConnection, timeout.toMillis());
+            nodes,
+            followHints,
+            near,
+            cluster,
+            tokens,
+            renewsTokens,
+            onConnection,
+            timeout.toMillis());
     if (environment != null) {
       return new Client(environment, options, () -> {});
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 record ClientOptions(
     List<URI> nodes,
     boolean followHints,
+    @Nullable String near,
     @Nullable String cluster,
     @Nullable Supplier<? extends CompletionStage<String>> tokens,
     boolean renewsTokens,

@@ -1,11 +1,17 @@
 package dev.abreast.client;
 
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Response;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /** One socket of a link, from dialling to closing, which notices when the node falls silent. */
 final class Connection implements Environment.SocketListener {
+  /**
+   * A timer that is this late shows that the program was busy, so messages may be waiting unread.
+   */
+  private static final long BUSY_MILLIS = 100;
+
   final URI node;
   final Environment.Socket socket;
   boolean isOpen;
@@ -29,15 +35,21 @@ final class Connection implements Environment.SocketListener {
     this.link = link;
     this.node = node;
     heardAtMillis = environment.monotonicMillis();
-    socket = environment.open(node, this);
+    socket = environment.open(NodeDirectory.withKey(node, link.near), this);
     watchSilence(helloMillis);
   }
 
   void watchSilence(long limitMillis) {
+    watchSilence(limitMillis, true);
+  }
+
+  private void watchSilence(long limitMillis, boolean mayWait) {
     watchdog.cancel();
     long leftMillis = heardAtMillis + limitMillis - environment.monotonicMillis();
     if (leftMillis > 0) {
       watchdog = environment.schedule(leftMillis, () -> watchSilence(limitMillis));
+    } else if (leftMillis < -BUSY_MILLIS && mayWait) {
+      watchdog = environment.schedule(BUSY_MILLIS, () -> watchSilence(limitMillis, false));
     } else {
       link.onSilence(this, limitMillis);
     }

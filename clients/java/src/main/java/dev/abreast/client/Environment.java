@@ -14,7 +14,10 @@ public interface Environment {
   /** Runs a task later, unless it is cancelled first. */
   Timer schedule(long delayMillis, Runnable task);
 
-  /** Starts to open a WebSocket to the node at this {@code http} or {@code https} URL. */
+  /**
+   * Starts to open a WebSocket to the node at this {@code http} or {@code https} URL, keeping its
+   * query.
+   */
   Socket open(URI node, SocketListener listener);
 
   /** A clock that never jumps, for measuring durations. */

@@ -3,6 +3,7 @@ package dev.abreast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.protocol.HostNames;
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Protocol;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -52,7 +53,7 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   static JdkSocket open(
       HttpClient http, URI node, Executor clientThread, Environment.SocketListener listener) {
     var socket = new JdkSocket(clientThread, listener);
-    var address = URI.create(node.toString().replaceFirst("^http", "ws") + Protocol.WEBSOCKET_PATH);
+    var address = NodeDirectory.socketAt(node);
     WebSocket.Builder builder = http.newWebSocketBuilder().connectTimeout(OPEN_TIMEOUT);
     socket.reportFailure(resolve(address).thenCompose(found -> builder.buildAsync(found, socket)));
     return socket;

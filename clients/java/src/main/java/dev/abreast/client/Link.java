@@ -52,6 +52,7 @@ final class Link {
   }
 
   final Probes probes;
+  final @Nullable String near;
 
   /** The length of the message that is being received. */
   int messageBytes;
@@ -99,6 +100,7 @@ final class Link {
     scouting = new Scouting(environment, nodes, this);
     probes = new Probes(environment, this);
     cluster = options.cluster();
+    near = options.near();
     timeoutMillis = options.timeoutMillis();
     renewsTokens = options.renewsTokens();
     tokens =
@@ -394,7 +396,7 @@ final class Link {
     if (tokens != null && hello.timeMillis() != Protocol.NONE) {
       tokens.setClock(hello.timeMillis());
     }
-    URI home = hasBeenGreeted ? connection.node : nodes.spreadFrom(connection.node);
+    URI home = hasBeenGreeted ? connection.node : nodes.spreadFrom(connection.node, hello);
     hasBeenGreeted = true;
     if (home.equals(connection.node)) {
       dropSpare();

@@ -1,5 +1,6 @@
 package dev.abreast.client;
 
+import dev.abreast.protocol.Response;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +38,7 @@ final class Probes {
     }
 
     @Override
-    void onGreeted() {
+    void onGreeted(Response.Hello hello) {
       whenGreeted.run();
       end();
     }

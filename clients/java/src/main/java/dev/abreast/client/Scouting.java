@@ -64,10 +64,14 @@ final class Scouting implements Lookout.Client {
     }
 
     @Override
-    void onGreeted() {
+    void onGreeted(Response.Hello hello) {
       greeted = true;
       nodes.reached(node);
-      lookout.onScoutLag(0);
+      if (hello.full()) {
+        onLost();
+      } else {
+        lookout.onScoutLag(0);
+      }
     }
 
     @Override

@@ -238,7 +238,7 @@ final class Session implements Link.Listener {
     Operation operation = attempts.get(response.id());
     if (operation != null) {
       if (response instanceof Response.Refused refused && !refused.isModify()) {
-        refuse(operation, refused.failure());
+        refuse(operation, refused);
       } else {
         noteProgress(response);
         operation.receive(response);
@@ -268,8 +268,9 @@ final class Session implements Link.Listener {
     newestRevision = Math.max(newestRevision, revision);
   }
 
-  /** A node that still serves a group is worth keeping, so the operation tries it again. */
-  private void refuse(Operation operation, Failure failure) {
+  /** The operation tries the same node again if that still serves a group, or no other has room. */
+  private void refuse(Operation operation, Response.Refused refusal) {
+    Failure failure = refusal.failure();
     operation.markAnswered();
     OptionalLong waitMillis =
         operation instanceof FeedCursor feed ? feed.tryElsewhere(failure) : OptionalLong.empty();
@@ -294,7 +295,9 @@ final class Session implements Link.Listener {
       return;
     }
     boolean wantsToMove = !(operation instanceof Call<?> call) || call.shouldMove(failure);
-    if (wantsToMove && subscriptions.stream().noneMatch(Subscription::isServed)) {
+    Response.Hello hello = link.hello();
+    boolean mayGain = hello == null || !hello.isLastResort(refusal);
+    if (wantsToMove && mayGain && subscriptions.stream().noneMatch(Subscription::isServed)) {
       link.move(failure);
       return;
     }

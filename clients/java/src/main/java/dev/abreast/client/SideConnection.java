@@ -19,7 +19,7 @@ abstract class SideConnection implements Environment.SocketListener {
   }
 
   /** The node would take the link. */
-  abstract void onGreeted();
+  abstract void onGreeted(Response.Hello hello);
 
   /** It would not, or the connection has ended. */
   abstract void onLost();
@@ -54,7 +54,7 @@ abstract class SideConnection implements Environment.SocketListener {
 
   private void receive(Response response) {
     if (response instanceof Response.Hello hello && link.objection(hello) == null) {
-      onGreeted();
+      onGreeted(hello);
     } else if (response instanceof Response.Hello || response instanceof Response.Refused) {
       onLost();
     } else {

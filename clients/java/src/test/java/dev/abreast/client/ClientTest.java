@@ -23,7 +23,6 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,19 +36,12 @@ class ClientTest {
   }
 
   @Test
-  void clientsGivenOneAddressSpreadOverTheHintedNodes() {
-    var clientsAt = new HashMap<URI, Integer>();
-    for (int seed = 0; seed < 400; seed++) {
-      var world = new FakeEnvironment(seed);
-      Client client = Client.builder(List.of("a:1")).environment(world).connect();
-      greet(world.accept(), HINTS);
-      if (client.node().isEmpty()) {
-        greet(world.accept(), HINTS);
-      }
-      assertThat(world.sockets).filteredOn(socket -> !socket.closed).hasSize(1);
-      clientsAt.merge(client.node().orElseThrow(), 1, Integer::sum);
-    }
-    assertThat(clientsAt.values()).hasSize(4).allMatch(count -> count > 70);
+  void aKeyGoesToTheNodeAsText() {
+    var world = new FakeEnvironment(1);
+    Client.builder(List.of("a:1/live")).near("a&b=$1 é").environment(world).connect();
+    assertThat(NodeDirectory.socketAt(world.accept().node))
+        .hasToString("ws://a:1/live/v1/ws?near=a%26b%3D%241+%C3%A9");
+    assertThat(NodeDirectory.socketAt(URI.create("https://a"))).hasToString("wss://a/v1/ws");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.abreast.live;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.console.Services;
 import dev.abreast.live.context.Context;
@@ -30,6 +31,8 @@ import java.util.function.LongConsumer;
 public final class LiveEngine {
   /** How often {@link #onTimer} must be called. */
   public static final long TIMER_MILLIS = Host.TIMER_MILLIS;
+
+  private static final long IN_TOUCH_MILLIS = 1000;
 
   public final Context context;
   private final Coordinator coordinator;
@@ -63,6 +66,12 @@ public final class LiveEngine {
 
   /** Drives waits, heartbeats, notices of lag and time thresholds. */
   public void onTimer() {
+    onTimer(Room.Effort.UNKNOWN);
+  }
+
+  /** The same, on a host that can tell how hard it works. */
+  public void onTimer(Room.Effort effort) {
+    services.room.tick(effort);
     coordinator.tick();
     lanes.forEach(Lane::tick);
   }
@@ -109,6 +118,18 @@ public final class LiveEngine {
    */
   public void observePushDelay(LongConsumer observer) {
     services.delayObserver = observer;
+  }
+
+  /** Whether it would refuse another group, whoever asked. */
+  public boolean isFull() {
+    return context.counters.groups.get() >= context.options.maxGroups()
+        || context.memory.isFull()
+        || services.room.isFull();
+  }
+
+  /** Whether its cores have next to no time left, while it is in touch with the leader. */
+  public boolean isOverworked() {
+    return services.room.isSaturated() && context.cluster.silenceMillis() < IN_TOUCH_MILLIS;
   }
 
   /** How far the whole node is behind the cluster. */

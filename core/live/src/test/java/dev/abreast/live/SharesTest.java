@@ -89,9 +89,7 @@ final class SharesTest {
     node.engine.context.graph.apply(TestNode.START_MILLIS, List.of(change));
     node.engine.onRevision();
     node.settle();
-    for (int i = 0; i < 30; i++) {
-      node.pass(100);
-    }
+    node.pass(6000);
   }
 
   @Test

@@ -2,7 +2,8 @@ package dev.abreast.protocol;
 
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.ArrayList;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -10,12 +11,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next node to try: at random, so that the clients of a failed node spread out.
+ * Chooses the next node to try. Each client gets hints in an order of its own, and draws among the
+ * caller's addresses, so the clients of a failed node spread out.
  *
  * <p>Nodes hint at others that have room, so hints come before the addresses that the caller gave.
  * Behind a load balancer, hinted addresses may be out of reach. So once a hint has failed and none
@@ -68,6 +71,21 @@ public final class NodeDirectory {
     }
   }
 
+  /** The URL of a node for a client with this key, which brings clients to the same nodes. */
+  public static URI withKey(URI node, @Nullable String key) {
+    return key == null
+        ? node
+        : URI.create(
+            node + "?" + Protocol.NEAR + "=" + URLEncoder.encode(key, StandardCharsets.UTF_8));
+  }
+
+  /** The address of the WebSocket at a node's URL, whose query it keeps. */
+  public static URI socketAt(URI node) {
+    return URI.create(
+        node.toString()
+            .replaceFirst("^http([^?]*?)/*(\\?|$)", "ws$1" + Protocol.WEBSOCKET_PATH + "$2"));
+  }
+
   /** Replaces the hints. A client that was given TLS never follows one to a plain address. */
   public void learn(List<String> urls) {
     if (!followHints || urls.isEmpty()) {
@@ -109,23 +127,21 @@ public final class NodeDirectory {
   }
 
   public URI next() {
-    return besides(null, troubleOrNowMillis()).orElseGet(this::longestShunned);
+    return besides(null, troubleOrNowMillis(), 1).orElseGet(this::longestShunned);
   }
 
-  /** Another node that has not failed lately. */
+  /** Any other node that has not failed lately. */
   public Optional<URI> besides(@Nullable URI other) {
-    return besides(other, monotonicMillis.getAsLong());
+    return besides(other, monotonicMillis.getAsLong(), MOST_HINTS);
   }
 
-  private Optional<URI> besides(@Nullable URI other, long atMillis) {
-    for (List<URI> nodes : doubtsHints() ? List.of(seeds) : List.of(hints, seeds)) {
-      List<URI> untried =
-          nodes.stream().filter(node -> !node.equals(other) && !isShunned(node, atMillis)).toList();
-      if (!untried.isEmpty()) {
-        return Optional.of(draw(untried));
-      }
-    }
-    return Optional.empty();
+  private Optional<URI> besides(@Nullable URI other, long atMillis, int bestHints) {
+    Predicate<URI> isUntried = node -> !node.equals(other) && !isShunned(node, atMillis);
+    Optional<URI> hint =
+        doubtsHints()
+            ? Optional.empty()
+            : draw(hints.stream().filter(isUntried).limit(bestHints).toList());
+    return hint.or(() -> draw(seeds.stream().filter(isUntried).toList()));
   }
 
   private URI longestShunned() {
@@ -139,12 +155,11 @@ public final class NodeDirectory {
     return hintFailed && !hintWorked;
   }
 
-  /** Where a new client should settle: at the node that it reached, or at a hinted one. */
-  public URI spreadFrom(URI reached) {
-    var nodes = new ArrayList<>(hints);
-    nodes.removeIf(node -> node.equals(reached) || isShunned(node));
-    nodes.add(reached);
-    return draw(nodes);
+  /** Where a new client should settle: at the node that it reached, or at the best hinted one. */
+  public URI spreadFrom(URI reached, Response.Hello hello) {
+    return hello.stay()
+        ? reached
+        : hints.stream().filter(node -> !isShunned(node)).findFirst().orElse(reached);
   }
 
   /** The caller's addresses, and then the hints. */
@@ -152,8 +167,10 @@ public final class NodeDirectory {
     return Stream.concat(seeds.stream(), hints.stream()).distinct();
   }
 
-  private URI draw(List<URI> nodes) {
-    return nodes.get(random.nextInt(nodes.size()));
+  private Optional<URI> draw(List<URI> nodes) {
+    return nodes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(nodes.get(random.nextInt(nodes.size())));
   }
 
   private long troubleOrNowMillis() {

@@ -27,13 +27,17 @@ public final class Protocol {
           "names",
           "stage",
           "marks",
-          "feed_parts");
+          "feed_parts",
+          "placement");
 
   /** The longest gap between pushes that a group may ask for. */
   public static final long MOST_EVERY_MILLIS = 60_000;
 
   /** The parameter of the WebSocket's URL by which a client asks for long messages in parts. */
   public static final String PARTS_PARAMETER = "parts";
+
+  /** The parameter of that URL, and the claim, whose value brings clients to the same nodes. */
+  public static final String NEAR = "near";
 
   /** The most that one part holds, after its first character. */
   public static final int PART_BYTES = 8 << 10;

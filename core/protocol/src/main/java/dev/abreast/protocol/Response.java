@@ -1,6 +1,7 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.Change;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Outcome;
@@ -31,6 +32,8 @@ public sealed interface Response {
    * @param timeMillis the node's clock, or {@link Protocol#NONE}
    * @param epoch rises when the cluster grows from one voter or shrinks to one; 0 if not known
    * @param sharedBy how many nodes serve clients at this one's URL, as behind a load balancer
+   * @param stay whether a new client should settle here, and not at the first of {@code nodes}
+   * @param full whether this node would refuse a group
    */
   record Hello(
       int protocol,
@@ -41,10 +44,20 @@ public sealed interface Response {
       List<String> features,
       long timeMillis,
       long epoch,
-      int sharedBy)
+      int sharedBy,
+      boolean stay,
+      boolean full)
       implements Response {
     public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
-      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0, 1);
+      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0, 1, false, false);
+    }
+
+    /** Whether a refusal by this node means that no other has room either. */
+    public boolean isLastResort(Refused refusal) {
+      return refusal.failure().code() == ErrorCode.OVERLOADED
+          && refusal.nodes().isEmpty()
+          && sharedBy == 1
+          && features.contains("placement");
     }
   }
 

@@ -130,6 +130,12 @@ public final class ResponseJson {
       if (hello.sharedBy() > 1) {
         out.writeNumberProperty("shared_by", hello.sharedBy());
       }
+      if (hello.stay()) {
+        out.writeBooleanProperty("stay", true);
+      }
+      if (hello.full()) {
+        out.writeBooleanProperty("full", true);
+      }
       if (!hello.features().isEmpty()) {
         JsonOutput.field(out, "features", hello.features());
       }

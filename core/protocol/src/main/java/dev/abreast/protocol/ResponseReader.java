@@ -44,6 +44,8 @@ final class ResponseReader {
   private List<String> features = List.of();
   private long epoch;
   private int sharedBy = 1;
+  private boolean stay;
+  private boolean full;
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -93,6 +95,8 @@ final class ResponseReader {
       case "node" -> node = in.string();
       case "epoch" -> epoch = in.integer();
       case "shared_by" -> sharedBy = MemberJson.position(in);
+      case "stay" -> stay = in.bool();
+      case "full" -> full = in.bool();
       case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
       case "revision" -> revision = in.natural();
@@ -139,7 +143,9 @@ final class ResponseReader {
               features,
               timeMillis,
               epoch,
-              sharedBy);
+              sharedBy,
+              stay,
+              full);
       case "alive" -> new Response.Alive(epoch, nodes);
       case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());

@@ -6,6 +6,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Placement;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.voter.GuardViews;
@@ -154,8 +155,17 @@ public interface Replication extends AutoCloseable {
     return false;
   }
 
-  /** The URLs of a few other nodes that take consoles, drawn afresh, with the lighter first. */
+  /** The URLs of a few other nodes that take consoles, drawn afresh, best first. */
   List<String> hints();
+
+  /**
+   * Where a new client should settle.
+   *
+   * @param key is the same for clients that should meet
+   */
+  default Placement place(@Nullable String key, int consolesHere) {
+    return new Placement(true, hints());
+  }
 
   /** The voters, as far as this node knows. */
   List<Address> voters();

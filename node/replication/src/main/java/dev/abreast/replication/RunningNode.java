@@ -9,6 +9,7 @@ import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedOptions;
 import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Placement;
 import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
@@ -230,6 +231,11 @@ final class RunningNode implements Replication {
   @Override
   public List<String> hints() {
     return feed.hints(ThreadLocalRandom.current());
+  }
+
+  @Override
+  public Placement place(@Nullable String key, int consolesHere) {
+    return feed.place(key, consolesHere, ThreadLocalRandom.current());
   }
 
   @Override

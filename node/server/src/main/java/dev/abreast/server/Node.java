@@ -97,7 +97,9 @@ public final class Node implements AutoCloseable {
             bridge);
     LiveEngine engine =
         bridge.startEngine(replication, threads.host(clockMillis), threads.guardThread());
-    threads.every(LiveEngine.TIMER_MILLIS, engine::onTimer);
+    var effort = new EffortMeter();
+    threads.every(EffortMeter.PERIOD_MILLIS, effort::measure);
+    threads.every(LiveEngine.TIMER_MILLIS, () -> engine.onTimer(effort.latest()));
     threads.every(
         Heap.FIT_MILLIS,
         () -> {

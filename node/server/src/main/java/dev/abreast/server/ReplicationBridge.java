@@ -26,11 +26,17 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicationBridge implements Replication.Listener {
   private final LiveOptions limits;
   private final PortCounters traffic;
+  private final int cores;
   private @Nullable Graph graph;
   private volatile @Nullable LiveEngine engine;
   private volatile @Nullable Lane guardLane;
 
   public ReplicationBridge(LiveOptions limits, PortCounters traffic) {
+    this(limits, traffic, Runtime.getRuntime().availableProcessors());
+  }
+
+  public ReplicationBridge(LiveOptions limits, PortCounters traffic, int cores) {
+    this.cores = cores;
     this.limits = limits;
     this.traffic = traffic;
   }
@@ -84,9 +90,9 @@ public final class ReplicationBridge implements Replication.Listener {
         traffic.isFull()
             || traffic.isDraining()
             || traffic.isWarmingUp()
-            || stats.groups() >= limits.maxGroups()
+            || running.isFull()
             || stats.memoryBytes() >= limits.memoryBytes();
-    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full);
+    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full, cores);
   }
 
   private record Link(Replication replication) implements ClusterLink {

@@ -49,7 +49,15 @@ final class ClientMachine implements Environment {
 
   @Override
   public Socket open(URI node, SocketListener listener) {
-    return new Wire(node.getHost(), listener);
+    Address port =
+        node.getQuery() == null
+            ? SimulatedNode.clientPort(node.getHost())
+            : cluster.nodes.stream()
+                .filter(it -> it.address.host().equals(node.getHost()))
+                .findFirst()
+                .orElseThrow()
+                .portFor(node.getQuery());
+    return new Wire(port, listener);
   }
 
   @Override
@@ -72,9 +80,9 @@ final class ClientMachine implements Environment {
     private final Link link;
     private boolean opened;
 
-    Wire(String node, SocketListener listener) {
+    Wire(Address port, SocketListener listener) {
       this.listener = listener;
-      link = process.dial(SimulatedNode.clientPort(node), this);
+      link = process.dial(port, this);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.abreast.client.ClientBuilder;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Turn;
 import dev.abreast.kit.check.Checker;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 
@@ -65,7 +67,11 @@ final class Cluster implements Recorder, AutoCloseable {
 
   /** A new client that knows these nodes, and follows their hints if there are several. */
   User connect(List<SimulatedNode> known) {
-    users.add(new User(this, users.size(), known));
+    return connect(known, client -> client.followHints(known.size() > 1));
+  }
+
+  User connect(List<SimulatedNode> known, UnaryOperator<ClientBuilder> settings) {
+    users.add(new User(this, users.size(), known, settings));
     return users.getLast();
   }
 

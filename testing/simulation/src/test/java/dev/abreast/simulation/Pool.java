@@ -16,6 +16,7 @@ final class Pool implements Executor {
   private final int threads;
   private final List<Runnable> tasks = new ArrayList<>();
   private long freeAtNanos;
+  private long busyNanos;
 
   /** The most time that a task takes. */
   long taskNanos = USUAL_TASK_NANOS;
@@ -45,8 +46,17 @@ final class Pool implements Executor {
     freeAtNanos = process.nanoTime() + MILLISECONDS.toNanos(millis);
   }
 
+  /** How long its tasks have taken since the last call. */
+  long takeBusyNanos() {
+    long taken = busyNanos;
+    busyNanos = 0;
+    return taken;
+  }
+
   private void awaitTurn() {
-    process.schedule(1 + process.random().nextLong(taskNanos), this::runOne);
+    long nanos = 1 + process.random().nextLong(taskNanos);
+    busyNanos += nanos;
+    process.schedule(nanos, this::runOne);
   }
 
   private void runOne() {

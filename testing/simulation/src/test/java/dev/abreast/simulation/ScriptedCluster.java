@@ -22,7 +22,11 @@ final class ScriptedCluster implements AutoCloseable {
 
   /** Starts the cluster, with a writer on the first voter. */
   ScriptedCluster(Settings settings) {
-    cluster = new Cluster(new SimNetwork(1), settings);
+    this(settings, 1);
+  }
+
+  ScriptedCluster(Settings settings, long seed) {
+    cluster = new Cluster(new SimNetwork(seed), settings);
     awaitReady();
     writer = connect(0);
   }

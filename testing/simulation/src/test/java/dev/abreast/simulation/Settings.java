@@ -30,8 +30,12 @@ record Settings(
 
   /** With no budget on the coordinator, every change of a view waits for the other threads. */
   Settings withEveryViewSlow() {
-    LiveOptions slow = live.withPacing(new LiveOptions.Pacing(1, 1, 1_000, 1, 1_000));
-    return new Settings(voters, replicas, slow, graph, ringBytes, logEntries, bug);
+    return withPacing(new LiveOptions.Pacing(1, 1, 1_000, 1, 1_000));
+  }
+
+  Settings withPacing(LiveOptions.Pacing pacing) {
+    return new Settings(
+        voters, replicas, live.withPacing(pacing), graph, ringBytes, logEntries, bug);
   }
 
   Settings withHistoryMillis(long millis) {

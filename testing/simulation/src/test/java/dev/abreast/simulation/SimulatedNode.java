@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.terms.Host;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;
@@ -27,7 +28,9 @@ import dev.abreast.server.port.SimulatedSocketThread;
 import dev.abreast.transaction.Program;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One run of a node: the real feed, live engine and sessions, joined by the server's own code. */
@@ -53,6 +56,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   final LiveEngine engine;
   final ReplicationBridge bridge;
   private final Cluster cluster;
+  private final Map<String, SimNetwork.Program> keyedPorts = new LinkedHashMap<>();
   private final SimulatedReplication replication;
   private final List<SimulatedSocketThread> sessionThreads = new ArrayList<>();
 
@@ -72,7 +76,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     replication = new SimulatedReplication(cluster, this);
     feed = newFeed(disk);
     var traffic = new PortCounters(Integer.MAX_VALUE, 1, new PrometheusRegistry());
-    bridge = new ReplicationBridge(cluster.settings.live(), traffic);
+    bridge = new ReplicationBridge(cluster.settings.live(), traffic, cores());
     bridge.onGraph(applier.graph());
     engine = bridge.startEngine(replication, threadsAndClocks(), new Pool(process, 1));
     var background = new Background(workers, workers, workers, engine.context.work);
@@ -90,13 +94,33 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
           new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
     }
     process.acceptor = feed::accept;
-    port.acceptor = this::accept;
+    port.acceptor = link -> accept(link, null);
     feedThread.execute(feed::start);
     tick();
   }
 
   static Address clientPort(String host) {
     return new Address(host, 80);
+  }
+
+  /** The simulated network has no URLs, so each key by which clients are placed has a port. */
+  Address portFor(String near) {
+    return keyedPorts.computeIfAbsent(
+            near,
+            _ -> {
+              var keyed =
+                  cluster.network
+                  .new Program(
+                      new Address(address.host(), port.address.port() + 1 + keyedPorts.size()));
+              keyed.acceptor = link -> accept(link, near);
+              return keyed;
+            })
+        .address;
+  }
+
+  /** What it tells the other nodes. */
+  int cores() {
+    return cluster.voters.contains(address) ? 1 : 2;
   }
 
   String url() {
@@ -129,6 +153,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
       lastDisk = applier.save();
       process.kill();
       port.kill();
+      keyedPorts.values().forEach(SimNetwork.Program::kill);
       sockets.clear();
       applier.graph().close();
     }
@@ -173,12 +198,13 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
 
   private void tick() {
     process.schedule(MILLISECONDS.toNanos(LiveEngine.TIMER_MILLIS), this::tick);
-    engine.onTimer();
+    double busy = (double) workers.takeBusyNanos() / MILLISECONDS.toNanos(LiveEngine.TIMER_MILLIS);
+    engine.onTimer(new Room.Effort(Math.min(1, busy), false));
   }
 
-  private Link.Listener accept(Link link) {
+  private Link.Listener accept(Link link, String near) {
     SimulatedSocketThread thread = sessionThreads.get(process.random().nextInt(SOCKET_THREADS));
-    sockets.add(new SimulatedSocket(thread, link, this));
+    sockets.add(new SimulatedSocket(thread, link, this, near));
     return sockets.getLast();
   }
 

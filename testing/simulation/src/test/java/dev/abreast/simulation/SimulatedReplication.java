@@ -11,6 +11,7 @@ import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.feed.FeedStats;
 import dev.abreast.replication.feed.NodeStatus;
+import dev.abreast.replication.feed.Placement;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.voter.Voter;
@@ -126,6 +127,11 @@ final class SimulatedReplication implements Replication, FeedHost {
   @Override
   public List<String> hints() {
     return node.feed.hints(node.process.random());
+  }
+
+  @Override
+  public Placement place(String key, int consolesHere) {
+    return node.feed.place(key, consolesHere, node.process.random());
   }
 
   @Override

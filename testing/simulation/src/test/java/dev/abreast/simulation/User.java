@@ -1,6 +1,7 @@
 package dev.abreast.simulation;
 
 import dev.abreast.client.Client;
+import dev.abreast.client.ClientBuilder;
 import dev.abreast.client.GroupState;
 import dev.abreast.kit.check.CommitChecker;
 import dev.abreast.kit.check.GroupChecker;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** One real client. The checker sees its socket, and this checks what the library makes of that. */
 final class User {
@@ -40,14 +42,18 @@ final class User {
   private int groupsOpened;
   private long overloadedMillis = -TURNED_AWAY_MILLIS;
 
-  User(Cluster cluster, int number, List<SimulatedNode> known) {
+  User(
+      Cluster cluster,
+      int number,
+      List<SimulatedNode> known,
+      UnaryOperator<ClientBuilder> settings) {
     this.cluster = cluster;
     this.number = number;
     name = "u" + number;
     machine = new ClientMachine(cluster, this);
     client =
-        Client.builder(known.stream().map(SimulatedNode::url).toList())
-            .followHints(known.size() > 1)
+        settings
+            .apply(Client.builder(known.stream().map(SimulatedNode::url).toList()))
             .timeout(Duration.ofSeconds(2L << machine.random().nextInt(4)))
             .environment(new Tap(machine, cluster, number))
             .connect();

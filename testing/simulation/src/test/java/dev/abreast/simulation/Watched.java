@@ -62,6 +62,11 @@ final class Watched {
             });
   }
 
+  @Override
+  public String toString() {
+    return name;
+  }
+
   /** The name of a member. */
   String panel(int number) {
     return name + "p" + number;

@@ -1,5 +1,6 @@
 package dev.abreast.live.console;
 
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.cut.Post;
 import dev.abreast.live.terms.Host;
@@ -49,6 +50,7 @@ public final class Lane {
   private long groupsAdded;
   private long definitionsRevision;
   private int sweeps;
+  private double owedGroups;
   private int deliveries;
   private long taskMillis;
   private long clusterLagMillis;
@@ -192,8 +194,25 @@ public final class Lane {
     sweeps = (sweeps + 1) % SWEEP_PARTS;
     sweptMillis[sweeps] = taskMillis;
     // A copy, since a send that fails may close its console.
-    for (Subscription group : groups.get(sweeps).toArray(Subscription[]::new)) {
+    Subscription[] part = groups.get(sweeps).toArray(Subscription[]::new);
+    var tally = new Room.Tally();
+    for (Subscription group : part) {
       group.sweep(revision);
+      group.addLagTo(tally);
+    }
+    services.room.add(tally);
+    shed(part);
+  }
+
+  /** Ends the newest of some groups, if the node has too many. */
+  private void shed(Subscription[] oldestFirst) {
+    double share = services.room.shareToShed() * SWEEP_PARTS;
+    owedGroups = share == 0 ? 0 : owedGroups % 1 + share * oldestFirst.length;
+    for (int i = oldestFirst.length - 1; i >= 0 && owedGroups >= 1; i--) {
+      if (!oldestFirst[i].console.account.isForGuards) {
+        owedGroups--;
+        oldestFirst[i].fail(Refusals.outOfTime());
+      }
     }
   }
 }

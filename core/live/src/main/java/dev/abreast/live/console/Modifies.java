@@ -37,8 +37,13 @@ final class Modifies {
    */
   private record Asked(Request request, long queuedMillis) {}
 
-  /** The group that a modify would make. */
-  record Trial(Roster roster, String fingerprint, Mailbox<Subscription> mailbox) {}
+  /**
+   * The group that a modify would make.
+   *
+   * @param growthBytes how much more its queries and parameters take than the old group's
+   */
+  record Trial(
+      Roster roster, String fingerprint, long growthBytes, Mailbox<Subscription> mailbox) {}
 
   private final Subscription subscription;
   private final Lane lane;
@@ -121,13 +126,18 @@ final class Modifies {
         set -> {
           Roster next = old.modified(set, modify.drop());
           String fingerprint = next.fingerprint(context.cluster.clusterId());
-          subscription.onLane(() -> tryOut(next, fingerprint));
+          long growthBytes = RequestMemory.weigh(next.asked()) - RequestMemory.weigh(old.asked());
+          subscription.onLane(() -> tryOut(next, fingerprint, growthBytes));
         });
   }
 
-  private void tryOut(Roster next, String fingerprint) {
+  private void tryOut(Roster next, String fingerprint, long growthBytes) {
     trial =
-        new Trial(next, fingerprint, new Mailbox<>(lane.post, subscription, context.nowMillis()));
+        new Trial(
+            next,
+            fingerprint,
+            growthBytes,
+            new Mailbox<>(lane.post, subscription, context.nowMillis()));
     lane.services.coordinator.open(next, subscription.console.account, trial.mailbox);
   }
 
@@ -145,28 +155,44 @@ final class Modifies {
       return;
     }
     Cut cut = tried.mailbox.take();
-    if (cut != null) {
-      measuring = true;
-      Runnable check = at.sizeCheck(tried.roster, cut);
-      Roster old = at.roster();
+    if (cut == null) {
+      return;
+    }
+    measuring = true;
+    Runnable check = at.sizeCheck(tried.roster, cut);
+    if (rowsToEncode(at, tried.roster, cut) > context.options.pacing().sliceWork()) {
       Runnable measure =
           () -> {
             check.run();
-            long growthBytes =
-                RequestMemory.weigh(tried.roster.asked()) - RequestMemory.weigh(old.asked());
-            subscription.onLane(() -> accept(tried, cut, growthBytes));
+            subscription.onLane(() -> accept(tried, cut));
           };
       context.slowLane.execute(() -> running.step(measure));
+    } else {
+      running.step(check);
+      if (!running.hasEnded()) {
+        accept(tried, cut);
+      }
     }
   }
 
-  private void accept(Trial tried, Cut cut, long growthBytes) {
+  /** Of the members that would go whole. A first evaluation has usually encoded them already. */
+  private static long rowsToEncode(Cursor at, Roster next, Cut cut) {
+    long rows = 0;
+    for (int slot = 0; slot < next.size(); slot++) {
+      if (at.needsSnapshot() || at.roster().slotOf(next.panel(slot)) < 0) {
+        rows += cut.versions()[slot].encodings.rowsToEncode(null);
+      }
+    }
+    return rows;
+  }
+
+  private void accept(Trial tried, Cut cut) {
     Failure failure = tried.mailbox.failure();
     if (failure != null) {
       refuse(failure);
       return;
     }
-    finish(setBytes - growthBytes);
+    finish(setBytes - tried.growthBytes);
     subscription.moveTo(tried, cut);
   }
 

@@ -1,6 +1,8 @@
 package dev.abreast.live.console;
 
 import dev.abreast.live.budget.Account;
+import dev.abreast.live.budget.LateGroups;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Arrears;
 import dev.abreast.live.read.Reads;
@@ -12,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The rest of the engine, as lanes use it. Any thread may call it. */
 public final class Services {
-  private static final long STALLED_MILLIS = 1000;
+  /** The wait when no node has room. A refused crowd that asked often would take what is left. */
+  private static final long ALL_FULL_MILLIS = 2000;
 
   /** Gets the delay of a sample of pushes, in milliseconds. */
   public volatile LongConsumer delayObserver = _ -> {};
+
+  public final Room room;
 
   final Context context;
   final Coordinator coordinator;
@@ -27,6 +32,7 @@ public final class Services {
     this.coordinator = coordinator;
     this.reads = reads;
     this.arrears = arrears;
+    room = new Room(context.counters.groups::get, context.counters.groupsStarting::get);
   }
 
   /** How far the whole node is behind the cluster. */
@@ -42,9 +48,11 @@ public final class Services {
       return Refusals.overloaded("this node serves its limit of " + groups + " groups");
     } else if (context.memory.isFull()) {
       return Refusals.outOfMemory();
-    } else if (coordinator.stalledMillis() > STALLED_MILLIS
-        || context.counters.groupsBehind.areTooManyFor(client, groups)) {
-      return Refusals.overloaded("this node cannot keep the groups that it has fresh");
+    } else if (LateGroups.areTooManyOf(client)) {
+      return Refusals.overloaded("this node cannot keep this client's other groups fresh");
+    } else if (!room.admits()) {
+      Failure refusal = Refusals.outOfTime();
+      return context.cluster.otherNodes().isEmpty() ? refusal.retryAfter(ALL_FULL_MILLIS) : refusal;
     }
     return null;
   }

@@ -5,6 +5,7 @@ import static dev.abreast.live.console.Notices.LAGGING_MILLIS;
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.budget.Shares;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Arrears;
@@ -166,7 +167,12 @@ final class Subscription {
       leave(mailbox);
       mailbox = trial.mailbox();
       cursor.modify(trial.roster(), trial.fingerprint());
-      encodeAside(first, cursor, mailbox);
+      if (console.isWritable()) {
+        encodeAndSend(first, cursor, mailbox);
+        deliver();
+      } else {
+        encodeAside(first, cursor, mailbox);
+      }
     }
   }
 
@@ -333,9 +339,12 @@ final class Subscription {
 
   private void takeCut(Cursor at, Mailbox<Subscription> from) {
     Cut cut = from.take();
-    if (cut == null) {
-      return;
+    if (cut != null) {
+      encodeAndSend(cut, at, from);
     }
+  }
+
+  private void encodeAndSend(Cut cut, Cursor at, Mailbox<Subscription> from) {
     if (at.rowsToEncode(cut) > context.options.pacing().sliceWork()) {
       encodeAside(cut, at, from);
       return;
@@ -429,6 +438,27 @@ final class Subscription {
     if (lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
         && context.graph.revision() > at.revision()) {
       coordinator.want(from, at.revision() + 1);
+    }
+  }
+
+  /** Whether it has had its rows, so that any lag is that of keeping them fresh. */
+  private boolean isSettled() {
+    return !starting
+        && !account.isForGuards
+        && cursor != null
+        && !cursor.isOwedPush()
+        && rebinding == null;
+  }
+
+  /**
+   * Adds the lag that this node causes it, which leaves out a console that is slow or throttled.
+   */
+  void addLagTo(Room.Tally tally) {
+    if (mailbox != null && isSettled()) {
+      long nowMillis = lane.nowMillis();
+      long ofViews = Math.max(mailbox.behindMillis(nowMillis), lane.stalledMillis());
+      long ofLane = blocked || throttle != null ? 0 : mailbox.waitingMillis(nowMillis);
+      tally.add(account, Math.max(ofViews, ofLane));
     }
   }
 

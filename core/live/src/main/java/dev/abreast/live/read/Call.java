@@ -48,7 +48,7 @@ public final class Call {
     return first;
   }
 
-  boolean hasEnded() {
+  public boolean hasEnded() {
     return ended.get();
   }
 }

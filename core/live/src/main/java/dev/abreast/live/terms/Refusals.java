@@ -28,6 +28,10 @@ public final class Refusals {
     return overloaded("this node's memory for queries is full");
   }
 
+  public static Failure outOfTime() {
+    return overloaded("this node cannot keep more groups fresh");
+  }
+
   public static Failure unavailable() {
     return new Failure(
         ErrorCode.UNAVAILABLE, "this node has had no word from a leader for 3 s; try another node");

@@ -4,7 +4,12 @@ package dev.abreast.replication.feed;
  * How busy a node is with its clients.
  *
  * @param full whether it would refuse another group, so that no client should be sent there
+ * @param cores how many it has, or 0 if that is not known
  */
-public record ClientLoad(int consoles, int groups, boolean full) {
+public record ClientLoad(int consoles, int groups, boolean full, int cores) {
   public static final ClientLoad IDLE = new ClientLoad(0, 0, false);
+
+  public ClientLoad(int consoles, int groups, boolean full) {
+    this(consoles, groups, full, 0);
+  }
 }

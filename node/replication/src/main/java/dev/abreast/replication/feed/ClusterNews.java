@@ -4,11 +4,9 @@ import dev.abreast.replication.feed.Message.Overview;
 import dev.abreast.replication.feed.Summary.Offer;
 import dev.abreast.replication.peer.Address;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +16,13 @@ final class ClusterNews {
   /** How often each node reports, and the leader sums up. */
   static final long PERIOD = 500 * Timing.MILLISECOND;
 
-  /** Offers are pooled over this many summaries, so that a crowd is not sent to the same few. */
+  /** A new leader's first summaries lack nodes, whose offers are kept for this many. */
   private static final int POOLED_SUMMARIES = 6;
-
-  private static final int HINTS = 8;
 
   private final Environment environment;
   private final String ownUrl;
-  private final ArrayDeque<List<Offer>> recentOffers = new ArrayDeque<>();
-  private volatile List<Offer> pool = List.of();
+  private final ArrayDeque<Summary> summaries = new ArrayDeque<>();
+  private volatile Placer placer;
   private volatile @Nullable Overview overview;
   private volatile long clusterNanos;
   private volatile List<Address> voters;
@@ -34,6 +30,7 @@ final class ClusterNews {
   ClusterNews(Environment environment, FeedOptions options) {
     this.environment = environment;
     ownUrl = options.url();
+    placer = new Placer(ownUrl, List.of());
     voters = options.voters();
   }
 
@@ -41,14 +38,14 @@ final class ClusterNews {
     clusterNanos = environment.nanoTime();
     this.overview = overview;
     voters = overview.voters();
-    recentOffers.add(overview.summary().offers());
-    if (recentOffers.size() > POOLED_SUMMARIES) {
-      recentOffers.remove();
+    summaries.removeIf(earlier -> earlier.nodes() <= overview.summary().ready());
+    summaries.add(overview.summary());
+    if (summaries.size() > POOLED_SUMMARIES) {
+      summaries.remove();
     }
     Map<String, Offer> newest = new LinkedHashMap<>();
-    recentOffers.forEach(offers -> offers.forEach(offer -> newest.put(offer.url(), offer)));
-    newest.remove(ownUrl);
-    pool = List.copyOf(newest.values());
+    summaries.forEach(each -> each.offers().forEach(offer -> newest.put(offer.url(), offer)));
+    placer = new Placer(ownUrl, newest.values());
   }
 
   /** The leader's summary, unless it is out of date. Any thread may ask. */
@@ -83,14 +80,9 @@ final class ClusterNews {
     return voters;
   }
 
-  /** A draw from the pool, weighted to nodes with few consoles. Any thread may ask. */
-  List<String> hints(RandomGenerator random) {
-    return pool.stream()
-        .map(offer -> Offer.draw(offer.url(), offer.consoles(), random))
-        .sorted(Comparator.comparingDouble(Offer::ticket))
-        .limit(HINTS)
-        .map(Offer::url)
-        .toList();
+  /** Any thread may ask. */
+  Placer placer() {
+    return placer;
   }
 
   private @Nullable Overview recent() {

@@ -229,7 +229,12 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
 
   /** Other nodes that take consoles. Any thread may ask. */
   public List<String> hints(RandomGenerator random) {
-    return news.hints(random);
+    return place(null, 0, random).others();
+  }
+
+  /** As {@link Placer#place}. Any thread may ask. */
+  public Placement place(@Nullable String key, int consolesHere, RandomGenerator random) {
+    return news.placer().place(key, consolesHere, random);
   }
 
   /** As of the last tick. Any thread may ask. */

@@ -78,7 +78,7 @@ final class MessageReader {
               laterNumber(),
               in.hasRemaining() ? number() : Confirm.NO_INDEX);
       case 'K' -> new Credit(integer());
-      case 'S' -> new Report(summary(), integer());
+      case 'S' -> report();
       case 'a' -> new Accept(flag());
       case 'r' ->
           new Refuse(
@@ -91,7 +91,7 @@ final class MessageReader {
       case 'q' -> new Confirmed(number(), confirmation());
       case 'd' -> new Disputed();
       case 'o' -> new Outvoted(list(this::address));
-      case 's' -> new Overview(summary(), list(this::address), address());
+      case 's' -> overview();
       case 'c' -> new Chunk(bytes());
       case 'e' -> new CopyEnd();
       default -> throw new IllegalArgumentException("a feed message has the unknown tag " + tag);
@@ -141,6 +141,24 @@ final class MessageReader {
         : new Committed(-revision, timeMillis, OutcomeCodec.decodeResults(bytes()));
   }
 
+  private Report report() {
+    Summary summary = summary();
+    int opening = integer();
+    return new Report(withCores(summary), opening);
+  }
+
+  private Overview overview() {
+    Summary summary = summary();
+    List<Address> voters = list(this::address);
+    Address leader = address();
+    return new Overview(withCores(summary), voters, leader);
+  }
+
+  /** Release 0.7.0 and earlier ones end their messages before this list. */
+  private Summary withCores(Summary summary) {
+    return in.hasRemaining() ? summary.withCores(list(this::integer)) : summary;
+  }
+
   private Summary summary() {
     return new Summary(
         integer(),
@@ -151,7 +169,7 @@ final class MessageReader {
         number(),
         list(this::node),
         list(this::node),
-        list(() -> new Offer(text(), integer(), in.getFloat())));
+        list(() -> new Offer(text(), integer(), 0, in.getFloat())));
   }
 
   private NodeStatus node() {

@@ -87,7 +87,7 @@ final class MessageWriter {
               .number(m.epoch())
               .number(m.index());
       case Credit m -> tag('K').number(m.bytes());
-      case Report m -> tag('S').summary(m.summary()).number(m.opening());
+      case Report m -> tag('S').summary(m.summary()).number(m.opening()).cores(m.summary());
       case Accept m -> tag('a').flag(m.asGuest());
       case Refuse m ->
           tag('r')
@@ -112,7 +112,11 @@ final class MessageWriter {
       case Disputed _ -> tag('d');
       case Outvoted m -> tag('o').list(m.voters(), this::address);
       case Overview m ->
-          tag('s').summary(m.summary()).list(m.voters(), this::address).address(m.leader());
+          tag('s')
+              .summary(m.summary())
+              .list(m.voters(), this::address)
+              .address(m.leader())
+              .cores(m.summary());
       case Chunk m -> tag('c').bytes(m.bytes());
       case CopyEnd _ -> tag('e');
     }
@@ -142,6 +146,10 @@ final class MessageWriter {
     number(summary.consoles()).number(summary.groups()).number(summary.maxLagMillis());
     list(summary.voters(), this::node).list(summary.worstReplicas(), this::node);
     return list(summary.offers(), this::offer);
+  }
+
+  private MessageWriter cores(Summary summary) {
+    return list(summary.offers(), offer -> number(offer.cores()));
   }
 
   private void node(NodeStatus node) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param ready how many of the nodes, voters included, are ready
  * @param depth the greatest depth of any node
  * @param worstReplicas up to {@value #LISTED} replicas, those not ready or furthest behind first
- * @param offers a sample of the nodes that take consoles, weighted to those with few
+ * @param offers the nodes that take consoles, or a sample of {@value #MOST_OFFERS} of them
  */
 public record Summary(
     int replicas,
@@ -27,6 +27,9 @@ public record Summary(
     List<Offer> offers) {
   public static final int LISTED = 16;
 
+  /** Nodes must agree on all the others, to send the consoles of one key to the same place. */
+  static final int MOST_OFFERS = 1024;
+
   private static final Comparator<NodeStatus> WORST_FIRST =
       Comparator.comparing(NodeStatus::ready)
           .thenComparing(Comparator.comparingLong(NodeStatus::lagMillis).reversed());
@@ -34,12 +37,14 @@ public record Summary(
   /**
    * A node that takes more consoles.
    *
+   * @param cores as in {@link ClientLoad}
    * @param ticket a random draw that grows with the node's load. Keeping the lowest tickets at each
    *     hop gives a weighted sample of the whole cluster.
    */
-  public record Offer(String url, int consoles, float ticket) {
-    static Offer draw(String url, int consoles, RandomGenerator random) {
-      return new Offer(url, consoles, (float) (random.nextExponential() * (consoles + 1)));
+  public record Offer(String url, int consoles, int cores, float ticket) {
+    static Offer draw(String url, ClientLoad load, RandomGenerator random) {
+      float ticket = (float) (random.nextExponential() * (load.consoles() + 1));
+      return new Offer(url, load.consoles(), load.cores(), ticket);
     }
   }
 
@@ -55,9 +60,7 @@ public record Summary(
         node.lagMillis(),
         replica ? List.of() : List.of(node),
         replica ? List.of(node) : List.of(),
-        node.ready() && !load.full()
-            ? List.of(Offer.draw(node.url(), load.consoles(), random))
-            : List.of());
+        node.ready() && !load.full() ? List.of(Offer.draw(node.url(), load, random)) : List.of());
   }
 
   /** Voters and replicas together. */
@@ -73,16 +76,27 @@ public record Summary(
         consoles + other.consoles,
         groups + other.groups,
         Math.max(maxLagMillis, other.maxLagMillis),
-        least(voters, other.voters, Comparator.comparing(NodeStatus::name)),
-        least(worstReplicas, other.worstReplicas, WORST_FIRST),
-        least(offers, other.offers, Comparator.comparingDouble(Offer::ticket)));
+        least(LISTED, voters, other.voters, Comparator.comparing(NodeStatus::name)),
+        least(LISTED, worstReplicas, other.worstReplicas, WORST_FIRST),
+        least(MOST_OFFERS, offers, other.offers, Comparator.comparingDouble(Offer::ticket)));
   }
 
-  private static <T> List<T> least(List<T> some, List<T> others, Comparator<T> order) {
+  /** The same with these cores for its offers, in their order. */
+  Summary withCores(List<Integer> cores) {
+    List<Offer> sized = new ArrayList<>(offers);
+    for (int i = 0; i < Math.min(cores.size(), offers.size()); i++) {
+      Offer offer = offers.get(i);
+      sized.set(i, new Offer(offer.url, offer.consoles, cores.get(i), offer.ticket));
+    }
+    return new Summary(
+        replicas, ready, depth, consoles, groups, maxLagMillis, voters, worstReplicas, sized);
+  }
+
+  private static <T> List<T> least(int count, List<T> some, List<T> others, Comparator<T> order) {
     List<T> all = new ArrayList<>(some);
     all.addAll(others);
     all.sort(order);
-    return List.copyOf(all.subList(0, Math.min(LISTED, all.size())));
+    return List.copyOf(all.subList(0, Math.min(count, all.size())));
   }
 
   /** How many nodes serve clients at a URL. If several do, the unlisted replicas are taken to. */

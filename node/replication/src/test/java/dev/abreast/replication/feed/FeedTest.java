@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -210,8 +211,14 @@ class FeedTest {
     cluster.network.run(6_000);
     Feed asked = replicas.get(2).feed;
     assertThat(asked.summary().consoles()).isEqualTo(41_000);
-    assertThat(asked.hints(cluster.network.random))
-        .startsWith(replicas.get(0).feed.status().url())
+    List<List<String>> draws =
+        Stream.generate(() -> asked.hints(cluster.network.random)).limit(4100).toList();
+    // Each of the others is first about 90 times.
+    assertThat(draws)
+        .filteredOn(hints -> hints.getFirst().equals(replicas.get(0).feed.status().url()))
+        .hasSizeBetween(300, 450);
+    assertThat(draws.stream().flatMap(List::stream).distinct())
+        .hasSize(41)
         .doesNotContain(replicas.get(1).feed.status().url(), asked.status().url());
   }
 

@@ -15,6 +15,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
+import dev.abreast.replication.feed.Placement;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -80,6 +81,9 @@ final class Session {
    * They wait in its subject's queue, where a later commit would pass them.
    */
   private @Nullable Grant formerGrant;
+
+  /** The key by which the client has asked to be placed, if any. */
+  @Nullable String near;
 
   private long toldEpoch;
   private boolean hasNamedOthers;
@@ -246,7 +250,13 @@ final class Session {
     }
     long revision = backend.replication().status().revision();
     toldEpoch = backend.replication().epoch();
-    List<String> others = backend.replication().hints();
+    Object key = near != null ? near : accepted.caller().claims().get(Protocol.NEAR);
+    Placement placement =
+        backend
+            .replication()
+            .place(key == null ? null : key.toString(), backend.traffic().consoles());
+    boolean isFull = backend.engine().isFull();
+    List<String> others = placement.others();
     hasNamedOthers = !others.isEmpty();
     send(
         ResponseJson.encode(
@@ -259,7 +269,9 @@ final class Session {
                 Protocol.FEATURES,
                 thread.unixMillis(),
                 toldEpoch,
-                backend.replication().nodesAtOwnUrl())));
+                backend.replication().nodesAtOwnUrl(),
+                placement.isHere() && (!isFull || others.isEmpty()),
+                isFull)));
     PortCounters traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();

@@ -37,6 +37,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -83,7 +85,8 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     if (cluster == null || backend.replication().isLeftOver()) {
       throw new AbreastException(backend.notReady(isTrusted(request, backend)));
     }
-    boolean inParts = wantsParts(request);
+    Map<String, List<String>> parameters = parametersOf(request);
+    boolean inParts = parameters.containsKey(Protocol.PARTS_PARAMETER);
     var handshaker =
         new WebSocketServerHandshaker13(null, null, FrameDecoder.FRAMES) {
           @Override
@@ -109,17 +112,17 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
             readControl);
     pipeline.addFirst(connection.outlet);
     pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
+    connection.session.near =
+        parameters.getOrDefault(Protocol.NEAR, List.of()).stream().findFirst().orElse(null);
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
     thread.execute(() -> connection.start(opening));
   }
 
-  private static boolean wantsParts(FullHttpRequest request) {
+  private static Map<String, List<String>> parametersOf(FullHttpRequest request) {
     try {
-      return new QueryStringDecoder(request.uri())
-          .parameters()
-          .containsKey(Protocol.PARTS_PARAMETER);
+      return new QueryStringDecoder(request.uri()).parameters();
     } catch (IllegalArgumentException _) {
       throw new AbreastException(
           ErrorCode.BAD_REQUEST, "the URL has a % that two hexadecimal digits don't follow");

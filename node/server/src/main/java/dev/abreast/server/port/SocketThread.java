@@ -39,7 +39,9 @@ final class SocketThread implements SessionThread {
   SocketThread(EventLoop loop, Backend backend) {
     this.loop = loop;
     this.lane = backend.engine().lane(new LaneTasks(this));
-    this.lagNotifier = new NodeLagNotifier(backend.engine()::lagMillis);
+    this.lagNotifier =
+        new NodeLagNotifier(
+            backend.engine()::lagMillis, backend.engine()::isOverworked, System::nanoTime);
     this.timers = new IdleTimers(this, backend.replication()::epoch);
   }
 

@@ -96,7 +96,7 @@ class IdleTimersTest implements SessionThread {
 
   @Override
   public NodeLagNotifier lagNotifier() {
-    return new NodeLagNotifier(() -> 0);
+    return new NodeLagNotifier(() -> 0, () -> false, () -> 0);
   }
 
   @Override

@@ -6,11 +6,15 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NodeLagNotifierTest {
   private long lagMillis;
-  private final NodeLagNotifier news = new NodeLagNotifier(() -> lagMillis);
+  private boolean isOverworked;
+  private long nanos;
+  private final NodeLagNotifier news =
+      new NodeLagNotifier(() -> lagMillis, () -> isOverworked, () -> nanos);
 
   @Test
   void aClientHearsOfEachSpellOnceAndOfItsEnd() {
@@ -27,6 +31,20 @@ class NodeLagNotifierTest {
     lagBy(900, 100);
     assertThat(settled).isEmpty();
     assertThat(newcomer).containsExactly(700L, 0L);
+  }
+
+  @Test
+  void anOverworkedNodeTellsATenthASecondAndOneThatIsCutOffTellsAll() {
+    List<List<Long>> crowd = Stream.generate(this::greet).limit(1000).toList();
+    isOverworked = true;
+    lagBy(2000);
+    nanos += 2_500_000_000L;
+    lagBy(2000);
+    assertThat(crowd.subList(0, 700)).containsOnly(List.of());
+    assertThat(crowd.subList(700, 1000)).containsOnly(List.of(2000L));
+    isOverworked = false;
+    lagBy(2000, 0);
+    assertThat(crowd).containsOnly(List.of(2000L, 0L));
   }
 
   private List<Long> greet() {

@@ -42,7 +42,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
   private boolean stalled;
   private boolean closed;
 
-  public SimulatedSocket(SimulatedSocketThread thread, Link link, Hooks hooks) {
+  public SimulatedSocket(SimulatedSocketThread thread, Link link, Hooks hooks, String near) {
     this.thread = thread;
     this.link = link;
     this.hooks = hooks;
@@ -51,6 +51,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
       Backend backend = thread.backend;
       session = new Session(this, this, backend.replication().clusterId(), backend, thread);
       timerSlot = thread.timers.add(silent -> session.onTimer(silent && !full));
+      session.near = near;
       backend.traffic().addConsoles(1);
       session.accept(Grant.UNRESTRICTED);
     });

@@ -26,7 +26,9 @@ public final class SimulatedSocketThread implements SessionThread {
     this.thread = thread;
     this.unixMillis = unixMillis;
     lane = backend.engine().lane(thread);
-    lagNotifier = new NodeLagNotifier(backend.engine()::lagMillis);
+    lagNotifier =
+        new NodeLagNotifier(
+            backend.engine()::lagMillis, backend.engine()::isOverworked, process::nanoTime);
     timers = new IdleTimers(this, backend.replication()::epoch);
   }
 

@@ -1,0 +1,229 @@
+package dev.abreast.live.budget;
+
+import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how many groups this node has time for. Any thread may call it.
+ *
+ * <p>Busy cores prove little, since batches grow under load and so get cheaper. The node goes by
+ * how late its typical group is, and only once that has lasted, because a stall, a hot commit and a
+ * crowd's first evaluations all pass. It then takes no more groups. If most stay stale, it ends its
+ * newest, a few at a time. Afterwards its limit rises slowly, or as fast as its cores fall idle.
+ *
+ * <p>Time is counted in ticks of a tenth of a second, so a stall of the whole process is one tick.
+ */
+public final class Room {
+  private static final Logger LOG = LoggerFactory.getLogger(Room.class);
+
+  private static final int SECOND = 10;
+
+  /** Fewer groups say nothing about the node. One client counts for half as many at most. */
+  private static final int FEW_GROUPS = 100;
+
+  private static final long SLOW_MILLIS = 250;
+  private static final long STALE_MILLIS = 1000;
+
+  /** With cores this busy, groups that are only slow show that the node is full. */
+  private static final double SATURATED = 0.9;
+
+  /** A node that is less busy waits for something other than cores, and ends no group. */
+  private static final double HARD_AT_WORK = 0.4;
+
+  private static final int REFUSE_AFTER = 3 * SECOND;
+  private static final int SHED_AFTER = 5 * SECOND;
+
+  /** Code that is still being compiled will get faster, so it has this many times as long. */
+  private static final double COLD_PATIENCE = 4;
+
+  private static final double SHED_IN_TICK = 0.1 / SECOND;
+  private static final double RISE_IN_TICK = 0.01 / SECOND;
+
+  /** The share of the effort at which it fell behind, up to which the node fills up at once. */
+  private static final double SAFE_EFFORT = 0.8;
+
+  /** A limit that has turned nobody away for this long is forgotten. */
+  private static final int FORGET_AFTER = 5 * SECOND;
+
+  private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
+
+  /**
+   * How hard the node has lately worked.
+   *
+   * @param busy the share of its cores that was in use, from 0 to 1
+   * @param isCold whether much of its code is being compiled
+   */
+  public record Effort(double busy, boolean isCold) {
+    public static final Effort UNKNOWN = new Effort(0, false);
+  }
+
+  /** The lags of some groups. One thread fills it. */
+  public static final class Tally {
+    private double groups;
+    private double slow;
+    private double stale;
+    private double lagMillis;
+
+    public void add(Account client, long millis) {
+      double weight = Math.min(1, FEW_GROUPS / 2.0 / client.groups.get());
+      groups += weight;
+      slow += millis > SLOW_MILLIS ? weight : 0;
+      stale += millis > STALE_MILLIS ? weight : 0;
+      lagMillis += weight * millis;
+    }
+
+    private void add(Tally other) {
+      groups += other.groups;
+      slow += other.slow;
+      stale += other.stale;
+      lagMillis += other.lagMillis;
+    }
+
+    private double mean(double sum) {
+      return groups < FEW_GROUPS ? 0 : sum / groups;
+    }
+  }
+
+  /** The node at one tick: its settled groups, the shares of them that lag, and their mean lag. */
+  private record State(int settled, double slow, double stale, double lagMillis) {
+    boolean isBetterThan(State earlier) {
+      return stale < 0.95 * earlier.stale || lagMillis < 0.95 * earlier.lagMillis;
+    }
+  }
+
+  private final IntSupplier groups;
+  private final IntSupplier startingGroups;
+
+  /** One for each tick of the last half second, in which lanes look at every group once. */
+  private final ArrayDeque<Tally> tallies = new ArrayDeque<>();
+
+  /** Those of the last two seconds. */
+  private final ArrayDeque<State> states = new ArrayDeque<>();
+
+  private Tally newest = new Tally();
+
+  /** Rises with each tick at which the node is behind, and falls with each other one. */
+  private double strain;
+
+  /**
+   * The groups past this many are on trial, and go if the node is only slow. They are those that
+   * came after it was full, or all once most have been stale.
+   */
+  private double settledLimit = NO_LIMIT;
+
+  private double busyWhenFull;
+  private int ticksUnneeded;
+  private volatile double limit = NO_LIMIT;
+  private volatile double shareToShed;
+  private volatile boolean isSaturated;
+
+  public Room(IntSupplier groups, IntSupplier startingGroups) {
+    this.groups = groups;
+    this.startingGroups = startingGroups;
+  }
+
+  /** Whether the node has time for so few more groups that no client should be sent here. */
+  public boolean isFull() {
+    return groups.getAsInt() >= 0.95 * limit;
+  }
+
+  /** Whether its cores have next to no time left, however its groups fare. */
+  public boolean isSaturated() {
+    return isSaturated;
+  }
+
+  /** Says whether a new group may start. */
+  public boolean admits() {
+    if (groups.getAsInt() < limit) {
+      return true;
+    }
+    synchronized (this) {
+      ticksUnneeded = 0;
+    }
+    return false;
+  }
+
+  /** The share of all groups that should be ended in this tick. */
+  public double shareToShed() {
+    return shareToShed;
+  }
+
+  public synchronized void add(Tally tally) {
+    newest.add(tally);
+  }
+
+  public synchronized void tick(Effort effort) {
+    int open = groups.getAsInt();
+    State now = observe(open - startingGroups.getAsInt());
+    State earlier = states.getFirst();
+    isSaturated = effort.busy >= SATURATED;
+    boolean isStorm = open - earlier.settled > open / 20;
+    boolean isStale = now.stale > 0.5;
+    boolean isBehind = isStale || (now.slow > 0.5 && isSaturated && !isStorm);
+    boolean isStuck = isBehind && !now.isBetterThan(earlier);
+    if (isStuck) {
+      strain = Math.min(SHED_AFTER, strain + (effort.isCold ? 1 / COLD_PATIENCE : 1));
+    } else if (!isBehind) {
+      // A node that has a limit is known to be near it, and needs no new proof.
+      strain = Math.max(limit == NO_LIMIT ? 0 : REFUSE_AFTER, strain - 1);
+    }
+    boolean lacksCores = effort.busy >= HARD_AT_WORK && open > FEW_GROUPS;
+    boolean sheds = isStuck && lacksCores && strain >= SHED_AFTER;
+    shareToShed = !sheds ? 0 : isStale ? SHED_IN_TICK : open > settledLimit ? SHED_IN_TICK / 2 : 0;
+    settledLimit = sheds && isStale ? 0 : settledLimit;
+    if (isBehind && strain >= REFUSE_AFTER) {
+      lowerLimit(open, effort);
+    } else if (limit != NO_LIMIT) {
+      raiseLimit(now, earlier, effort);
+    }
+  }
+
+  private State observe(int settled) {
+    // Lanes that are too busy to report must not look like lanes with no late groups.
+    if (newest.groups > 0 || settled < FEW_GROUPS) {
+      keep(tallies, newest, SECOND / 2);
+      newest = new Tally();
+    }
+    var all = new Tally();
+    tallies.forEach(all::add);
+    var now = new State(settled, all.mean(all.slow), all.mean(all.stale), all.mean(all.lagMillis));
+    keep(states, now, 2 * SECOND);
+    return now;
+  }
+
+  private static <T> void keep(ArrayDeque<T> recent, T item, int most) {
+    recent.add(item);
+    if (recent.size() > most) {
+      recent.remove();
+    }
+  }
+
+  private void lowerLimit(int open, Effort effort) {
+    if (limit == NO_LIMIT) {
+      LOG.warn(
+          "Refusing new groups: this node has no time for more than its {}. Add replicas or cores",
+          open);
+    }
+    limit = Math.max(FEW_GROUPS, Math.min(limit, open) * (1 - shareToShed));
+    settledLimit = Math.min(settledLimit, limit);
+    busyWhenFull = Math.max(busyWhenFull, effort.busy);
+    ticksUnneeded = 0;
+  }
+
+  private void raiseLimit(State now, State earlier, Effort effort) {
+    if (++ticksUnneeded >= FORGET_AFTER) {
+      LOG.info("This node has time for new groups again");
+      limit = NO_LIMIT;
+      strain = 0;
+      settledLimit = NO_LIMIT;
+      busyWhenFull = 0;
+    } else if (now.slow < 0.25) {
+      // The effort is of the recent past, so it says nothing of groups that have only just come.
+      int measured = Math.min(now.settled, earlier.settled);
+      double safe = measured * SAFE_EFFORT * busyWhenFull / Math.max(effort.busy, 0.01);
+      limit = Math.max(limit * (1 + RISE_IN_TICK), safe);
+    }
+  }
+}

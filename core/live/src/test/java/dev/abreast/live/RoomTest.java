@@ -1,0 +1,115 @@
+package dev.abreast.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.live.budget.Account;
+import dev.abreast.live.budget.Room;
+import org.junit.jupiter.api.Test;
+
+/** A node as a queue, whose lag grows while it has more groups than its capacity. */
+final class RoomTest {
+  private final Account client = new Account();
+  private int groups;
+  private final Room room = new Room(() -> groups, () -> 0);
+  private int capacity = 1000;
+  private int wanted;
+  private double lagMillis;
+  private double worstLagMillis;
+  private double mostBusy = 1;
+  private boolean isCold;
+  private int shed;
+
+  @Test
+  void aBusyNodeThatKeepsUpRefusesNobody() {
+    wanted = 999;
+    assertThat(refusesWithin(60)).isFalse();
+  }
+
+  @Test
+  void aStallRefusesNobodyThoughCatchingUpTakesLong() {
+    wanted = 700;
+    var _ = refusesWithin(5);
+    lagMillis = 5000;
+    assertThat(refusesWithin(60)).isFalse();
+  }
+
+  @Test
+  void hotCommitsRefuseNobody() {
+    wanted = 700;
+    for (int i = 0; i < 20; i++) {
+      lagMillis += 1200;
+      assertThat(refusesWithin(5)).isFalse();
+    }
+  }
+
+  @Test
+  void coldCodeHasTimeToGetFaster() {
+    wanted = 2000;
+    isCold = true;
+    assertThat(refusesWithin(10)).isFalse();
+    capacity = 4000;
+    assertThat(refusesWithin(60)).isFalse();
+  }
+
+  @Test
+  void theLateGroupsOfOneClientRefuseNobody() {
+    wanted = 2000;
+    client.groups.set(wanted);
+    assertThat(refusesWithin(60)).isFalse();
+  }
+
+  @Test
+  void aNodeThatIsLateWithIdleCoresEndsNoGroup() {
+    wanted = 2000;
+    mostBusy = 0.2;
+    assertThat(refusesWithin(60)).isTrue();
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void aGrowingCrowdIsRefusedBeforeTheGroupsAreStale() {
+    for (wanted = 900; !refusesWithin(1); wanted += 10) {
+      assertThat(worstLagMillis).isLessThan(1000);
+    }
+    assertThat(groups).isGreaterThan(capacity);
+  }
+
+  @Test
+  void twiceTheCapacityIsCutDownToItAndComesBackOnceTheLoadDrops() {
+    wanted = 2000;
+    assertThat(refusesWithin(60)).isTrue();
+    worstLagMillis = 0;
+    for (int second = 0; second < 120; second++) {
+      assertThat(refusesWithin(1)).isTrue();
+      assertThat(groups).isBetween(750, 1150);
+    }
+    assertThat(worstLagMillis).isLessThan(1000);
+    capacity = 4000;
+    var _ = refusesWithin(5);
+    assertThat(groups).isEqualTo(wanted);
+    assertThat(lagMillis).isZero();
+  }
+
+  private boolean refusesWithin(int seconds) {
+    boolean refuses = false;
+    for (int tick = 0; tick < 10 * seconds; tick++) {
+      while (groups < wanted && room.admits()) {
+        groups++;
+      }
+      double load = (double) groups / capacity;
+      lagMillis = Math.max(0, lagMillis + 100 * (1 - 1 / load));
+      worstLagMillis = Math.max(worstLagMillis, lagMillis);
+      var tally = new Room.Tally();
+      for (int i = 0; i < groups / 5; i++) {
+        tally.add(client, (long) lagMillis);
+      }
+      room.add(tally);
+      room.tick(new Room.Effort(Math.min(mostBusy, lagMillis > 0 ? 1 : load), isCold));
+      refuses |= room.isFull();
+      int ended = (int) (room.shareToShed() * groups);
+      groups -= ended;
+      shed += ended;
+    }
+    return refuses;
+  }
+}

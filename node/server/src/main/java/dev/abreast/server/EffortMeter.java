@@ -1,0 +1,89 @@
+package dev.abreast.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.abreast.live.budget.Room;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/** Measures how busy this node's cores are, with what the host and other programs take of them. */
+final class EffortMeter {
+  /** How often {@link #measure} should be called. */
+  static final long PERIOD_MILLIS = 500;
+
+  /** The unit of Linux's {@code /proc/stat}. */
+  private static final long NANOS_A_TICK = 10_000_000;
+
+  /** A compiler that works for more than this share of the time is not nearly done. */
+  private static final double COLD_SHARE = 0.2;
+
+  private static final String ALLOWED_CORES = "Cpus_allowed:";
+
+  /** Running totals, in nanoseconds. */
+  record Reading(long elapsed, long own, long idle, long compiling) {}
+
+  private Reading last = read();
+  private volatile Room.Effort latest = Room.Effort.UNKNOWN;
+
+  /** Any thread may ask. */
+  Room.Effort latest() {
+    return latest;
+  }
+
+  /** One thread calls it. */
+  void measure() {
+    Reading now = read();
+    latest = between(last, now, Runtime.getRuntime().availableProcessors());
+    last = now;
+  }
+
+  /**
+   * Time that others take counts for no more than the node's own. A node that does little on a
+   * crowded machine would gain little by doing less.
+   */
+  static Room.Effort between(Reading from, Reading to, int cores) {
+    double elapsed = Math.max(1, to.elapsed - from.elapsed);
+    double own = (to.own - from.own) / elapsed / cores;
+    double taken = 1 - (to.idle - from.idle) / elapsed / cores;
+    double busy = Math.max(own, Math.min(taken, 2 * own));
+    return new Room.Effort(Math.min(1, busy), to.compiling - from.compiling > COLD_SHARE * elapsed);
+  }
+
+  private static Reading read() {
+    return new Reading(
+        System.nanoTime(),
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
+        idleTicks() * NANOS_A_TICK,
+        TimeUnit.MILLISECONDS.toNanos(
+            ManagementFactory.getCompilationMXBean().getTotalCompilationTime()));
+  }
+
+  /** Of the cores that this process may run on. Stolen time is not idle. */
+  private static long idleTicks() {
+    try {
+      BigInteger allowed = BigInteger.ZERO;
+      for (String line : Files.readAllLines(Path.of("/proc/self/status"))) {
+        if (line.startsWith(ALLOWED_CORES)) {
+          allowed =
+              new BigInteger(line.substring(ALLOWED_CORES.length()).replace(",", "").strip(), 16);
+        }
+      }
+      long ticks = 0;
+      for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
+        if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
+          // The core's number, and its time as user, nice, system, idle and waiting for a disk.
+          String[] fields = line.substring("cpu".length()).split(" ", -1);
+          if (allowed.testBit(Integer.parseInt(fields[0]))) {
+            ticks += Long.parseLong(fields[4]) + Long.parseLong(fields[5]);
+          }
+        }
+      }
+      return ticks;
+    } catch (IOException noFreeFile) {
+      return 0;
+    }
+  }
+}
