@@ -29,7 +29,7 @@ the socket refuses. It stands first in the pipeline, so that it also learns of t
 
 **Nodes use BoringSSL.** A node already needs Linux on x86-64 and a native library, so this costs no platform. Netty gives BoringSSL only RSA and EC keys, so others stay with the JDK,
 and so does the dialling end of a peer's link. We had expected cheaper records, and got none. The gain is in handshakes, where the JDK's TLS was two fifths of the socket threads' time.
-Handshakes now also use ML-KEM with clients that offer it, which is about a ninth of that time. A connection's TLS state has moved off the heap. The node's peak memory stayed at 3.1 GiB.
+Handshakes now also use ML-KEM with clients that offer it, which is about a ninth of that time. A connection's TLS state has moved off the heap, where no account counts it. The node's peak memory stayed at 3.1 GiB.
 
 **One stand-in runs the tasks of all sleeping socket threads.** A hot commit wants many threads, but an ordinary batch has a few pushes for each, and every one had to be woken.
 We switched it on and off every 700 ms in one run of plain freight, on one node with six socket threads. Each mean is of 13 periods.
@@ -58,7 +58,25 @@ So a third of that figure was the generator's. Pushes to untouched groups wait i
 Only a quarter of a read was the kernel's. The generator's sockets therefore now sit on Netty's event loop with no channel or pipeline, and do their own framing.
 A message is still stamped once it is whole and decrypted, and slow consoles and silences keep their rules. In a hot commit of plain freight the reader was then at most 60% busy.
 
-**That gain is the instrument's, and no user sees it.** Compare builds with one generator.
+**Any such gain is the instrument's, and no user sees it.** Compare builds with one generator. The two generators were never timed in turn, and at full size we can show no gain:
+the old nodes' hot commits below are no faster than the 250 ms of an earlier run with the old generator.
+
+## At full size
+
+Three voters and a replica shared 24 cores of a quiet machine. The builds took turns at `SECURE=1 WARMUP=10 MEASURE=18 bench/run` on freight, both under the new generator.
+Every run is listed, and none had a violation or lost a console. The host was busy during the first. Times are in ms.
+
+| Build | `fresh` p50 | `fresh` p99 | `ack` p99 | Worst hot | Untouched p99 | Connecting, s | Cores | Sockets | Coordinators | Generator |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| before, `f3081a68` | 13.8 | 77 | 51 | 388 | 137 | 16.0 | 15.0 | 6.3 | 2.2 | 3.9 |
+| | 5.2 | 17 | 13 | 262 | 112 | 13.1 | 13.5 | 6.1 | 2.6 | 3.6 |
+| | 5.2 | 23 | 19 | 287 | 105 | 11.3 | 13.5 | 6.0 | 2.5 | 3.6 |
+| after, `8f3c1a5d` | 5.5 | 19 | 14 | 190 | 85 | 9.8 | 11.4 | 4.5 | 2.2 | 3.6 |
+| | 5.2 | 16 | 12 | 184 | 59 | 8.7 | 11.3 | 4.4 | 2.3 | 3.5 |
+| | 5.1 | 23 | 18 | 164 | 71 | 9.0 | 10.8 | 4.3 | 2.2 | 3.5 |
+
+The nodes save two cores, and a hot commit takes a third less. Ordinary latency is as it was. **All four targets are still missed:** 10 cores, 75 ms for the hot commit,
+25 for untouched groups, and 4 s to connect. No other workload was timed in this way, and none without TLS.
 
 ## What we didn't build
 
@@ -77,4 +95,5 @@ A message is still stamped once it is whole and decrypted, and slow consoles and
 - Half of a push is the kernel's, so only fewer writes would gain much more.
 - A hot commit of freight fills all six cores of one node, with views, writes, reads and the collector. It needs cheaper views, and an earlier first write.
 - Connecting is now mostly first evaluations. On one node they took 2.3 to 2.8 cores, and the sockets 1.1 under TLS and 0.6 without.
+- At full size the socket threads take more for each write than on one node, and the generator takes 3.5 cores. We have no quiet profile of either.
 - A node rehearses without TLS, so its first handshakes run on cold code.
