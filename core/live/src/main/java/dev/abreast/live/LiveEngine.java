@@ -60,8 +60,12 @@ public final class LiveEngine {
 
   /** Tells that the graph has a new revision. It costs at most the waking of one thread. */
   public void onRevision() {
-    context.promoteSuccessor();
-    coordinator.askForTurn();
+    if (context.isBetweenGraphs()) {
+      context.promoteSuccessor();
+      coordinator.askForTurn();
+    } else {
+      coordinator.onRevision();
+    }
   }
 
   /** Drives waits, heartbeats, notices of lag and time thresholds. */
@@ -72,6 +76,7 @@ public final class LiveEngine {
   /** The same, on a host that can tell how hard it works. */
   public void onTimer(Room.Effort effort) {
     services.room.tick(effort);
+    coordinator.onRevision();
     coordinator.tick();
     lanes.forEach(Lane::tick);
   }

@@ -1,15 +1,17 @@
 /**
  * Everything between "the graph reached revision R" and "these bytes go to this console".
  *
- * <p>Three kinds of thread take part, and each piece of mutable state belongs to one of them.
+ * <p>Four kinds of task take part, and each piece of mutable state belongs to one of them.
  *
  * <ul>
- *   <li>The <b>coordinator</b> takes new revisions in batches, finds the views that they concern in
- *       the watch index, advances the cheap ones itself, and cuts groups. When one cause wakes many
- *       views or groups, it takes them in slices, between later batches.
- *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the many views of a
- *       large batch (at a low priority if they are thousands), the slow lane first evaluations and
- *       views that passed their budget. The coordinator never waits for either.
+ *   <li><b>Routers</b> take new revisions in batches, and find the views that they concern in the
+ *       watch index.
+ *   <li>The <b>coordinator</b> gives the views those changes, advances a few itself, and cuts
+ *       groups. It works in turns, one at a time, on any thread. When one cause wakes many views or
+ *       groups, it takes them in slices, between later batches.
+ *   <li><b>Workers</b> and the <b>slow lane</b> borrow views from it: workers the other views of a
+ *       batch (at a low priority if they are thousands), the slow lane first evaluations and views
+ *       that passed their budget. The coordinator never waits for either.
  *   <li>Each {@link dev.abreast.live.console.Lane} serves the consoles of one socket thread. It
  *       holds their cursors, and turns the newest cut of a group into a snapshot or a delta.
  * </ul>

@@ -217,8 +217,13 @@ final class BurstTest {
     return crowd;
   }
 
-  /** Runs one turn of the coordinator, and all that follows from it on other threads. */
+  /**
+   * Routes what is new. Then it runs one turn of the coordinator, and all that follows from it on
+   * other threads.
+   */
   private static void takeOneTurn(TestNode node) {
+    node.threads.pools().forEach(pool -> pool.paused = pool != node.routers);
+    node.threads.runUntilIdle();
     node.threads.pools().forEach(pool -> pool.paused = pool != node.coordinator);
     node.workers.paused = false;
     node.threads.step();

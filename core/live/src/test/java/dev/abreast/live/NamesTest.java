@@ -124,6 +124,7 @@ class NamesTest {
       var host =
           new Host(
               threads.pool(1),
+              threads.pool(1),
               threads.pool(3),
               3,
               threads.pool(1),

@@ -25,6 +25,7 @@ final class TestNode implements AutoCloseable {
 
   final Threads threads;
   final Threads.Pool coordinator;
+  final Threads.Pool routers;
   final Threads.Pool workers;
   final Threads.Pool slowLane;
   final List<Threads.Pool> laneThreads;
@@ -58,15 +59,19 @@ final class TestNode implements AutoCloseable {
     coordinator = threads.pool(1);
     workers = threads.pool(3);
     slowLane = threads.pool(2);
+    routers = threads.pool(3);
     var host =
         new Host(
             coordinator,
+            routers,
             workers,
             3,
+            workers,
             slowLane,
             2,
             this::readClock,
-            () -> wallMillis - cluster.slowMillis);
+            () -> wallMillis - cluster.slowMillis,
+            () -> 0);
     engine = new LiveEngine(graph, options, host, cluster);
     laneThreads = List.of(threads.pool(1), threads.pool(1));
     laneThreads.forEach(thread -> lanes.add(engine.lane(thread)));

@@ -7,7 +7,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,7 +29,7 @@ final class Threads {
   private static final int FEW_WORKERS = 4;
 
   private final int cores;
-  private final List<ExecutorService> pools = new ArrayList<>();
+  private final List<Runnable> closers = new ArrayList<>();
   private volatile boolean closed;
 
   Threads(int cores) {
@@ -47,11 +46,29 @@ final class Threads {
   }
 
   Host host(LongSupplier wallMillis) {
+    if (isOneCore()) {
+      // The worker must be a thread apart, so that it can give way to the coordinator.
+      Executor coordinator = pool("coordinator", 1);
+      Executor worker = pool("worker", 1);
+      return host(coordinator, coordinator, worker, worker, wallMillis);
+    }
+    var crew = new Crew(workers(), bulkThreads());
+    closers.add(crew::close);
+    return host(crew.coordinator, crew.routers, crew.workers, crew.bulk, wallMillis);
+  }
+
+  private Host host(
+      Executor coordinator,
+      Executor routers,
+      Executor workers,
+      Executor bulk,
+      LongSupplier wallMillis) {
     return new Host(
-        pool("coordinator", 1),
-        pool("worker", workers()),
+        coordinator,
+        routers,
+        workers,
         workers(),
-        pool(Priorities.lowered(named("bulk")), bulkThreads()),
+        bulk,
         pool("slow-lane", slowLaneThreads()),
         Math.min(half(), slowLaneThreads()),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
@@ -92,7 +109,7 @@ final class Threads {
   /** Lets the threads end. Tasks that come later are dropped. */
   void close() {
     closed = true;
-    pools.forEach(ExecutorService::shutdown);
+    closers.forEach(Runnable::run);
   }
 
   /** Long jobs may take half of the cores. A crowd's first evaluations may take more of a few. */
@@ -117,10 +134,7 @@ final class Threads {
   }
 
   Executor pool(String name, int size) {
-    return pool(named(name), size);
-  }
 
-  private Executor pool(ThreadFactory factory, int size) {
     var pool =
         new ThreadPoolExecutor(
             size,
@@ -128,13 +142,13 @@ final class Threads {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            factory,
+            named(name),
             new ThreadPoolExecutor.DiscardPolicy());
     if (isOneCore()) {
       // A thread inherits the priority of the one that starts it.
       pool.prestartAllCoreThreads();
     }
-    pools.add(pool);
+    closers.add(pool::shutdown);
     return pool;
   }
 

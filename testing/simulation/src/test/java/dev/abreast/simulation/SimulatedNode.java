@@ -47,6 +47,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
 
   final Pool feedThread;
   final Pool coordinator;
+  final Pool routers;
   final Pool workers;
   final Pool slowLane;
   final List<Pool> socketThreads = new ArrayList<>();
@@ -71,6 +72,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     feedThread = new Pool(process, 1);
     coordinator = new Pool(process, 1);
     workers = new Pool(process, 3);
+    routers = new Pool(process, 3);
     slowLane = new Pool(process, SLOW_LANE_THREADS);
     applier = new Applier(cluster, this, disk);
     replication = new SimulatedReplication(cluster, this);
@@ -128,7 +130,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   }
 
   List<Pool> pools() {
-    var pools = new ArrayList<>(List.of(applier.thread, coordinator, workers, slowLane));
+    var pools = new ArrayList<>(List.of(applier.thread, coordinator, routers, workers, slowLane));
     pools.addAll(socketThreads);
     return pools;
   }
@@ -188,12 +190,15 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     long skewMillis = process.random().nextInt(-MOST_SKEW_MILLIS, MOST_SKEW_MILLIS);
     return new Host(
         coordinator,
+        routers,
         workers,
         3,
+        workers,
         slowLane,
         SLOW_LANE_THREADS,
         () -> NANOSECONDS.toMillis(process.nanoTime()),
-        () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis);
+        () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis,
+        () -> 0);
   }
 
   private void tick() {

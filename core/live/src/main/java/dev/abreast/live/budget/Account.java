@@ -71,6 +71,11 @@ public final class Account {
     return work > HEAVY_WORK;
   }
 
+  /** Brings it into the processor's cache. The result means nothing. */
+  public long readAhead() {
+    return work;
+  }
+
   private void decay(long nowMillis) {
     long halvings = (nowMillis - halvedMillis) / HALF_LIFE_MILLIS;
     if (halvings > 0) {

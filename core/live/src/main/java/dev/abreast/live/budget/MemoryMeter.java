@@ -58,7 +58,7 @@ public final class MemoryMeter {
   }
 
   private boolean isGreedy(Account client) {
-    return client.bytes() > limitBytes / 4 && bytes() > limitBytes / 8 * 7;
+    return bytes() > limitBytes / 8 * 7 && client.bytes() > limitBytes / 4;
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.abreast.view.Planner;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.WatchIndex;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What all parts of one engine share. Any thread may use any of it. */
@@ -46,7 +47,7 @@ public final class Context {
   public volatile Graph graph;
 
   /** The end of the newest batch whose routing has begun. Later ones find every watch there is. */
-  public volatile long routingThrough;
+  public final AtomicLong routingThrough = new AtomicLong();
 
   /** The graph that takes over once it is no older than {@link #graph}. */
   private volatile @Nullable Graph successor;
@@ -65,7 +66,7 @@ public final class Context {
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()),
             options.pacing().tuning(),
             watches.interest);
-    parallelLoop = new ParallelLoop(host.workers(), host.workerThreads() - 1);
+    parallelLoop = new ParallelLoop(host.routers(), host.workerThreads() - 1);
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     requests = new RequestMemory(options.memoryBytes() / 4);
     encoded = new EncodedCache(options.memoryBytes() / 8);

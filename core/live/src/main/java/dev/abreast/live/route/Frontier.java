@@ -17,6 +17,9 @@ public final class Frontier {
   /** The monotonic time at which this turn was asked for. */
   public long turnMillis;
 
+  /** The same, or earlier if the node learnt earlier of the batch that this turn takes. */
+  public long learntMillis;
+
   public Frontier(Graph graph) {
     this.graph = graph;
     newest = graph.pinNewest();

@@ -83,7 +83,7 @@ final class HistoryScan {
     index.addAll(watches, 0, ++indexed);
     workInSlice += watches.size() / WatchIndex.STRIDE;
     routedThrough = Math.min(routedThrough, advance.checkedThrough);
-    lastRevision = Math.max(lastRevision, advance.lateThrough());
+    lastRevision = Math.max(lastRevision, advance.missedThrough);
   }
 
   /** Returns false if the scan must be given up. */
@@ -115,7 +115,7 @@ final class HistoryScan {
     for (Latecomer advance : ended) {
       advance.wasGivenUp |= !isComplete && !advance.lostTrack;
       advance.lostTrack |= !isComplete;
-      advance.checkedThrough = advance.lateThrough();
+      advance.checkedThrough = advance.missedThrough;
     }
     return true;
   }
@@ -126,7 +126,7 @@ final class HistoryScan {
       Latecomer advance = ended.get(router.hits.getInt(i) - 1);
       int event = router.hits.getInt(i + 1);
       long revision = router.events.after(event);
-      if (revision > advance.checkedThrough && revision <= advance.lateThrough()) {
+      if (revision > advance.checkedThrough && revision <= advance.missedThrough) {
         boolean hasRoom = ++missed <= (long) FULL_INBOXES * limit;
         boolean keptTrack = !advance.lostTrack;
         advance.miss(router.events, event, hasRoom ? limit : Math.min(limit, Inbox.SMALL));

@@ -17,6 +17,9 @@ public abstract class Latecomer {
   /** The revision up to which those have been looked for. */
   public long checkedThrough;
 
+  /** The last revision at which they are looked for, or -1 until the advance has ended. */
+  long missedThrough = -1;
+
   /** Whether those changes had left history, or were too many to keep. */
   public boolean lostTrack;
 
@@ -35,6 +38,9 @@ public abstract class Latecomer {
   protected abstract long lateThrough();
 
   protected abstract void forgetNewWatches();
+
+  /** The id of the view in the watch index. */
+  protected abstract int viewId();
 
   protected abstract boolean hasFailed();
 

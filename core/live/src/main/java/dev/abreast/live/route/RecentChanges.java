@@ -4,10 +4,12 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.view.watch.Event;
 import dev.abreast.view.watch.Events;
+import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.WatchIndex;
-import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +34,10 @@ public final class RecentChanges {
 
   private final WatchIndex index;
   private final int capacity;
-  private final Events ring;
+
+  /** The events by position, each until it is overwritten. */
+  final Events ring;
+
   private final long[] links;
 
   /** For each hash, the number of its newest entry. Entries are numbered from 1. */
@@ -47,6 +52,9 @@ public final class RecentChanges {
 
   private long widenings;
 
+  /** The revisions after one and through another, with any snapshot of their graph. */
+  record Span(long after, long through, Snapshot graph) {}
+
   RecentChanges(WatchIndex index, LiveOptions options) {
     this.index = index;
     long affordable = options.memoryBytes() / 64 / ENTRY_BYTES;
@@ -57,9 +65,8 @@ public final class RecentChanges {
     buckets = new long[capacity / ENTRIES_A_BUCKET];
   }
 
-  /** The events up to this revision were made for the watches of their time. */
-  void beginBatch(long after) {
-    long now = index.interest.widenings();
+  /** The next events follow this revision, and were made after so many widenings. */
+  void beginBatch(long after, long now) {
     if (now != widenings) {
       widenings = now;
       completeAfter = Math.max(completeAfter, after);
@@ -83,25 +90,36 @@ public final class RecentChanges {
     return completeAfter <= revision && index.interest.widenings() == widenings;
   }
 
+  /** The sieve of each of some watches, for as long as their view is left alone. */
+  IntFunction<@Nullable Sieve> sievesOf(LongArrayList watches) {
+    return watch -> index.sieves.get((int) watches.getLong(watch * WatchIndex.STRIDE + 2));
+  }
+
   /**
-   * Gives an advance the events that its new watches came too late for, and returns the work. If
+   * Finds the positions of the events that some watches came too late for, and returns the work. If
    * that passes the budget, it has stopped short.
    */
-  long match(Latecomer advance, LongArrayList watches, Snapshot graph, int limit, long budget) {
+  long match(
+      LongArrayList watches,
+      IntFunction<@Nullable Sieve> sieves,
+      Span span,
+      long budget,
+      IntConsumer found) {
     long work = 0;
     long overwritten = Math.max(0, newest - capacity);
     for (int i = 0; i < watches.size(); i += WatchIndex.STRIDE) {
       long key = watches.getLong(i);
-      int sieve = (int) watches.getLong(i + 2);
+
       long entry = buckets[bucketOf(key)];
-      while (entry > overwritten && ring.after(positionOf(entry)) > advance.checkedThrough) {
+      while (entry > overwritten && ring.after(positionOf(entry)) > span.after) {
         int at = positionOf(entry);
         if (ring.key(at) == key
-            && ring.after(at) <= advance.lateThrough()
+            && ring.after(at) <= span.through
             && (ring.mask(at) & watches.getLong(i + 1)) != 0) {
           work += WORK_TO_SIFT;
-          if (sieve == Watches.NO_SIEVE || index.passes(open(entry, graph), sieve)) {
-            advance.miss(ring, at, limit);
+          Sieve sieve = sieves.apply(i / WatchIndex.STRIDE);
+          if (sieve == null || sieve.passes(open(entry, span.graph))) {
+            found.accept(at);
           }
         }
         if (++work > budget) {

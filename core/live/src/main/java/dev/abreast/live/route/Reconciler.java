@@ -16,12 +16,15 @@ import java.util.function.Consumer;
  * its own, a node that fell behind would spend ever more on scans, and never catch up. For the same
  * reason a scan takes turns with the long jobs, so that many of them end before the next one
  * begins.
+ *
+ * <p>What they came too late for beyond the frontier is left to {@link YoungWatches}.
  */
 public final class Reconciler<A extends Latecomer> {
   /** So many advances that use up their work fit into one turn. */
   private static final int ADVANCES_A_TURN = 16;
 
   public final RecentChanges recent;
+  final YoungWatches young;
   private final Context context;
   private final long workEach;
 
@@ -42,6 +45,7 @@ public final class Reconciler<A extends Latecomer> {
     limit = context.options.pacing().inboxChanges();
     workEach = context.options.pacing().batchWork();
     workLeft = ADVANCES_A_TURN * workEach;
+    young = new YoungWatches(recent, workLeft);
   }
 
   /**
@@ -53,7 +57,7 @@ public final class Reconciler<A extends Latecomer> {
     if (watches != null && !watches.isEmpty() && !advance.hasFailed() && !advance.lostTrack) {
       if (!advance.to.isSameGraph(frontier.newest)) {
         advance.lostTrack = true;
-      } else if (advance.checkedThrough < advance.lateThrough() && !match(advance, watches)) {
+      } else if (!match(advance, watches)) {
         toScan.add(advance);
         return false;
       }
@@ -64,12 +68,29 @@ public final class Reconciler<A extends Latecomer> {
 
   /** Returns false if it takes a scan. */
   private boolean match(A advance, LongArrayList watches) {
+    if (advance.missedThrough < 0) {
+      advance.missedThrough = Math.min(advance.lateThrough(), frontier.revision());
+      if (advance.lateThrough() > frontier.revision()) {
+        young.add(advance.viewId(), watches, advance.lateThrough());
+      }
+    }
+    if (advance.checkedThrough >= advance.missedThrough) {
+      return true;
+    }
     if (!recent.reachBackTo(advance.checkedThrough)) {
       return false;
     }
     long budget = Math.min(workEach, workLeft);
     try {
-      long work = recent.match(advance, watches, frontier.newest, limit, budget);
+      var span =
+          new RecentChanges.Span(advance.checkedThrough, advance.missedThrough, frontier.newest);
+      long work =
+          recent.match(
+              watches,
+              recent.sievesOf(watches),
+              span,
+              budget,
+              event -> advance.miss(recent.ring, event, limit));
       workLeft = Math.max(0, workLeft - work);
       return work <= budget;
     } catch (AbreastException compacted) {

@@ -8,10 +8,12 @@ import java.util.function.LongSupplier;
  * inside {@code execute} or refuse it; the engine bounds what it submits. Whatever a task throws is
  * a broken invariant, and should halt the node.
  *
- * @param coordinator one thread of its own, on which every push waits
+ * @param coordinator runs one task at a time, in order, on any thread. Every push waits for it
+ * @param routers a pool that finds the views which new revisions concern. Every push waits for it
+ *     too
  * @param workers a first-in, first-out pool for what is too much for the coordinator
  * @param workerThreads the size of that pool
- * @param bulk the same for the thousands of views that one hot commit changes. Its threads should
+ * @param bulk the same for the thousands of views that one hot commit changes. Its tasks should
  *     give way to all others
  * @param slowLane a first-in, first-out pool for reads, first evaluations and expensive views,
  *     which run in short slices. About half of the cores leaves room for the rest
@@ -22,6 +24,7 @@ import java.util.function.LongSupplier;
  */
 public record Host(
     Executor coordinator,
+    Executor routers,
     Executor workers,
     int workerThreads,
     Executor bulk,
@@ -34,7 +37,7 @@ public record Host(
   /** How often the engine must be told that time has passed. */
   public static final long TIMER_MILLIS = 100;
 
-  /** A host whose workers do the bulk too, and which measures no CPU time. */
+  /** A host whose workers route and do the bulk too, and which measures no CPU time. */
   public Host(
       Executor coordinator,
       Executor workers,
@@ -45,6 +48,7 @@ public record Host(
       LongSupplier wallMillis) {
     this(
         coordinator,
+        workers,
         workers,
         workerThreads,
         workers,

@@ -149,11 +149,9 @@ final class Advance extends Latecomer {
     return touches == null ? 0 : touches.size();
   }
 
-  /** Must be called before any watch is made while revisions after the target are routed. */
-  void recordNewWatches() {
-    if (runner.newWatches == null) {
-      runner.newWatches = new LongArrayList();
-    }
+  @Override
+  protected int viewId() {
+    return shared.id;
   }
 
   @Override

@@ -59,7 +59,19 @@ final class Backlog {
     wake(view, revision - 1);
   }
 
-  /** The same for a change of a part. */
+  /** Whether the views that a revision wakes from now on belong to a burst. */
+  boolean hasWokenMany(long revision) {
+    return wokenByCause >= bursts.few && revision == touchingRevision;
+  }
+
+  /** Keeps a change for a view that is behind, which starts over if there is no room. */
+  void addChange(SharedView view, long key, long mask, long detail, long revision) {
+    if (!inboxes.add(view, key, mask, detail, revision)) {
+      loseTrack(view);
+    }
+  }
+
+  /** As {@link #touch}, for a change of a part. */
   void partMoved(SharedView part, SharedView dependent) {
     wake(dependent, part.knownThrough);
     dependent.partsMoved = true;
@@ -93,7 +105,7 @@ final class Backlog {
     return isNew;
   }
 
-  private void enqueue(SharedView view) {
+  void enqueue(SharedView view) {
     (view.isPart() ? queuedParts : isHeavy(view) ? queuedHeavy : queuedViews).add(view);
   }
 
@@ -132,7 +144,7 @@ final class Backlog {
       bursts.add(
           areHeavy ? bursts.rankHeavy(views.size()) : bursts.rankBurst(views.size()),
           views,
-          this::enqueue);
+          some -> some.forEach(this::enqueue));
     }
   }
 
@@ -184,13 +196,17 @@ final class Backlog {
     readAhead(queuedViews);
   }
 
-  private static void readAhead(Collection<SharedView> views) {
+  static void readAhead(Collection<SharedView> views) {
     long read = 0;
     for (SharedView view : views) {
-      read += view.groups.size() + (view.runner.newWatches == null ? 0L : 1L);
+      read +=
+          view.groups.size() + view.client.readAhead() + (view.runner.newWatches == null ? 0L : 1L);
     }
     for (SharedView view : views) {
       read += view.groups.isEmpty() || view.groups.getFirst().hasOpenCut() ? 0 : 1;
+    }
+    for (SharedView view : views) {
+      read += view.groups.isEmpty() ? 0 : view.groups.getFirst().mailbox.behindMillis(0);
     }
     ReadAhead.keep(read);
   }
@@ -201,6 +217,11 @@ final class Backlog {
       view.queued = false;
     }
     return view;
+  }
+
+  /** Whether it may join any burst, and no other view needs to know when it falls behind. */
+  boolean isOrdinary(SharedView view) {
+    return !view.isPart() && view.parts.isEmpty() && view.users() <= bursts.few && !isHeavy(view);
   }
 
   private boolean isHeavy(SharedView view) {

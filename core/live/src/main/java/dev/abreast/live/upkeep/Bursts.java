@@ -2,7 +2,6 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.LiveOptions;
-import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -27,16 +26,18 @@ final class Bursts {
   /** The advances of heavy clients wait as if they were this many times as many. */
   private static final int HEAVY_WEIGHT = 16;
 
-  private record Burst(Urgency urgency, long serial, Queue<?> left, Runnable releaseNext) {}
+  private record Burst<T>(
+      Urgency urgency, long serial, List<T> items, int from, Consumer<List<T>> release) {}
 
   /** So many views or groups of one cause are no burst. */
   final int few;
 
   private final LiveOptions.Pacing pacing;
   private final Frontier frontier;
-  private final Queue<Burst> waiting =
+
+  private final Queue<Burst<?>> waiting =
       new PriorityQueue<>(
-          Comparator.<Burst>comparingLong(burst -> burst.urgency.rank())
+          Comparator.<Burst<?>>comparingLong(burst -> burst.urgency.rank())
               .thenComparingLong(Burst::serial));
   private long ranked;
   private long serials;
@@ -65,6 +66,11 @@ final class Bursts {
     return rank(size, HEAVY_WEIGHT, Urgency.Kind.BULK);
   }
 
+  /** For some more work that a burst has led to. */
+  Urgency rankAgain(Urgency burst, int size) {
+    return burst.kind() == Urgency.Kind.BULK ? rankHeavy(size) : rankBurst(size);
+  }
+
   private Urgency rank(int size, int weight, Urgency.Kind kind) {
     var urgency = new Urgency(ranked + (long) MOST_PASSING * weight * size, kind);
     ranked += size;
@@ -72,29 +78,34 @@ final class Bursts {
   }
 
   /**
-   * Adds a burst, or a later step of one. Each item goes to {@code release} when its turn comes.
+   * Adds a burst, or a later step of one. Its items go to {@code release} a few at a time, as their
+   * turn comes.
    */
-  <T> void add(Urgency urgency, List<T> items, Consumer<T> release) {
-    Queue<T> left = new ArrayDeque<>(items);
-    waiting.add(new Burst(urgency, serials++, left, () -> release.accept(left.remove())));
+  <T> void add(Urgency urgency, List<T> items, Consumer<List<T>> release) {
+    waiting.add(new Burst<>(urgency, serials++, items, 0, release));
   }
 
   /** That of the burst whose turn it is, if any waits. */
   @Nullable Urgency next() {
-    Burst first = waiting.peek();
+    Burst<?> first = waiting.peek();
     return first == null ? null : first.urgency;
   }
 
   /** Releases the next few items of that burst, and returns how many. */
   int releaseSome() {
-    Burst first = waiting.remove();
-    int count = Math.min(first.left.size(), pacing.chunkViews());
-    for (int i = 0; i < count; i++) {
-      first.releaseNext.run();
+    Burst<?> first = waiting.remove();
+    Burst<?> second = waiting.peek();
+    // A burst takes turns with its own later steps, so that its first pushes go out early.
+    boolean isLaterStep = second != null && second.urgency.equals(first.urgency);
+    return (isLaterStep ? releaseSome(waiting.remove()) : 0) + releaseSome(first);
+  }
+
+  private <T> int releaseSome(Burst<T> burst) {
+    int to = Math.min(burst.items.size(), burst.from + pacing.chunkViews());
+    burst.release.accept(burst.items.subList(burst.from, to));
+    if (to < burst.items.size()) {
+      waiting.add(new Burst<>(burst.urgency, burst.serial, burst.items, to, burst.release));
     }
-    if (!first.left.isEmpty()) {
-      waiting.add(first);
-    }
-    return count;
+    return to - burst.from;
   }
 }

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the views and groups, and works on them in turns. A turn takes back the views that other
- * threads advanced, carries out what lanes asked for, routes all revisions since the last turn as
- * one batch, and cuts the groups that this concerns. Last, it takes a slice of the {@link Bursts}.
- * So batches grow by themselves under load, and a quiet node adds no delay.
+ * threads advanced, carries out what lanes asked for, takes all revisions that have been routed
+ * since the last turn as one batch, and cuts the groups that this concerns. Last, it takes a slice
+ * of the {@link Bursts}. So batches grow by themselves under load, and a quiet node adds no delay.
  *
  * <p>Any thread may call the methods that are not private.
  */
@@ -39,6 +39,9 @@ public final class Coordinator {
   private static final int COMMANDS_IN_TURN = 64;
 
   private static final int EXPIRIES_IN_TICK = 256;
+
+  /** It runs in a turn that reaches the revision which the graph had when it was given. */
+  private record Command(long revision, Runnable action) {}
 
   private final Context context;
   private final Waits waits;
@@ -53,7 +56,7 @@ public final class Coordinator {
   private long groupsOpened;
 
   /** Each group and view has at most a few entries here. */
-  private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+  private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean turnAsked = new AtomicBoolean();
   private volatile long askedMillis;
@@ -70,13 +73,7 @@ public final class Coordinator {
     views = new Views(context);
     scheduler =
         new Scheduler(
-            context,
-            frontier,
-            views,
-            indexes,
-            new Returns(this::askForTurn),
-            this::fail,
-            this::release);
+            context, frontier, views, indexes, this::askForTurn, this::fail, this::release);
     housekeeper = new Housekeeper(context, indexes, () -> submit(scheduler::replan));
     openCuts = new OpenCuts(context, views, arrears, group -> submit(() -> giveUp(group)));
     finishedMillis = context.nowMillis();
@@ -87,6 +84,11 @@ public final class Coordinator {
       askedMillis = context.nowMillis();
       context.host.coordinator().execute(turn);
     }
+  }
+
+  /** Tells that the graph has a new revision. */
+  public void onRevision() {
+    scheduler.dispatcher.sweep();
   }
 
   public void tick() {
@@ -125,19 +127,19 @@ public final class Coordinator {
   }
 
   private void submit(Runnable command) {
-    commands.add(command);
+    commands.add(new Command(context.graph.revision(), command));
     askForTurn();
   }
 
   private void turn() {
     frontier.turnMillis = askedMillis;
+    frontier.learntMillis = frontier.turnMillis;
     turnAsked.set(false);
     scheduler.takeBack();
     // Commands come before routing, so that a group starts at no older a revision than its lane
     // saw.
-    Runnable command;
-    for (int i = 0; i < COMMANDS_IN_TURN && (command = commands.poll()) != null; i++) {
-      command.run();
+    for (int i = 0; i < COMMANDS_IN_TURN && hasDueCommand(); i++) {
+      commands.remove().action.run();
     }
     if (route()) {
       scheduler.cutter.enqueueWanted();
@@ -149,16 +151,24 @@ public final class Coordinator {
         askForArrears.run();
       }
       waits.release(frontier.revision());
-      finishedRevision = frontier.revision();
-      finishedMillis = frontier.turnMillis;
+      if (frontier.revision() > finishedRevision || context.graph.revision() == finishedRevision) {
+        finishedRevision = frontier.revision();
+        finishedMillis = frontier.learntMillis;
+      }
     }
     if (tickDue) {
       tickDue = false;
       onTick();
     }
-    if (!commands.isEmpty()) {
+    if (hasDueCommand()) {
       askForTurn();
     }
+  }
+
+  private boolean hasDueCommand() {
+    Command next = commands.peek();
+    return next != null
+        && (scheduler.dispatcher.willReach(next.revision) || context.isBetweenGraphs());
   }
 
   /** Routes the new revisions. It fails only while the graph is being replaced. */
@@ -168,23 +178,24 @@ public final class Coordinator {
     }
     Graph graph = context.graph;
     boolean replaced = graph != frontier.graph;
-    if (!replaced && graph.revision() == frontier.revision() && frontier.newest.isReadable()) {
-      return true;
-    }
-    Snapshot newest = pinNewest(graph);
+    Snapshot swept = replaced ? null : scheduler.dispatcher.takeSweeps();
+    Snapshot newest = swept != null ? swept : pinNewest(graph);
     if (newest == null) {
       return false;
     }
+    if (swept == null) {
+      scheduler.dispatcher.sweepAfter(graph, newest.revision());
+    }
     long after = frontier.revision();
     if (!replaced && newest.revision() == after) {
-      // Refused commits have filled the history, so the graph has pinned this revision anew.
+      // If refused commits have filled the history, the graph has pinned this revision anew.
       frontier.newest = newest;
       return true;
     }
     frontier.graph = graph;
     frontier.previous = frontier.newest;
     frontier.newest = newest;
-    context.routingThrough = newest.revision();
+
     context.counters.batches.increment();
     if (replaced || !(views.isEmpty() || scheduler.route())) {
       context.counters.resyncs.add(context.counters.groups.get());
@@ -290,8 +301,7 @@ public final class Coordinator {
 
   private void drop(SharedView view) {
     if (!view.dropped) {
-      views.remove(view);
-      scheduler.discard(view);
+      scheduler.drop(view);
       view.parts.forEach(this::release);
     }
   }

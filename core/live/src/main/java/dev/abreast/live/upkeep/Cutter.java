@@ -23,6 +23,7 @@ final class Cutter {
   private final Context context;
   private final Frontier frontier;
   private final Bursts bursts;
+  private final Deferrals deferrals;
   private final Consumer<SharedView> await;
   private final Consumer<SharedView> release;
   private final ArrayDeque<Group> toReview = new ArrayDeque<>();
@@ -44,12 +45,14 @@ final class Cutter {
       Context context,
       Frontier frontier,
       Bursts bursts,
+      Deferrals deferrals,
       Consumer<SharedView> await,
       Consumer<SharedView> release) {
     this.release = release;
     this.context = context;
     this.frontier = frontier;
     this.bursts = bursts;
+    this.deferrals = deferrals;
     this.await = await;
   }
 
@@ -75,18 +78,8 @@ final class Cutter {
       }
     }
     if (burst != null && !burst.isEmpty()) {
-      burst.forEach(this::keepWaiting);
-      bursts.add(bursts.rankBurst(burst.size()), burst, toReview::add);
-    }
-  }
-
-  /**
-   * Its console must be told if the wait grows long. A new group has lagged since it was asked for.
-   */
-  private void keepWaiting(Group group) {
-    if (!group.hasOpenCut() && group.sentRevision() >= 0) {
-      group.becomeLate(frontier);
-      group.mailbox.behindSince(group.dueSinceMillis);
+      burst.forEach(Group::keepWaiting);
+      bursts.add(bursts.rankBurst(burst.size()), burst, toReview::addAll);
     }
   }
 
@@ -121,11 +114,8 @@ final class Cutter {
   void putOff(SharedView view) {
     for (int i = 0; i < view.groups.size(); i++) {
       Group group = view.groups.get(i);
-      if (!group.hasOpenCut()) {
-        group.awaitsReturn = true;
-        group.mailbox.awaited = view.key;
-        keepWaiting(group);
-      }
+      group.becomeLate(frontier);
+      group.awaitReturn(view);
     }
   }
 
@@ -253,6 +243,7 @@ final class Cutter {
     if (group.hasOldParts) {
       Arrays.stream(group.layOutParts()).forEach(release);
     }
+    deferrals.deliverTo(group);
     group.openCut(frontier, await);
   }
 
@@ -294,6 +285,7 @@ final class Cutter {
   }
 
   private void review(Group group) {
+    deferrals.deliverTo(group);
     Cut cut = null;
     boolean wasOpen = group.hasOpenCut();
     long sinceMillis = group.dueSinceMillis;

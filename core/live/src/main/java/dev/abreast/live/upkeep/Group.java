@@ -185,15 +185,36 @@ final class Group {
     return sentRevision;
   }
 
-  /**
-   * Must be called before the next batch if a view may not be current, or has changed. It does
-   * nothing to a group that is late already, or has an open cut.
-   */
+  /** Must be called before the next batch if a view may not be current, or has changed. */
   void becomeLate(Frontier frontier) {
-    if (open == null && currentAt == NEVER) {
-      currentAt = frontier.previous.revision();
-      currentTimeMillis = frontier.previous.timeMillis();
-      dueSinceMillis = frontier.turnMillis;
+    becomeLate(frontier.previous.revision(), frontier.previous.timeMillis(), frontier.learntMillis);
+  }
+
+  /** It does nothing to a group that has been late for longer, or has an open cut. */
+  void becomeLate(long afterRevision, long timeMillis, long learntMillis) {
+    if (open == null && afterRevision < currentAt) {
+      currentAt = afterRevision;
+      currentTimeMillis = timeMillis;
+      dueSinceMillis = learntMillis;
+    }
+  }
+
+  /** Has a late group looked at once a view is back, which should be soon. */
+  void awaitReturn(SharedView view) {
+    if (open == null) {
+      awaitsReturn = true;
+      mailbox.awaited = view.key;
+      keepWaiting();
+    }
+  }
+
+  /**
+   * A late group's console must be told if the wait grows long. A new group has lagged since it was
+   * asked for.
+   */
+  void keepWaiting() {
+    if (open == null && sentRevision >= 0) {
+      mailbox.behindSince(dueSinceMillis);
     }
   }
 

@@ -25,6 +25,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>Only the coordinator calls this.
  */
 final class Offloader {
+  /** A chunk should be brief, since its views come back together. */
+  private static final int CHUNKS_A_SLICE = 4;
+
+  private static final int CHUNKS_A_TURN = 4;
+
   private record Chunk(long rank, long serial, Queue<Advance> advances) {}
 
   private final Context context;
@@ -34,11 +39,14 @@ final class Offloader {
   private final Executor pool;
   private final Returns returns;
   private final AtomicInteger chunksOut = new AtomicInteger();
+  private final AtomicInteger chunksEnded = new AtomicInteger();
   private final Queue<Chunk> waiting =
       new PriorityBlockingQueue<>(
           16, Comparator.comparingLong(Chunk::rank).thenComparingLong(Chunk::serial));
+  
   private long added;
   private long rank;
+  private long chunkWork;
   private Queue<Advance> chunk = new ArrayDeque<>();
 
   /** Makes an offloader that adds to {@code returns} at least once for each chunk. */
@@ -53,13 +61,15 @@ final class Offloader {
   }
 
   void add(Advance advance, Urgency urgency) {
-    if (urgency.rank() != rank) {
+    long work = advance.shared.expectedWork();
+    if (urgency.rank() != rank || chunkWork + work > pacing.sliceWork() / CHUNKS_A_SLICE) {
       flush();
       rank = urgency.rank();
     }
     advance.urgency = urgency;
     added++;
-    advance.recordNewWatches();
+    chunkWork += work;
+
     chunk.add(advance);
     if (chunk.size() == pacing.chunkViews()) {
       flush();
@@ -71,8 +81,9 @@ final class Offloader {
     if (!chunk.isEmpty()) {
       waiting.add(new Chunk(rank, added, chunk));
       chunk = new ArrayDeque<>();
+      chunkWork = 0;
       chunksOut.incrementAndGet();
-      pool.execute(() -> run(waiting.remove().advances));
+      pool.execute(this::runNext);
     }
   }
 
@@ -81,17 +92,18 @@ final class Offloader {
     return chunksOut.get();
   }
 
-  /** It empties the chunk as it goes, since an advance keeps its view's old result alive. */
-  private void run(Queue<Advance> advances) {
+  /**
+   * It empties the chunk as it goes, since an advance keeps its view's old result alive. After a
+   * slice of work, what is left waits again, so that the thread is soon free for other tasks.
+   */
+  private void runNext() {
+Chunk next = waiting.remove();
+    Queue<Advance> advances = next.advances;
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;
     boolean isSlow = false;
-    for (Advance advance; (advance = advances.poll()) != null; ) {
-      if (work >= pacing.sliceWork() && !ended.isEmpty()) {
-        finish(ended);
-        ended = new ArrayList<>();
-        work = 0;
-      }
+    while (!advances.isEmpty() && (isSlow || work < pacing.sliceWork())) {
+      Advance advance = advances.remove();
       // Planning counts no units of work. Once it has taken long, the rest of the chunk takes
       // turns.
       long startMillis = advance.from == null ? context.nowMillis() : 0;
@@ -107,8 +119,23 @@ final class Offloader {
         grind(advance);
       }
     }
-    chunksOut.decrementAndGet();
-    finish(ended);
+    if (advances.isEmpty()) {
+      chunksOut.decrementAndGet();
+    } else {
+      waiting.add(next);
+      pool.execute(this::runNext);
+    }
+    ended.forEach(Advance::encodeAhead);
+    returns.addQuietly(ended);
+    // Each turn wakes the sockets' threads, so one serves a few chunks of a job.
+    Chunk following = waiting.peek();
+    if (following == null
+        || following.rank != next.rank
+        || work >= pacing.sliceWork()
+        || isSlow
+        || chunksEnded.incrementAndGet() % CHUNKS_A_TURN == 0) {
+      returns.announce();
+    }
   }
 
   private void grind(Advance advance) {

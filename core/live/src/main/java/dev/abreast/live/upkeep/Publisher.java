@@ -174,6 +174,7 @@ final class Publisher {
     if (!view.isCurrent() || view.awaited) {
       backlog.putBehind(view, frontier.revision());
     }
+    views.deferrable.set(view.id, view.isCurrent() && backlog.isOrdinary(view));
   }
 
   /** The view has come to parts that it wasn't given. It goes on once they are known. */
@@ -214,6 +215,7 @@ final class Publisher {
       if (!gone.remove(part)) {
         hasMore = true;
         part.addDependent(view);
+        views.deferrable.clear(view.id);
       }
     }
     gone.forEach(part -> part.removeDependent(view));

@@ -20,9 +20,18 @@ final class Returns {
 
   /** Any thread may call it. */
   void add(List<Advance> advances) {
+    addQuietly(advances);
+    announce();
+  }
+
+  void announce() {
+    askForTurn.run();
+  }
+
+  /** The same, for a caller who knows that {@link #announce} will soon follow. */
+  void addQuietly(List<Advance> advances) {
     chunks.add(advances);
     count.incrementAndGet();
-    askForTurn.run();
   }
 
   /** Tells that a view will not be back as soon as was hoped. Any thread may call it. */

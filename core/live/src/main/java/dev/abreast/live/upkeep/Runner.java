@@ -48,7 +48,7 @@ final class Runner implements Watches {
   private long countedWatches;
   private long chargedBytes;
 
-  /** While not null, gets each new watch. */
+  /** The watches that the advance in progress has made, if any. */
   @Nullable LongArrayList newWatches;
 
   /** How much of that list is in the index. */
@@ -79,13 +79,10 @@ final class Runner implements Watches {
   @Override
   public void watch(long key, long mask, int sieve) {
     watches++;
-    if (newWatches == null) {
-      context.watches.add(key, mask, sieve, id);
-    } else {
-      newWatches.add(key);
-      newWatches.add(mask);
-      newWatches.add(sieve);
-    }
+    newWatches = newWatches == null ? new LongArrayList() : newWatches;
+    newWatches.add(key);
+    newWatches.add(mask);
+    newWatches.add(sieve);
   }
 
   @Override
@@ -110,6 +107,9 @@ final class Runner implements Watches {
   @Override
   public void relay(Relay relay, long mask, boolean on) {
     context.watches.interest.relay(relay, mask, on);
+    if (on) {
+      lateThrough = context.routingThrough.get();
+    }
   }
 
   /** Any thread may ask. */
@@ -129,13 +129,15 @@ final class Runner implements Watches {
     if (newWatches != null && indexed < newWatches.size()) {
       context.watches.addAll(newWatches, indexed, id);
       indexed = newWatches.size();
-      lateThrough = context.routingThrough;
+      lateThrough = context.routingThrough.get();
     }
   }
 
   void forgetNewWatches() {
-    newWatches = null;
-    indexed = 0;
+    if (newWatches != null) {
+      newWatches = null;
+      indexed = 0;
+    }
   }
 
   /**

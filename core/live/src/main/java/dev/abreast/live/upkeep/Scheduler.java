@@ -55,13 +55,15 @@ final class Scheduler {
 
   final Cutter cutter;
   final Alarms alarms;
+  final Dispatcher dispatcher;
   private final Context context;
   private final LiveOptions.Pacing pacing;
   private final Frontier frontier;
   private final Views views;
   private final Backlog backlog;
+  private final Deferrals deferrals;
   private final Touches touches;
-  private final Dispatcher dispatcher;
+
   private final Publisher publisher;
   private final Reconciler<Advance> reconciler;
   private final Offloader toWorkers;
@@ -74,7 +76,7 @@ final class Scheduler {
   private final Urgency firstEvaluations;
   private final AdmissionQueue line = new AdmissionQueue();
 
-  /** What routing and advances have cost the coordinator in this turn. */
+  /** What advances have cost the coordinator in this turn. */
   private long workInTurn;
 
   /** How many views and groups it has handled besides. */
@@ -96,35 +98,35 @@ final class Scheduler {
       Frontier frontier,
       Views views,
       IndexBuilder indexes,
-      Returns returns,
+      Runnable askForTurn,
       BiConsumer<SharedView, Failure> fail,
       Consumer<SharedView> release) {
     this.context = context;
     this.frontier = frontier;
     this.views = views;
     this.fail = fail;
-    this.returns = returns;
+    returns = new Returns(askForTurn);
     pacing = context.options.pacing();
     bursts = new Bursts(pacing, frontier);
     firstEvaluations = bursts.rankPrompt(0);
     backlog = new Backlog(context.options, frontier, bursts);
     reconciler = new Reconciler<>(context, frontier, returns::add);
-    touches = new Touches(views, backlog, frontier);
-    dispatcher = new Dispatcher(context, reconciler.recent, touches);
+    deferrals = new Deferrals(context.options, frontier, views, backlog, bursts);
+    touches = new Touches(views, backlog, deferrals, frontier);
+    dispatcher = new Dispatcher(context, frontier, reconciler, touches, askForTurn);
     var overlap = new Overlap(context);
     toWorkers = new Offloader(context, indexes, overlap, context.host.workers(), returns);
     toBulk = new Offloader(context, indexes, overlap, context.host.bulk(), returns);
     toSlowLane = new Offloader(context, indexes, overlap, context.slowLane, returns);
-    cutter = new Cutter(context, frontier, bursts, this::await, release);
+    cutter = new Cutter(context, frontier, bursts, deferrals, this::await, release);
     alarms = new Alarms(context, frontier, cutter);
     publisher = new Publisher(context, frontier, views, backlog, cutter, alarms, fail, release);
   }
 
   /** As {@link Dispatcher#route}, for the newest batch. */
   boolean route() {
-    boolean isRouted = dispatcher.route(frontier.previous.revision(), frontier.newest);
-    // The more that routing takes, the more advances go to the workers, but never the first few.
-    workInTurn += Math.min(dispatcher.takeWork(), pacing.batchWork() / 2);
+    boolean isRouted = dispatcher.route();
+    deferrals.endBatch();
     publisher.endCauses();
     return isRouted;
   }
@@ -224,8 +226,7 @@ final class Scheduler {
       dispatch(part, urgency, false);
     }
     long left = backlog.expectedWork();
-    long room = pacing.batchWork() - workInTurn;
-    long share = left <= room ? left : room / 2;
+    long share = ownShare(left);
     for (SharedView view; left > share && (view = backlog.next()) != null; ) {
       left -= view.expectedWork();
       dispatch(view, urgency, true);
@@ -235,6 +236,13 @@ final class Scheduler {
       dispatch(view, urgency, false);
     }
     toWorkers.flush();
+  }
+
+  /** Nothing is cut while the coordinator advances views, so it keeps many only on a lone core. */
+  private long ownShare(long work) {
+    boolean isAlone = context.host.workerThreads() == 1;
+    long room = (isAlone ? pacing.batchWork() : pacing.viewWork()) - workInTurn;
+    return work <= room ? work : isAlone ? room / 2 : 0;
   }
 
   private void dispatchBurst(Urgency urgency) {
@@ -281,14 +289,21 @@ final class Scheduler {
     if (urgency == null || urgency.isPrompt()) {
       chunk.forEach(this::takeBack);
     } else {
-      bursts.add(urgency, chunk, this::takeBack);
+      bursts.add(urgency, chunk, some -> takeBack(some, urgency));
     }
+  }
+
+  /** A view that is behind again takes a new rank, or its burst could stay first for ever. */
+  private void takeBack(List<Advance> advances, Urgency burst) {
+    advances.forEach(this::takeBack);
+    dispatchBurst(bursts.rankAgain(burst, backlog.size() + backlog.heavy() + backlog.parts()));
   }
 
   private void takeBack(Advance advance) {
     if (!advance.shared.dropped && !reconciler.reconcile(advance)) {
       return;
     }
+    deferrals.deliver(advance.shared);
     advance.shared.away = false;
     backlog.inboxes.takeBack(advance);
     context.counters.viewsAway.decrementAndGet();
@@ -299,8 +314,15 @@ final class Scheduler {
     }
   }
 
+  /** Forgets a view that has no user. */
+  void drop(SharedView view) {
+    deferrals.deliver(view);
+    views.remove(view);
+    discard(view);
+  }
+
   /** Frees what a dropped view holds, as soon as no other thread has it. */
-  void discard(SharedView view) {
+  private void discard(SharedView view) {
     backlog.inboxes.clear(view);
     if (view.fallback != null) {
       view.fallback.remove(view);
@@ -317,6 +339,7 @@ final class Scheduler {
 
   /** With {@code lends}, it advances the view itself only if many would otherwise have to wait. */
   private void dispatch(SharedView view, Urgency urgency, boolean lends) {
+    deferrals.deliver(view);
     if (view.dropped || view.away || view.isCurrent() || view.state() == ViewState.IN_LINE) {
       return;
     }
@@ -441,9 +464,7 @@ final class Scheduler {
   }
 
   private void runHere(Advance advance, long budget, Urgency urgency) {
-    if (advance.to.revision() < frontier.revision()) {
-      advance.recordNewWatches();
-    }
+
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {

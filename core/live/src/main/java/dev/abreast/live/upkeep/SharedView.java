@@ -85,6 +85,9 @@ final class SharedView extends Standing {
   /** Whether it is on the scheduler's list, or in a burst. */
   boolean queued;
 
+  /** Whether that place is still the one that its id has in a burst of {@link Deferrals}. */
+  boolean awaitsRelease;
+
   /** Whether some cut in progress may lack this view's version. */
   boolean awaited;
 
@@ -120,6 +123,11 @@ final class SharedView extends Standing {
     this.member = member;
     this.client = client;
     runner = new Runner(context, key, member, id, client);
+  }
+
+  /** Reads from each line of the cache that it takes. The result means nothing. */
+  long readAllAhead() {
+    return readAhead() + lastWork + memoryBytes + (isPart() || inbox == null ? 0 : 1);
   }
 
   ViewState state() {

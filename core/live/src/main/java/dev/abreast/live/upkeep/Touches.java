@@ -3,16 +3,20 @@ package dev.abreast.live.upkeep;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Watchers;
+import dev.abreast.view.watch.ReadAhead;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /** Puts views behind for what routing finds. Coordinator only. */
 final class Touches implements Watchers {
   private final Views views;
   private final Backlog backlog;
+  private final Deferrals deferrals;
   private final Frontier frontier;
 
-  Touches(Views views, Backlog backlog, Frontier frontier) {
+  Touches(Views views, Backlog backlog, Deferrals deferrals, Frontier frontier) {
     this.views = views;
     this.backlog = backlog;
+    this.deferrals = deferrals;
     this.frontier = frontier;
   }
 
@@ -21,9 +25,14 @@ final class Touches implements Watchers {
     SharedView view = views.byId(id);
     if (view != null && view.keepsChanges()) {
       backlog.touch(view, revision);
-      if (!backlog.inboxes.add(view, key, mask, detail, revision)) {
-        backlog.loseTrack(view);
-      }
+      backlog.addChange(view, key, mask, detail, revision);
+    }
+  }
+
+  @Override
+  public void touchInTime(int id, long key, long mask, long detail, long revision) {
+    if (!deferrals.defer(id, key, mask, detail, revision)) {
+      touch(id, key, mask, detail, revision);
     }
   }
 
@@ -63,8 +72,19 @@ final class Touches implements Watchers {
   }
 
   @Override
-  public long readAhead(int id) {
-    SharedView view = views.byId(id);
-    return view == null ? 0 : view.readAhead();
+  public void readAhead(IntList hits, int from, int to, long revision) {
+    if (backlog.hasWokenMany(revision) && views.deferrable.get(hits.getInt(from))) {
+      return;
+    }
+    long read = 0;
+    for (int i = from; i < to; i += 2) {
+      SharedView view = views.byId(hits.getInt(i));
+      read += view == null ? 0 : view.readAllAhead();
+    }
+    for (int i = from; i < to; i += 2) {
+      SharedView view = views.byId(hits.getInt(i));
+      read += view == null ? 0 : view.groups.size() + view.client.readAhead();
+    }
+    ReadAhead.keep(read);
   }
 }

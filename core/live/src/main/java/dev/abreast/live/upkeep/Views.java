@@ -8,6 +8,7 @@ import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class Views {
    * removed: watches are counted, so that can cause a needless touch and nothing else.
    */
   private @Nullable SharedView[] byId = new SharedView[64];
+
+  /** The ids of the views whose changes may wait in {@link Deferrals}. */
+  final BitSet deferrable = new BitSet();
 
   private int nextId = 1;
   private final IntArrayList freeIds = new IntArrayList();
@@ -73,6 +77,7 @@ public final class Views {
       byId = Arrays.copyOf(byId, id * 2);
     }
     byId[id] = view;
+
     byKey.put(key, view);
     context.counters.views.incrementAndGet();
     return view;
@@ -101,6 +106,7 @@ public final class Views {
     unused.remove(view);
     byKey.remove(view.key);
     byId[view.id] = null;
+    deferrable.clear(view.id);
     freeIds.add(view.id);
     context.counters.views.decrementAndGet();
     for (SharedView part : view.parts) {

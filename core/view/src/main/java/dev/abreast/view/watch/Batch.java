@@ -71,6 +71,17 @@ public final class Batch {
     return lister.piece != null && taker.test(lister.piece);
   }
 
+  /**
+   * The changes after a revision, unmerged and in one piece, or null if they are too many for that.
+   *
+   * @throws AbreastException {@code compacted} if they have left history
+   */
+  public static @Nullable Batch whole(long after, Snapshot upTo, int mostChanges) {
+    var lister = new Lister(new Batch(upTo, after, false), mostChanges, _ -> false);
+    upTo.changes(after, lister);
+    return lister.piece;
+  }
+
   public int size() {
     return changes.size();
   }

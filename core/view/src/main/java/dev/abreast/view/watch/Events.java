@@ -28,6 +28,14 @@ public final class Events {
     data = new long[capacity * STRIDE];
   }
 
+  /** A list of the same events, to which none may be added. */
+  public Events copy() {
+    var copy = new Events(size);
+    System.arraycopy(data, 0, copy.data, 0, size * STRIDE);
+    copy.size = size;
+    return copy;
+  }
+
   public int size() {
     return size;
   }

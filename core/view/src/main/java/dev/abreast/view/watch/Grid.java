@@ -38,6 +38,9 @@ final class Grid {
   private final Cell few = new Cell();
   private @Nullable Long2ObjectOpenHashMap<Cell> cells;
 
+  /** It spares most look-ups of cells that aren't there, each of which would miss the cache. */
+  private KeyFilter filled = KeyFilter.EMPTY;
+
   /** How many boxes there are of each scale, which is one shift above the other. */
   private @Nullable Int2IntOpenHashMap scales;
 
@@ -137,7 +140,13 @@ final class Grid {
     }
     var table = cells == null ? new Long2ObjectOpenHashMap<Cell>() : cells;
     cells = table;
-    file(box, 1, key -> table.computeIfAbsent(key, _ -> new Cell()).add(box, entry));
+    file(
+        box,
+        1,
+        key -> {
+          table.computeIfAbsent(key, _ -> new Cell()).add(box, entry);
+          filled = filled.with(key, table.keySet());
+        });
   }
 
   /** Returns whether that was the last box. */
@@ -183,7 +192,8 @@ final class Grid {
       cells.values().forEach(cell -> cell.search(probe, point, other, skips));
     } else if (cells != null) {
       for (int scale : scalesInUse) {
-        Cell cell = cells.get(key(scale, point.x >> (scale >> Byte.SIZE), point.y >> (byte) scale));
+        long key = key(scale, point.x >> (scale >> Byte.SIZE), point.y >> (byte) scale);
+        Cell cell = filled.mayHave(key) ? cells.get(key) : null;
         if (cell != null) {
           cell.search(probe, point, other, skips);
         }

@@ -9,6 +9,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * a first pass only reads what the second will need: the processor overlaps those loads.
  */
 public final class Router {
-  private static final int RUN = 64;
+  private static final int RUN = Long.SIZE;
 
   /** A slice ends once it has passed either of these. */
   private static final int SLICE_EVENTS = Scale.of(2048, 3);
@@ -75,6 +76,12 @@ public final class Router {
   private int nextChange;
   private int endChange;
   private int nextEvent;
+  private int fetchedUpTo;
+  private final int[] toFetch = new int[RUN];
+  private final IntUnaryOperator vertexToFetch = i -> toFetch[i];
+
+  /** A bit for each event of the present run that some watch may wait for. */
+  private long watched;
 
   /** The revisions around the change whose events are being made. */
   private long before;
@@ -102,6 +109,7 @@ public final class Router {
   public void begin(Batch piece, int from, int to) {
     batch = piece;
     nextChange = from;
+    fetchedUpTo = from;
     endChange = to;
     events.clear();
     nextEvent = 0;
@@ -180,6 +188,9 @@ public final class Router {
             relay(relays[nextRelay], piece.changes.get(nextChange - 1), piece.upTo) ? 1 : 0;
         continue;
       }
+      if (nextChange == fetchedUpTo) {
+        fetchRelayed(piece);
+      }
       Batch.Change change = piece.changes.get(nextChange++);
       before = piece.isMerged ? piece.after : change.revision - 1;
       after = piece.isMerged ? piece.upTo.revision() : change.revision;
@@ -195,7 +206,10 @@ public final class Router {
   private void probe(ThinnedIndex index, Snapshot newest, int mostViews) {
     for (long work = 0; !hasProbedAll() && work < SLICE_PROBES; nextEvent++) {
       if (nextEvent % RUN == 0) {
-        readAhead(index.whole);
+        readAhead(index.whole, newest);
+      }
+      if ((watched & (1L << (nextEvent % RUN))) == 0) {
+        continue;
       }
       index.collect(probe.open(events, nextEvent, newest, mostViews));
       if (isHeldUp()) {
@@ -205,12 +219,37 @@ public final class Router {
     }
   }
 
-  private void readAhead(WatchIndex index) {
+  /** Finds which events of a run anybody watches, and fetches the vertices of those. */
+  private void readAhead(WatchIndex index, Snapshot graph) {
+    int end = Math.min(nextEvent + RUN, events.size());
     long read = 0;
-    for (int event = nextEvent; event < Math.min(nextEvent + RUN, events.size()); event++) {
+    for (int event = nextEvent; event < end; event++) {
       read += index.readAhead(events.key(event));
     }
     ReadAhead.keep(read);
+    watched = 0;
+    int count = 0;
+    for (int event = nextEvent; event < end; event++) {
+      if (index.mayHave(events.key(event), events.mask(event))) {
+        watched |= 1L << (event % RUN);
+        toFetch[count] = events.vertex(event);
+        count += count > 0 && toFetch[count] == toFetch[count - 1] ? 0 : 1;
+      }
+    }
+    graph.prefetch(count, vertexToFetch);
+  }
+
+  /** Fetches the vertices from which relays will walk, for a run of changes. */
+  private void fetchRelayed(Batch piece) {
+    fetchedUpTo = Math.min(nextChange + RUN, endChange);
+    int count = 0;
+    for (int i = nextChange; i < fetchedUpTo; i++) {
+      Batch.Change change = piece.changes.get(i);
+      if (change.label != null && interest.isRelayed(change.label, change.mask)) {
+        toFetch[count++] = (int) change.subject;
+      }
+    }
+    piece.upTo.prefetch(count, vertexToFetch);
   }
 
   /** Takes the views of the next event from the probe, and returns the work. */

@@ -28,6 +28,7 @@ final class Shard extends StampedLock {
   private static final int FIELD = (1 << FIELD_BITS) - 1;
   private static final int MIN_SLOTS = 8;
   private static final int MOST_SPINS = 2048;
+  private static final int MOST_UNLOCKED_STEPS = 64;
 
   /** A key with more watches than this gets a {@link Crowd}. */
   private static final int FEW = Scale.of(8, 1);
@@ -112,16 +113,15 @@ final class Shard extends StampedLock {
   void collect(Probe probe) {
     int print = print(probe.key);
     for (int slot = find(print, home(print)); slot >= 0; slot = find(print, next(slot))) {
+      if (!waitsFor(content(slot), probe.mask)) {
+        continue;
+      }
       if (isCrowd(slot)) {
-        if ((middle(slot) & digest(probe.mask)) != 0) {
-          crowd(slot).collect(probe);
-        }
+        crowd(slot).collect(probe);
         return;
       }
-      if ((masks.get(maskNumber(slot)) & probe.mask) != 0) {
-        probe.candidates++;
-        probe.reach(sieves.get(middle(slot)), low(slot));
-      }
+      probe.candidates++;
+      probe.reach(sieves.get(middle(slot)), low(slot));
     }
   }
 
@@ -134,6 +134,32 @@ final class Shard extends StampedLock {
         visitor.visit(masks.get(maskNumber(slot)), middle(slot), low(slot));
       }
     }
+  }
+
+  /** False only if no watch waits for these aspects of the key. It takes no lock. */
+  boolean mayHave(long key, long aspects) {
+    long stamp = tryOptimisticRead();
+    int[] known = table;
+    int print = print(key);
+    int at = home(print, known.length / STRIDE) * STRIDE;
+    for (int left = MOST_UNLOCKED_STEPS; left > 0; left--) {
+      long content = content(known, at);
+      if (content == 0) {
+        return !validate(stamp);
+      }
+      if (known[at] == print && (!validate(stamp) || waitsFor(content, aspects))) {
+        return true;
+      }
+      at = at + STRIDE == known.length ? 0 : at + STRIDE;
+    }
+    return true;
+  }
+
+  private boolean waitsFor(long content, long aspects) {
+    int mask = (int) (content >>> (2 * FIELD_BITS));
+    return mask == Masks.SPARE
+        ? ((content >>> FIELD_BITS) & digest(aspects)) != 0
+        : (masks.get(mask) & aspects) != 0;
   }
 
   long readAhead(long key) {

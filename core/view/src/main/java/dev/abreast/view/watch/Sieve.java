@@ -63,6 +63,12 @@ public final class Sieve {
     this.hash = 31 * (31 * values + Long.hashCode(bound)) + test.hashCode();
   }
 
+  /** Whether an event gets through, for a watch that the index didn't hold in time. */
+  public boolean passes(Event event) {
+    return !test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
+        || (region.mayHold(event) && test.passes(event, this));
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Sieve that

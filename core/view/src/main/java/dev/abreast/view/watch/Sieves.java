@@ -37,7 +37,7 @@ public final class Sieves {
   }
 
   /** The sieve, or null if none has this number. */
-  @Nullable Sieve get(int number) {
+  public @Nullable Sieve get(int number) {
     return byNumber[number];
   }
 

@@ -84,14 +84,6 @@ public final class WatchIndex {
     }
   }
 
-  /** Whether an event gets through a sieve, for a watch that the index didn't hold in time. */
-  public boolean passes(Event event, int number) {
-    Sieve sieve = sieves.get(number);
-    return sieve == null
-        || !sieve.test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
-        || (sieve.region.mayHold(event) && sieve.test.passes(event, sieve));
-  }
-
   /** Visits the watches on some aspects of a key. The visitor must not change the index. */
   public void forEachWatch(long key, long mask, Visitor visitor) {
     Shard shard = shardOf(key);
@@ -111,6 +103,11 @@ public final class WatchIndex {
     } finally {
       shard.unlockRead(stamp);
     }
+  }
+
+  /** As {@link Shard#mayHave}. */
+  boolean mayHave(long key, long mask) {
+    return shardOf(key).mayHave(key, mask);
   }
 
   /** For {@link ReadAhead}. It takes no lock. */

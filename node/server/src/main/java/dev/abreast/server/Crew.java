@@ -1,0 +1,167 @@
+package dev.abreast.server;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads of the live engine, of which each does any of its jobs. So the thread that has routed
+ * a batch goes on to coordinate it, to advance its views and to cut their groups. Waking a thread
+ * is dear, so another joins only when more waits than those that are awake will soon take.
+ */
+final class Crew {
+
+  /** One task at a time, in order, and before all others. */
+  final Line coordinator = new Line(1);
+
+  /** Each task wakes a thread, since whoever gave it is busy. */
+  final Line routers;
+
+  final Line workers;
+
+  /** These tasks come last, and get only some of the threads. */
+  final Line bulk;
+
+  private final List<Line> byPriority;
+  private final int mostAdvancing;
+
+  /** The last to fall asleep comes first, since its caches are the warmest. */
+  private final Deque<Hand> asleep = new ArrayDeque<>();
+
+  private int started;
+  private boolean isClosed;
+
+  /** The tasks of one kind. The crew's lock guards it. */
+  final class Line implements Executor {
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final int mostRunning;
+    private int running;
+
+    private Line(int mostRunning) {
+      this.mostRunning = mostRunning;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      wake(add(this, task));
+    }
+  }
+
+  /** It has one thread more than it has workers, so long advances never hold up the coordinator. */
+  Crew(int workerThreads, int bulkThreads) {
+    mostAdvancing = workerThreads;
+    routers = new Line(workerThreads);
+    workers = new Line(workerThreads);
+    bulk = new Line(bulkThreads);
+    byPriority = List.of(coordinator, routers, workers, bulk);
+  }
+
+  /** Lets the threads end. Tasks that come later are dropped. */
+  synchronized void close() {
+    isClosed = true;
+    while (!asleep.isEmpty()) {
+      wake(asleep.pop());
+    }
+  }
+
+  /** Returns the thread that must be woken for the task, if any. */
+  private synchronized @Nullable Hand add(Line line, Runnable task) {
+    if (isClosed) {
+      return null;
+    }
+    line.tasks.add(task);
+    boolean comesBackSoon =
+        !line.equals(routers) && Thread.currentThread() instanceof Hand hand && hand.isOf(this);
+    return hasRoom(line) && (!comesBackSoon || isShortOfHands(0)) ? nextHand() : null;
+  }
+
+  private boolean hasRoom(Line line) {
+    boolean advances = line.equals(workers) || line.equals(bulk);
+    return line.running < line.mostRunning
+        && !(advances && workers.running + bulk.running == mostAdvancing);
+  }
+
+  /** Whether more tasks could start than there are threads awake, besides so many. */
+  private boolean isShortOfHands(int besides) {
+    int ready = 0;
+    for (Line line : byPriority) {
+      ready += hasRoom(line) ? line.tasks.size() : 0;
+    }
+    return ready > started - asleep.size() - besides;
+  }
+
+  private @Nullable Hand nextHand() {
+    return asleep.isEmpty() && started <= mostAdvancing ? new Hand(++started) : asleep.poll();
+  }
+
+  private static void wake(@Nullable Hand hand) {
+    if (hand != null && hand.isAsleep) {
+      hand.isAsleep = false;
+      LockSupport.unpark(hand);
+    } else if (hand != null) {
+      hand.start();
+    }
+  }
+
+  private final class Hand extends Thread {
+    private volatile boolean isAsleep;
+
+    /** That of the task which it runs. */
+    private @Nullable Line line;
+
+    Hand(int number) {
+      super("engine-" + number);
+      setDaemon(true);
+    }
+
+    boolean isOf(Crew crew) {
+      return crew.equals(Crew.this);
+    }
+
+    @Override
+    public void run() {
+      while (runNext()) {
+        while (isAsleep) {
+          LockSupport.park(Crew.this);
+        }
+      }
+    }
+
+    /** Runs a task or falls asleep, and says whether the thread is to go on. */
+    private boolean runNext() {
+      Runnable task;
+      Hand helper;
+      synchronized (Crew.this) {
+        task = take();
+        if (task == null) {
+          isAsleep = !isClosed && asleep.offerFirst(this);
+          return isAsleep;
+        }
+        helper = isShortOfHands(1) ? nextHand() : null;
+      }
+      wake(helper);
+
+      task.run();
+      return true;
+    }
+
+    private @Nullable Runnable take() {
+      if (line != null) {
+        line.running--;
+        line = null;
+      }
+      for (Line next : byPriority) {
+        if (!next.tasks.isEmpty() && hasRoom(next)) {
+          line = next;
+          next.running++;
+          return next.tasks.remove();
+        }
+      }
+      return null;
+    }
+  }
+}
