@@ -23,11 +23,10 @@ final class Crew {
 
   final Line workers;
 
-  /** These tasks come last, and get only some of the threads. */
-  final Line bulk;
+  
 
   private final List<Line> byPriority;
-  private final int mostAdvancing;
+  private final int mostThreads;
 
   /** The last to fall asleep comes first, since its caches are the warmest. */
   private final Deque<Hand> asleep = new ArrayDeque<>();
@@ -49,15 +48,17 @@ final class Crew {
     public void execute(Runnable task) {
       wake(add(this, task));
     }
+
+private boolean hasRoom() { return running < mostRunning; }
   }
 
   /** It has one thread more than it has workers, so long advances never hold up the coordinator. */
-  Crew(int workerThreads, int bulkThreads) {
-    mostAdvancing = workerThreads;
+  Crew(int workerThreads) {
+mostThreads = workerThreads + 1;
     routers = new Line(workerThreads);
     workers = new Line(workerThreads);
-    bulk = new Line(bulkThreads);
-    byPriority = List.of(coordinator, routers, workers, bulk);
+    
+    byPriority = List.of(coordinator, routers, workers);
   }
 
   /** Lets the threads end. Tasks that come later are dropped. */
@@ -76,26 +77,22 @@ final class Crew {
     line.tasks.add(task);
     boolean comesBackSoon =
         !line.equals(routers) && Thread.currentThread() instanceof Hand hand && hand.isOf(this);
-    return hasRoom(line) && (!comesBackSoon || isShortOfHands(0)) ? nextHand() : null;
+    return line.hasRoom() && (!comesBackSoon || isShortOfHands(0)) ? nextHand() : null;
   }
 
-  private boolean hasRoom(Line line) {
-    boolean advances = line.equals(workers) || line.equals(bulk);
-    return line.running < line.mostRunning
-        && !(advances && workers.running + bulk.running == mostAdvancing);
-  }
+  
 
   /** Whether more tasks could start than there are threads awake, besides so many. */
   private boolean isShortOfHands(int besides) {
     int ready = 0;
     for (Line line : byPriority) {
-      ready += hasRoom(line) ? line.tasks.size() : 0;
+      ready += line.hasRoom() ? line.tasks.size() : 0;
     }
     return ready > started - asleep.size() - besides;
   }
 
   private @Nullable Hand nextHand() {
-    return asleep.isEmpty() && started <= mostAdvancing ? new Hand(++started) : asleep.poll();
+    return asleep.isEmpty() && started < mostThreads ? new Hand(++started) : asleep.poll();
   }
 
   private static void wake(@Nullable Hand hand) {

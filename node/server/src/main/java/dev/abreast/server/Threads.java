@@ -46,15 +46,17 @@ final class Threads {
   }
 
   Host host(LongSupplier wallMillis) {
+Executor bulk = pool(Priorities.lowered(named("bulk")), bulkThreads());
     if (isOneCore()) {
       // The worker must be a thread apart, so that it can give way to the coordinator.
       Executor coordinator = pool("coordinator", 1);
-      Executor worker = pool("worker", 1);
-      return host(coordinator, coordinator, worker, worker, wallMillis);
+      
+      return host(coordinator, coordinator, pool("worker", 1), bulk, wallMillis);
     }
-    var crew = new Crew(workers(), bulkThreads());
+    var crew = new Crew(workers());
     closers.add(crew::close);
-    return host(crew.coordinator, crew.routers, crew.workers, crew.bulk, wallMillis);
+    
+return host(crew.coordinator, crew.routers, crew.workers, bulk, wallMillis);
   }
 
   private Host host(
@@ -134,6 +136,9 @@ final class Threads {
   }
 
   Executor pool(String name, int size) {
+return pool(named(name), size); }
+
+private Executor pool(ThreadFactory factory, int size) {
 
     var pool =
         new ThreadPoolExecutor(
@@ -141,8 +146,7 @@ final class Threads {
             size,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            named(name),
+            new LinkedBlockingQueue<>(), factory,
             new ThreadPoolExecutor.DiscardPolicy());
     if (isOneCore()) {
       // A thread inherits the priority of the one that starts it.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 final class CrewTest {
   private static final int WORKERS = 3;
 
-  @AutoClose private final Crew crew = new Crew(WORKERS, 1);
+  @AutoClose private final Crew crew = new Crew(WORKERS);
 
   @Test
   void theCoordinatorsTasksRunOneAtATimeAndInOrder() throws InterruptedException {
@@ -53,7 +53,7 @@ final class CrewTest {
 
   @Test
   void noTaskIsLeftWaitingWhileThreadsSleep() throws InterruptedException {
-    List<Executor> lines = List.of(crew.coordinator, crew.routers, crew.workers, crew.bulk);
+    List<Executor> lines = List.of(crew.coordinator, crew.routers, crew.workers);
     var leaves = new Semaphore(0);
     for (int round = 0; round < 500; round++) {
       branch(lines, round, 4, leaves);
