@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * requests do not, so the caller should stop taking requests while it isn't.
  */
 public final class Console {
-  private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+  private static final int NOTICES_A_DRAIN = 8;
+private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
   /** This much of a node's lag is only the age of its last question to the leader. */
   private static final long HEALTHY_LAG_MILLIS = 300;
@@ -42,7 +43,7 @@ public final class Console {
   private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
-  private boolean noticeQueued;
+  private int noticesQueued;
   private boolean unflushed;
   private boolean closed;
 
@@ -79,7 +80,7 @@ public final class Console {
 
   /** Tells that the outlet has room again. */
   public void onWritable() {
-    noticeQueued = false;
+    noticesQueued = 0;
     if (!closed && (!blocked.isEmpty() || reads != null)) {
       lane.execute(this::unblock);
     }
@@ -255,13 +256,13 @@ public final class Console {
     }
   }
 
-  /** A full outlet takes one notice each time that it drains, so notices never crowd out pushes. */
+  /** A full outlet takes a few notices each time that it drains, so they never crowd out pushes. */
   boolean takeRoomForNotice() {
     if (isWritable()) {
       return true;
     }
-    boolean room = !noticeQueued;
-    noticeQueued = true;
+    boolean room = noticesQueued < NOTICES_A_DRAIN;
+noticesQueued += room ? 1 : 0;
     return room;
   }
 
