@@ -15,7 +15,7 @@ A full outlet took one notice each time that it drained, however many groups lag
 
 ## Fix
 
-It takes up to eight. The script then passed for 120 seeds. A connection with many more groups can still wait longer.
+It takes one for each group, if the connection has up to eight. One with more still gets one in all, since eight crowded out the pushes of hundreds of groups.
 
 ## Test
 

@@ -23,8 +23,6 @@ final class Crew {
 
   final Line workers;
 
-  
-
   private final List<Line> byPriority;
   private final int mostThreads;
 
@@ -49,15 +47,17 @@ final class Crew {
       wake(add(this, task));
     }
 
-private boolean hasRoom() { return running < mostRunning; }
+    private boolean hasRoom() {
+      return running < mostRunning;
+    }
   }
 
   /** It has one thread more than it has workers, so long advances never hold up the coordinator. */
   Crew(int workerThreads) {
-mostThreads = workerThreads + 1;
+    mostThreads = workerThreads + 1;
     routers = new Line(workerThreads);
     workers = new Line(workerThreads);
-    
+
     byPriority = List.of(coordinator, routers, workers);
   }
 
@@ -79,8 +79,6 @@ mostThreads = workerThreads + 1;
         !line.equals(routers) && Thread.currentThread() instanceof Hand hand && hand.isOf(this);
     return line.hasRoom() && (!comesBackSoon || isShortOfHands(0)) ? nextHand() : null;
   }
-
-  
 
   /** Whether more tasks could start than there are threads awake, besides so many. */
   private boolean isShortOfHands(int besides) {
@@ -152,7 +150,7 @@ mostThreads = workerThreads + 1;
         line = null;
       }
       for (Line next : byPriority) {
-        if (!next.tasks.isEmpty() && hasRoom(next)) {
+        if (!next.tasks.isEmpty() && next.hasRoom()) {
           line = next;
           next.running++;
           return next.tasks.remove();

@@ -46,17 +46,17 @@ final class Threads {
   }
 
   Host host(LongSupplier wallMillis) {
-Executor bulk = pool(Priorities.lowered(named("bulk")), bulkThreads());
+    Executor bulk = pool(Priorities.lowered(named("bulk")), bulkThreads());
     if (isOneCore()) {
       // The worker must be a thread apart, so that it can give way to the coordinator.
       Executor coordinator = pool("coordinator", 1);
-      
+
       return host(coordinator, coordinator, pool("worker", 1), bulk, wallMillis);
     }
     var crew = new Crew(workers());
     closers.add(crew::close);
-    
-return host(crew.coordinator, crew.routers, crew.workers, bulk, wallMillis);
+
+    return host(crew.coordinator, crew.routers, crew.workers, bulk, wallMillis);
   }
 
   private Host host(
@@ -136,9 +136,10 @@ return host(crew.coordinator, crew.routers, crew.workers, bulk, wallMillis);
   }
 
   Executor pool(String name, int size) {
-return pool(named(name), size); }
+    return pool(named(name), size);
+  }
 
-private Executor pool(ThreadFactory factory, int size) {
+  private Executor pool(ThreadFactory factory, int size) {
 
     var pool =
         new ThreadPoolExecutor(
@@ -146,7 +147,8 @@ private Executor pool(ThreadFactory factory, int size) {
             size,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(), factory,
+            new LinkedBlockingQueue<>(),
+            factory,
             new ThreadPoolExecutor.DiscardPolicy());
     if (isOneCore()) {
       // A thread inherits the priority of the one that starts it.

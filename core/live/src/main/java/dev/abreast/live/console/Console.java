@@ -11,6 +11,7 @@ import dev.abreast.protocol.ResponseJson;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * requests do not, so the caller should stop taking requests while it isn't.
  */
 public final class Console {
-  private static final int NOTICES_A_DRAIN = 8;
-private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
+  private static final int FEW_GROUPS = 8;
+  private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
   /** This much of a node's lag is only the age of its last question to the leader. */
   private static final long HEALTHY_LAG_MILLIS = 300;
@@ -43,7 +44,7 @@ private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
   private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
-  private int noticesQueued;
+  private final List<Notices> toldSinceDrain = new ArrayList<>();
   private boolean unflushed;
   private boolean closed;
 
@@ -80,7 +81,7 @@ private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
   /** Tells that the outlet has room again. */
   public void onWritable() {
-    noticesQueued = 0;
+    toldSinceDrain.clear();
     if (!closed && (!blocked.isEmpty() || reads != null)) {
       lane.execute(this::unblock);
     }
@@ -256,14 +257,17 @@ private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
     }
   }
 
-  /** A full outlet takes a few notices each time that it drains, so they never crowd out pushes. */
-  boolean takeRoomForNotice() {
+  /**
+   * A full outlet takes one notice each time that it drains, or one for each group if those are
+   * few. So notices never crowd out pushes.
+   */
+  boolean takeRoomForNotice(Notices ofGroup) {
     if (isWritable()) {
       return true;
     }
-    boolean room = noticesQueued < NOTICES_A_DRAIN;
-noticesQueued += room ? 1 : 0;
-    return room;
+    return (toldSinceDrain.isEmpty() || groups.size() <= FEW_GROUPS)
+        && !toldSinceDrain.contains(ofGroup)
+        && toldSinceDrain.add(ofGroup);
   }
 
   boolean isWritable() {

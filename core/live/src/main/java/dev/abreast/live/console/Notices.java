@@ -36,7 +36,7 @@ final class Notices {
 
   void tellIfDue(long lagMillis) {
     if (lane.nowMillis() - toldMillis >= GAP_MILLIS
-        && (console.takeRoomForNotice() || (!knowsOfLag && lagMillis > URGENT_MILLIS))) {
+        && (console.takeRoomForNotice(this) || (!knowsOfLag && lagMillis > URGENT_MILLIS))) {
       tell(lagMillis);
     }
   }

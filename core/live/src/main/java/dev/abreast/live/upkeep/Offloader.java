@@ -43,7 +43,7 @@ final class Offloader {
   private final Queue<Chunk> waiting =
       new PriorityBlockingQueue<>(
           16, Comparator.comparingLong(Chunk::rank).thenComparingLong(Chunk::serial));
-  
+
   private long added;
   private long rank;
   private long chunkWork;
@@ -97,7 +97,7 @@ final class Offloader {
    * slice of work, what is left waits again, so that the thread is soon free for other tasks.
    */
   private void runNext() {
-Chunk next = waiting.remove();
+    Chunk next = waiting.remove();
     Queue<Advance> advances = next.advances;
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;

@@ -53,6 +53,9 @@ final class Scheduler {
   /** It does so many times more itself for views that would keep many waiting. */
   private static final int SHARED_BATCHES = 4;
 
+  /** A batch is not worth lending if it takes one part in this many of the budget. */
+  private static final int SMALL_SHARE = 8;
+
   final Cutter cutter;
   final Alarms alarms;
   final Dispatcher dispatcher;
@@ -241,7 +244,8 @@ final class Scheduler {
   /** Nothing is cut while the coordinator advances views, so it keeps many only on a lone core. */
   private long ownShare(long work) {
     boolean isAlone = context.host.workerThreads() == 1;
-    long room = (isAlone ? pacing.batchWork() : pacing.viewWork()) - workInTurn;
+    long little = Math.max(pacing.viewWork(), pacing.batchWork() / SMALL_SHARE);
+    long room = (isAlone ? pacing.batchWork() : little) - workInTurn;
     return work <= room ? work : isAlone ? room / 2 : 0;
   }
 

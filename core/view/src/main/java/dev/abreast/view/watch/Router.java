@@ -9,7 +9,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Set;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +77,6 @@ public final class Router {
   private int nextEvent;
   private int fetchedUpTo;
   private final int[] toFetch = new int[RUN];
-  private final IntUnaryOperator vertexToFetch = i -> toFetch[i];
 
   /** A bit for each event of the present run that some watch may wait for. */
   private long watched;
@@ -236,7 +234,7 @@ public final class Router {
         count += count > 0 && toFetch[count] == toFetch[count - 1] ? 0 : 1;
       }
     }
-    graph.prefetch(count, vertexToFetch);
+    graph.prefetch(count, i -> toFetch[i]);
   }
 
   /** Fetches the vertices from which relays will walk, for a run of changes. */
@@ -249,7 +247,7 @@ public final class Router {
         toFetch[count++] = (int) change.subject;
       }
     }
-    piece.upTo.prefetch(count, vertexToFetch);
+    piece.upTo.prefetch(count, i -> toFetch[i]);
   }
 
   /** Takes the views of the next event from the probe, and returns the work. */
