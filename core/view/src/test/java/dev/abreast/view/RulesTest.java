@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Graph;
@@ -28,8 +29,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,18 +57,30 @@ final class RulesTest {
     String some = System.getProperty("rules");
     return some == null
         ? Stream.of(Rule.values()).filter(rule -> QUERIES.sections.containsKey(rule.name()))
-        : Stream.of(some.split(",")).map(Rule::valueOf);
+        : Stream.of(Rule.values()).filter(rule -> List.of(some.split(",")).contains(rule.name()));
+  }
+
+  @ParameterizedTest(allowZeroInvocations = true)
+  @MethodSource("rules")
+  void aRuleChangesNoResult(Rule rule) {
+    run(rule.name(), EnumSet.of(rule), plans -> plans.rules().contains(rule));
   }
 
   @ParameterizedTest
-  @MethodSource("rules")
-  void aRuleChangesNoResult(Rule rule) {
+  @CsvSource({"MEETINGS, joined on", "SHARED_SUBQUERIES, from the shared part"})
+  void norDoesAWayToPlan(String section, String step) {
+    assumeTrue(System.getProperty("rules", section).contains(section));
+    run(section, Set.of(), plans -> plans.sharing.explanation().contains(step));
+  }
+
+  private static void run(String section, Set<Rule> alone, Predicate<Planning> isChanged) {
     long first = Long.getLong("firstSeed", 0);
     long seeds = Long.getLong("seeds", 20);
     int rewritten = 0;
     for (long seed = first; seed < first + seeds; seed++) {
       try (Graph graph = new Graph()) {
-        rewritten += run(rule, seed, graph);
+        rewritten +=
+            run(section, seed % 3 == 0 ? alone : EnumSet.allOf(Rule.class), isChanged, seed, graph);
       }
     }
     assertThat(rewritten).as("queries that it changed").isGreaterThanOrEqualTo((int) seeds);
@@ -94,9 +109,9 @@ final class RulesTest {
   }
 
   /** Returns how many of the queries the rule has changed. */
-  private static int run(Rule rule, long seed, Graph graph) {
-    var random = new Random(seed * 7919 + rule.name().hashCode());
-    Set<Rule> rules = seed % 3 == 0 ? EnumSet.of(rule) : EnumSet.allOf(Rule.class);
+  private static int run(
+      String section, Set<Rule> rules, Predicate<Planning> isChanged, long seed, Graph graph) {
+    var random = new Random(seed * 7919 + section.hashCode());
     var planner =
         new Planner(
             ViewLimits.DEFAULT, Tuning.small(seed / 3), new Interest(), new Rewriter(rules));
@@ -114,12 +129,12 @@ final class RulesTest {
       }
       Snapshot snapshot = graph.pinNewest();
       while (members.size() < QUERIES_A_SEED) {
-        members.add(draw(rule, random));
+        members.add(draw(section, random));
         ViewKey key = planner.key(members.getLast());
         assertThatCode(() -> views.add(new Watched(planner, key, graph)))
             .as("%s", members.getLast())
             .doesNotThrowAnyException();
-        rewritten += planner.plans(key, snapshot).rules().contains(rule) ? 1 : 0;
+        rewritten += isChanged.test(planner.plans(key, snapshot)) ? 1 : 0;
       }
       for (int i = 0; i < members.size(); i++) {
         Member member = members.get(i);
@@ -131,7 +146,7 @@ final class RulesTest {
         } catch (RuntimeException | AssertionError failure) {
           throw new AssertionError(
               "-Drules=%s -DfirstSeed=%d -Dseeds=1%n%s%n%s%s"
-                  .formatted(rule, seed, member, planner.explain(key, snapshot), failure),
+                  .formatted(section, seed, member, planner.explain(key, snapshot), failure),
               failure);
         }
       }
@@ -140,8 +155,8 @@ final class RulesTest {
     return rewritten;
   }
 
-  private static Member draw(Rule rule, Random random) {
-    String text = QUERIES.draw(rule.name(), random);
+  private static Member draw(String section, Random random) {
+    String text = QUERIES.draw(section, random);
     Map<String, Object> all = new HashMap<>();
     all.put("p", Grammar.pick(ARGUMENTS, random));
     all.put("q", Grammar.pick(ARGUMENTS, random));
@@ -152,7 +167,7 @@ final class RulesTest {
       all.keySet().retainAll(Cypher.parse(text).parameterNames());
     } catch (AbreastException refusal) {
       assertThat(refusal).as(text).hasMessageContaining("but gets");
-      return draw(rule, random);
+      return draw(section, random);
     }
     var member = new Member(text, all);
     return random.nextInt(8) == 0 ? Claims.in(member, random.nextLong()) : member;

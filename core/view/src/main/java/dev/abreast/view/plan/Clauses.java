@@ -82,6 +82,9 @@ final class Clauses {
 
   void slice(List<SortKey> order, SortStep.Range range, String text) {
     flow.append(new Layout(order, List.of(), flow).sort(range, flow.scope, List.of()), text);
+    if (range.isRanking() && flow.isOutermost()) {
+      flow.spreads.limitToAPage();
+    }
     flow.seal();
   }
 
@@ -126,6 +129,7 @@ final class Clauses {
     for (Clause.Binding binding : let.bindings()) {
       Variable variable = binding.variable();
       Expr value = binding.value();
+      flow.spreads.define(variable, value);
       String text = Text.of(value);
       boolean isShownAsValue = flow.draft.showAs(variable, text) || variable.name().equals(text);
       if (value instanceof Variable other) {

@@ -13,11 +13,13 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.view.operator.walk.Edges;
+import dev.abreast.view.rewrite.Hoisting;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,6 +53,7 @@ final class CutVertices {
   /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
   private record Reach(double anchors, double rows, boolean isAnchor) {}
 
+  private final Block query;
   private final List<Clause> clauses;
   private final Statistics statistics;
   private final Map<Variable, Reach> reached = new HashMap<>();
@@ -61,15 +64,16 @@ final class CutVertices {
 
   private final List<Cut> cuts = new ArrayList<>();
 
-  private CutVertices(List<Clause> clauses, Statistics statistics) {
-    this.clauses = clauses;
+  private CutVertices(Block query, Statistics statistics) {
+    this.query = query;
+    this.clauses = query.clauses();
     this.statistics = statistics;
   }
 
   /** The cuts, earliest first. */
-  static List<Cut> of(List<Clause> clauses, Statistics statistics) {
-    var finder = new CutVertices(clauses, statistics);
-    for (int i = 0; i < clauses.size(); i++) {
+  static List<Cut> of(Block query, Statistics statistics) {
+    var finder = new CutVertices(query, statistics);
+    for (int i = 0; i < query.clauses().size(); i++) {
       finder.visit(i);
     }
     return finder.cuts;
@@ -88,13 +92,15 @@ final class CutVertices {
               && expr.children().stream().allMatch(each -> isSafeTest(each, entities));
       case Expr.Exists(Block body) ->
           body.clauses().stream()
-              .allMatch(clause ->
-                  clause instanceof Clause.Match match
-                      && !searches(match)
-                      && match.conditions().stream()
-                          .allMatch(each -> isSafeTest(each, entitiesOf(match))));
+              .allMatch(clause -> clause instanceof Clause.Match match && isSafe(match));
       default -> false;
     };
+  }
+
+  /** The same for a pattern. */
+  static boolean isSafe(Clause.Match match) {
+    return !searches(match)
+        && match.conditions().stream().allMatch(each -> isSafeTest(each, entitiesOf(match)));
   }
 
   static Set<Variable> entitiesOf(Clause.Match match) {
@@ -127,15 +133,14 @@ final class CutVertices {
           }
         }
       }
-      case Clause.Apply(_, Block body, _)
-          when body.imports().size() == 1
-              && body.clauses().getFirst() instanceof Clause.Match match -> {
-        Variable vertex = body.imports().getFirst();
-        if (match.hops().stream().anyMatch(hop -> isWorthSharing(vertex, hop, match))) {
-          add(clauses.subList(0, index), vertex, clauses.subList(index, clauses.size()));
-        }
-      }
+      case Clause.Apply(_, Block body, _) when isWorthSharing(body) ->
+          add(
+              clauses.subList(0, index),
+              body.imports().getFirst(),
+              clauses.subList(index, clauses.size()));
+      case Clause.Filter _ -> cutAtSubqueries(index);
       case Clause.Let let -> {
+        cutAtSubqueries(index);
         for (Clause.Binding binding : let.bindings()) {
           if (binding.value() instanceof Variable other && reached.containsKey(other)) {
             reached.put(binding.variable(), reached.get(other));
@@ -145,6 +150,47 @@ final class CutVertices {
       case Clause.Unwind(_, Expr.Parameter _, var element, _) -> listed.add(element);
       default -> {}
     }
+  }
+
+  /** Cuts ahead of a clause, so that the tail begins with its subqueries of one vertex. */
+  private void cutAtSubqueries(int index) {
+    Set<Variable> vertices = new LinkedHashSet<>();
+    for (Expr part : Syntax.within(clauses.subList(index, index + 1)).toList()) {
+      if (part instanceof Expr.Subquery subquery && isWorthSharing(subquery)) {
+        vertices.addAll(subquery.body().imports());
+      }
+    }
+    for (Variable vertex : vertices) {
+      Hoisting hoisted =
+          Hoisting.of(
+              query,
+              clauses.get(index),
+              each -> each.body().imports().contains(vertex) && isWorthSharing(each));
+      if (!hoisted.ahead().bindings().isEmpty()) {
+        List<Clause> tail = new ArrayList<>(List.of(hoisted.ahead(), hoisted.rest()));
+        tail.addAll(clauses.subList(index + 1, clauses.size()));
+        add(clauses.subList(0, index), vertex, tail);
+      }
+    }
+  }
+
+  /** The edges of one hop with no condition are counted in bulk, and need no state. */
+  private boolean isWorthSharing(Expr.Subquery subquery) {
+    return isWorthSharing(subquery.body())
+        && (subquery instanceof Expr.Collect
+            || !subquery.body().clauses().stream()
+                .allMatch(each ->
+                    each instanceof Clause.Match match
+                        && match.hops().size() == 1
+                        && match.conditions().isEmpty()));
+  }
+
+  private boolean isWorthSharing(Block body) {
+    return body.imports().size() == 1
+        && !body.clauses().isEmpty()
+        && body.clauses().getFirst() instanceof Clause.Match match
+        && match.hops().stream()
+            .anyMatch(hop -> isWorthSharing(body.imports().getFirst(), hop, match));
   }
 
   /** Goes out from the vertices that are found by id. */

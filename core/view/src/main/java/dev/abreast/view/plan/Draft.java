@@ -89,6 +89,11 @@ final class Draft {
     }
   }
 
+  /** Whether the plan can afford to weigh choices that it could do without. */
+  boolean hasWorkToSpare() {
+    return first.work < MAX_WORK / 16;
+  }
+
   /** As {@link Syntax#within}, for a walk that planning may repeat. */
   Stream<Expr> within(Expr expr) {
     List<Expr> parts = Syntax.within(expr).toList();

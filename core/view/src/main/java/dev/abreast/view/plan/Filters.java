@@ -49,6 +49,7 @@ final class Filters {
     this.permissions = match.barrier().permissions();
     this.unbound = MoveOrder.newVariables(match);
     this.holdback = new Holdback(match, flow);
+    flow.hidesSome |= holdback.isNeeded();
     waiting.addAll(more);
     more.forEach(holdback::letThrough);
     passed(List.of());
@@ -184,14 +185,14 @@ final class Filters {
     holdback.passed(waiting.stream().filter(this::isReady));
   }
 
-  /** Whether a condition has marked any row as failing. */
-  boolean canFail() {
-    return mark != Conditions.NO_MARK;
+  /** The slot of a row's least error, or {@link Conditions#NO_MARK} if no condition can fail. */
+  int mark() {
+    return mark;
   }
 
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
   void raise() {
-    if (canFail()) {
+    if (mark != Conditions.NO_MARK) {
       flow.store(stage, Code.pure(Routines.outcome(mark), mark).failingIf(true));
     }
   }
@@ -247,8 +248,11 @@ final class Filters {
   /** A condition also fails, with a {@link QueryError}, if its value is no boolean. */
   private Code compile(Expr condition) {
     flow.isGuarded = holdback.isNeeded();
+    boolean hidSome = flow.hidesSome;
+    flow.hidesSome &= !holdback.isNeeded() || holdback.rank(condition) > 0;
     Code code = new Expressions(flow).test(condition).failingIf(!Syntax.isBoolean(condition));
     flow.isGuarded = false;
+    flow.hidesSome = hidSome;
 
     return code.canFail() && permissions.contains(condition)
         ? new Code(

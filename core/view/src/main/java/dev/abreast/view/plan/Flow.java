@@ -48,6 +48,9 @@ final class Flow {
   /** Whether a condition of a clause with a barrier is being compiled. */
   boolean isGuarded;
 
+  /** Whether the graph has elements that the conditions being planned must not see. */
+  boolean hidesSome;
+
   /** While a flag in such a condition is being compiled, the property that it asks about. */
   Expr.@Nullable Property flagged;
 
@@ -60,6 +63,8 @@ final class Flow {
   /** The lookups that run in this block's scope. */
   final List<LookupStep> lookups;
 
+  final Spreads spreads;
+
   private final @Nullable Flow outer;
   private final int depth;
   private final Map<Variable, Binding> bindings;
@@ -71,6 +76,7 @@ final class Flow {
   Flow(Draft draft) {
     this.draft = draft;
     this.outer = null;
+    this.spreads = new Spreads();
     this.depth = 0;
     this.scope = Step.NO_SCOPE;
     this.errorScope = Step.NO_SCOPE;
@@ -84,9 +90,10 @@ final class Flow {
   private Flow(Flow outer, int scope, int errorScope) {
     this.draft = outer.draft;
     this.outer = outer;
-
+    this.spreads = outer.spreads.copy();
+    hidesSome = outer.hidesSome;
     hops.putAll(outer.hops);
-    this.depth = outer.depth + 1;
+    this.depth = outer.depth + (scope == Step.NO_SCOPE && outer.scope != scope ? 0 : 1);
     this.scope = scope;
     this.errorScope = errorScope;
     this.bindings = new LinkedHashMap<>(outer.bindings);
@@ -101,6 +108,11 @@ final class Flow {
   Flow subquery(boolean isExpression) {
     int slot = newSlot();
     return new Flow(this, slot, isExpression ? slot : errorScope);
+  }
+
+  /** The flow of a pattern whose rows are in no scope yet. None of its steps may fail a row. */
+  Flow unscoped() {
+    return new Flow(this, Step.NO_SCOPE, Step.NO_SCOPE);
   }
 
   /** The flow of one branch of a UNION. */

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *       rest of the query is shared.
  *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up.
  *   <li>A query that only ranks does so for each vertex, and each view merges those rankings.
+ *   <li>Failing those, the subqueries that read nothing but the vertex are shared, if they reduce.
  * </ul>
  */
 public final class KeyedSplit {
@@ -60,13 +62,18 @@ public final class KeyedSplit {
     if (Syntax.within(query).count() > MOST_EXPRESSIONS) {
       return null;
     }
-    for (CutVertices.Cut cut : CutVertices.of(query.clauses(), statistics)) {
+    for (CutVertices.Cut cut : CutVertices.of(query, statistics)) {
       var split = new KeyedSplit(query, cut);
-      Sharing sharing = cut.isCommon() && cut.rows() <= ONE_ROW ? split.ofAllTheRest() : null;
-      sharing = sharing != null ? sharing : split.ofAggregation();
-      sharing = sharing != null || !cut.isCommon() ? sharing : split.ofRanking();
-      if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
-        return sharing;
+      List<Supplier<@Nullable Sharing>> ways =
+          cut.isCommon()
+              ? List.of(
+                  split::ofAllTheRest, split::ofAggregation, split::ofRanking, split::ofSubqueries)
+              : List.of(split::ofAggregation);
+      for (Supplier<@Nullable Sharing> way : ways) {
+        Sharing sharing = way.get();
+        if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
+          return sharing;
+        }
       }
     }
     return null;
@@ -91,7 +98,8 @@ public final class KeyedSplit {
   private @Nullable Sharing ofAllTheRest() {
     var rest = new Block(List.of(), List.of(), query.columns(), query.order());
     Set<Variable> columns = Syntax.variables(Syntax.within(rest));
-    if (cut.tail().stream().noneMatch(KeyedSplit::reduces)
+    if (cut.rows() > ONE_ROW
+        || cut.tail().stream().noneMatch(KeyedSplit::reduces)
         || readsOwn(Syntax.within(cut.tail()))
         || !Collections.disjoint(columns, own)) {
       return null;
@@ -135,6 +143,31 @@ public final class KeyedSplit {
         Map.of(),
         false,
         ranking);
+  }
+
+  private @Nullable Sharing ofSubqueries() {
+    List<Clause> tail = cut.tail();
+    List<Clause> shared = new ArrayList<>();
+    List<Variable> columns = new ArrayList<>();
+    for (Clause clause : tail) {
+      if (clause instanceof Clause.Let let && shared.isEmpty()) {
+        let.bindings().forEach(each -> columns.add(each.variable()));
+      } else if (clause instanceof Clause.Apply(_, Block body, _)
+          && body.imports().equals(List.of(cut.vertex()))
+          && body.clauses().stream().anyMatch(KeyedSplit::reduces)) {
+        columns.addAll(body.columns());
+      } else {
+        break;
+      }
+      shared.add(clause);
+    }
+    var rest =
+        new Block(
+            List.of(), tail.subList(shared.size(), tail.size()), query.columns(), query.order());
+    return columns.isEmpty()
+        ? null
+        : new Sharing(
+            cut.head(), cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), false);
   }
 
   private static boolean needsAllRows(Clause clause) {

@@ -21,6 +21,20 @@ sealed interface Move {
     };
   }
 
+  /** The vertex that it comes to. */
+  default PatternVertex target() {
+    return switch (this) {
+      case Scan scan -> scan.node;
+      case Seek seek -> seek.node;
+      case Range range -> range.node;
+      case EndOf end -> end.node;
+      case SeekEdges seek -> seek.right;
+      case Same alias -> alias.node;
+      case Accepted(Candidates found) -> found.node();
+      case Follow follow -> follow.far;
+    };
+  }
+
   /** Every vertex with the node's label. */
   record Scan(PatternVertex node) implements Move {}
 

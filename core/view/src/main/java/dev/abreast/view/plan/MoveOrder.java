@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
@@ -103,10 +104,12 @@ final class MoveOrder {
   /**
    * An order of moves.
    *
+   * @param kept a guess at how many rows each move gives for one
    * @param visits a guess at how many vertices and edges it visits for each row
    * @param rows a guess at how many matches it finds for each
    */
-  record Chosen(List<Move> moves, double visits, double rows, boolean hasOwnAnchor) {}
+  record Chosen(
+      List<Move> moves, List<Double> kept, double visits, double rows, boolean hasOwnAnchor) {}
 
   static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
@@ -129,6 +132,7 @@ final class MoveOrder {
 
   private final class Attempt {
     final List<Move> moves = new ArrayList<>();
+    final List<Double> kept = new ArrayList<>();
     final Set<Variable> unbound = newVariables(match);
     final List<Hop> hops = new ArrayList<>(match.hops());
     double rows = 1;
@@ -136,7 +140,7 @@ final class MoveOrder {
     double visits;
 
     Chosen chosen() {
-      return new Chosen(moves, visits, rows, hasOwnAnchor);
+      return new Chosen(moves, kept, visits, rows, hasOwnAnchor);
     }
 
     double weighedCost() {
@@ -248,24 +252,11 @@ final class MoveOrder {
 
     private static boolean leadsTo(Move move, Set<Variable> awaited) {
       return awaited.contains(
-          move instanceof Move.Follow follow ? follow.hop().edge() : target(move));
+          move instanceof Move.Follow follow ? follow.hop().edge() : move.target().variable());
     }
 
     private static boolean findsById(Move move) {
       return move instanceof Move.Seek seek && seek.property().equals(Entities.ID);
-    }
-
-    private static Variable target(Move move) {
-      return switch (move) {
-        case Move.Scan(PatternVertex node) -> node.variable();
-        case Move.Seek seek -> seek.node().variable();
-        case Move.Range range -> range.node().variable();
-        case Move.EndOf end -> end.node().variable();
-        case Move.SeekEdges seek -> seek.right().variable();
-        case Move.Same alias -> alias.node().variable();
-        case Move.Accepted(Candidates found) -> found.node().variable();
-        case Move.Follow follow -> follow.far().variable();
-      };
     }
 
     private boolean canFind(Candidates found) {
@@ -332,17 +323,26 @@ final class MoveOrder {
         boolean isRuled =
             fromLeft
                 && match.conditions().stream().anyMatch(each -> StepRule.of(each, hop) != null);
-        visits = Math.pow(degree, length.max()) * (isRuled ? CONDITION_SHARE : 1);
+        double walked = paths(degree, 1, length.max());
+        visits = walked * (isRuled ? CONDITION_SHARE : 1);
+        share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
       }
       options.add(new Option(follow, visits, visits * share));
     }
 
+    private static double paths(double degree, int shortest, int longest) {
+      return IntStream.rangeClosed(shortest, longest)
+          .mapToDouble(each -> Math.pow(degree, each))
+          .sum();
+    }
+
     private void take(Option option) {
       moves.add(option.move);
+      kept.add(option.kept);
       cost += rows * (option.visits + option.kept);
       visits += rows * option.visits;
       rows *= option.kept;
-      unbound.remove(target(option.move));
+      unbound.remove(option.move.target().variable());
       if (option.move instanceof Move.Follow follow) {
         hops.remove(follow.hop());
         unbound.remove(follow.hop().edge());
@@ -352,7 +352,7 @@ final class MoveOrder {
         unbound.removeAll(Set.of(seek.hop().left(), seek.hop().edge()));
       }
       for (Candidates each : starts.candidates) {
-        if (each.node().variable().equals(target(option.move))
+        if (each.node().variable().equals(option.move.target().variable())
             && !(each.isExact() && option.move.equals(new Move.Accepted(each)))) {
           cost += rows * SUBQUERY_VISITS;
         }

@@ -62,6 +62,7 @@ final class Patterns {
         .forEach(node ->
             conditions.add(new Expr.HasLabel(node.variable(), requireNonNull(node.label()))));
     this.order = MoveOrder.of(match, flow.draft);
+    flow.spreads.follow(order, flow.draft);
     this.filters = Filters.of(match, conditions, flow);
   }
 
@@ -71,11 +72,11 @@ final class Patterns {
     patterns.filters.raise();
   }
 
-  /** Keeps a row for which a condition fails, and says whether one can. */
-  static boolean planLeniently(Clause.Match match, Flow flow) {
+  /** Keeps a row for which a condition fails, and returns the {@linkplain Filters#mark mark}. */
+  static int planLeniently(Clause.Match match, Flow flow) {
     var patterns = new Patterns(match, flow);
     patterns.plan();
-    return patterns.filters.canFail();
+    return patterns.filters.mark();
   }
 
   private void plan() {

@@ -36,7 +36,7 @@ public final class Samples {
   /** A search that passes this many edges is followed no further, and so many are tried. */
   static final int FAR = 1000;
 
-  private static final int SEARCHES_TRIED = 16;
+  static final int SEARCHES_TRIED = 16;
 
   /** With fewer values than this in a sample, equal pairs say little. */
   private static final int FEW_VALUES = 32;

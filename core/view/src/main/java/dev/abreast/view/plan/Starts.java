@@ -38,7 +38,7 @@ final class Starts {
   private static final double FEW_WITH_TERM = 4;
 
   /** A guess at the rows that a ranking keeps, with its spares. */
-  private static final double RANKED_ROWS = 50;
+  static final double RANKED_ROWS = 50;
 
   final List<Anchor> anchors = new ArrayList<>();
   final List<Move.SeekEdges> edgeSeeks = new ArrayList<>();

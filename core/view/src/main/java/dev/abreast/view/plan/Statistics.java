@@ -93,6 +93,11 @@ public final class Statistics {
     return site == null ? guess : Math.max(guess, fanOuts.getOrDefault(site, 0L));
   }
 
+  /** Whether the view has met far more at a site than its plan expected. */
+  boolean hasSurprised(Object site) {
+    return fanOuts.containsKey(site);
+  }
+
   public LabelBasis labels() {
     return labels;
   }

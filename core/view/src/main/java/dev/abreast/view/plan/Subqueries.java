@@ -1,20 +1,26 @@
 package dev.abreast.view.plan;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Routines;
 import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.nested.EntryStep;
 import dev.abreast.view.operator.nested.ForkStep;
 import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.nested.Yields;
+import dev.abreast.view.operator.reduce.ReduceStep;
 import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.pipeline.Subquery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Plans a subquery: a fork, the steps of its block, and a join. */
 final class Subqueries {
@@ -22,10 +28,9 @@ final class Subqueries {
 
   /** CALL or OPTIONAL MATCH. */
   static void apply(Clause.Apply apply, Flow flow) {
-    Flow inner = flow.subquery(false);
-    JoinStep join = open(apply.body(), apply.optional() ? "optionally" : "call", flow, inner);
-    new Clauses(inner).plan(apply.body().clauses());
-    export(apply, join, flow, inner);
+    Approach approach = Approach.of(apply.body(), Approach.Use.ROWS, flow);
+    Begun begun = begin(approach, apply.optional() ? "optionally" : "call", false, flow);
+    export(apply, begun.join, flow, begun.inner);
   }
 
   /**
@@ -50,7 +55,7 @@ final class Subqueries {
     boolean canFail = false;
     for (Clause.Match pattern : candidates.patterns()) {
       Flow branch = inner.branch();
-      canFail |= Patterns.planLeniently(pattern, branch);
+      canFail |= Patterns.planLeniently(pattern, branch) != Conditions.NO_MARK;
       Code found = new Expressions(branch).compile(vertex).code();
       branch.assign(stage, List.of(new Assignment(slot, found)), "");
       ends.addAll(branch.tails);
@@ -65,6 +70,7 @@ final class Subqueries {
   private static void export(Clause.Apply apply, JoinStep join, Flow flow, Flow inner) {
     for (Variable column : apply.body().columns()) {
       flow.bind(column, exported(column, apply, inner));
+      flow.spreads.put(column, inner.spreads.of(column));
     }
     join.setYields(new Yields.Rows(apply.optional()));
     close(join, flow, inner);
@@ -76,9 +82,15 @@ final class Subqueries {
     if (body.imports().stream().anyMatch(each -> flow.binding(each) instanceof Binding.Local)) {
       return inLoop(subquery, flow);
     }
-    Flow inner = flow.subquery(true);
-    JoinStep join = open(body, Text.of(subquery), flow, inner);
-    new Clauses(inner).plan(body.clauses());
+    Approach.Use use =
+        switch (subquery) {
+          case Expr.Exists _ -> Approach.Use.EXISTENCE;
+          case Expr.Count _ -> Approach.Use.COUNT;
+          case Expr.Collect _ -> Approach.Use.ROWS;
+        };
+    Begun begun = begin(Approach.of(body, use, flow), Text.of(subquery), true, flow);
+    JoinStep join = begun.join;
+    Flow inner = begun.inner;
     join.setYields(yields(subquery, inner));
     int slot = inner.newSlot();
     close(join, flow, inner);
@@ -90,10 +102,72 @@ final class Subqueries {
         Code.pure(Routines.outcome(slot), slot).failingIf(canFail), kind(subquery, inner));
   }
 
+  /** A subquery whose clauses are planned, and whose join is still to be appended. */
+  private record Begun(JoinStep join, Flow inner) {}
+
+  private static Begun begin(Approach approach, String text, boolean isExpression, Flow flow) {
+    if (approach.meeting() != null) {
+      return meet(approach, approach.meeting(), text, isExpression, flow);
+    }
+    Flow inner = flow.subquery(isExpression);
+    JoinStep join = open(approach.body(), text, flow, inner);
+    new Clauses(inner).plan(approach.body().clauses());
+    return new Begun(join, inner);
+  }
+
+  /**
+   * The outer rows go to the join by their imports and the vertex. The pattern runs once for all
+   * that have the same imports, and its matches come to the join by the same keys.
+   */
+  private static Begun meet(
+      Approach approach, Variable vertex, String text, boolean isExpression, Flow flow) {
+    List<Variable> imports = approach.body().imports();
+    int[] given = imports.stream().mapToInt(each -> keyOf(each, flow)).distinct().toArray();
+    int[] outerKeys = withHandleOf(vertex, given, flow);
+    Flow inner = flow.subquery(isExpression);
+    Flow side = inner.unscoped();
+    var join = new JoinStep(inner.scope, inner.slots);
+    join.setKeys(outerKeys);
+    flow.append(
+        new ForkStep(join), text + forEach(imports) + ", joined on " + Text.of(vertex) + ":");
+    side.append(new ReduceStep(0, Step.NO_SLOTS, List.of(), Step.NO_SCOPE), "");
+    Clause.Match pattern = approach.pattern();
+    int mark = Patterns.planLeniently(pattern, side);
+    int[] keys = withHandleOf(vertex, given, side);
+    side.append(new EntryStep(join, keys, mark, Approach.siteOf(vertex)), "");
+    if (mark != Conditions.NO_MARK) {
+      inner.noteFailure();
+    }
+    side.bindings().forEach(inner::bind);
+    approach.body().columns().forEach(each -> inner.spreads.put(each, side.spreads.of(each)));
+    inner.tails = side.tails;
+    return new Begun(join, inner);
+  }
+
+  /** The cheapest slot that tells a variable's values apart. */
+  private static int keyOf(Variable variable, Flow flow) {
+    var expressions = new Expressions(flow);
+    return flow.binding(variable) instanceof Binding.Found found
+        ? found.handle()
+        : requireNonNullElseGet(expressions.handleSlot(variable), () -> expressions.slot(variable));
+  }
+
+  private static int[] withHandleOf(Variable vertex, int[] slots, Flow flow) {
+    var expressions = new Expressions(flow);
+    int handle =
+        requireNonNullElseGet(
+            expressions.handleSlot(vertex),
+            () -> flow.store(0, expressions.handle(vertex, Kind.VERTEX)));
+    return IntStream.concat(IntStream.of(slots), IntStream.of(handle)).toArray();
+  }
+
+  private static String forEach(List<Variable> imports) {
+    return imports.isEmpty() ? "" : " for each " + Text.of(imports, ", ");
+  }
+
   private static JoinStep open(Block body, String text, Flow flow, Flow inner) {
     JoinStep join = new JoinStep(inner.scope, inner.slots);
-    String imports = Text.of(body.imports(), ", ");
-    flow.append(new ForkStep(join), text + (imports.isEmpty() ? "" : " for each " + imports) + ":");
+    flow.append(new ForkStep(join), text + forEach(body.imports()) + ":");
     inner.heads = flow.tails;
     inner.tails = flow.tails;
     return join;
@@ -128,6 +202,7 @@ final class Subqueries {
     inner.draft.canRelay = false;
     for (int i = 0; i < imports.size(); i++) {
       int fromEnd = imports.size() - i;
+      inner.spreads.put(body.imports().get(i), 1);
       Code argument = Code.pure(frame -> frame.arguments()[frame.arguments().length - fromEnd]);
       inner.bind(
           body.imports().get(i),

@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Search;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -138,7 +139,7 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
       others.add(match.with(otherNodes, otherHops, otherTests));
       branch.add(match.with(List.copyOf(nodes), hops, tests));
       return !Trees.isGuarded(match)
-          && !Trees.searches(match)
+          && match.hops().stream().allMatch(Division::readsOnlyItsSteps)
           // An edge that is a pivot stays with the others, and needs both of its ends there.
           && otherHops.stream()
               .noneMatch(hop -> own.contains(hop.left()) || own.contains(hop.right()))
@@ -147,6 +148,13 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
       branch.add(clause);
     }
     return true;
+  }
+
+  private static boolean readsOnlyItsSteps(Hop hop) {
+    Search search = hop.search();
+    return search == null
+        || search.expressions().stream()
+            .allMatch(each -> search.roles().keySet().containsAll(Parts.freeVariables(each)));
   }
 
   private boolean isOwn(Expr condition) {

@@ -68,6 +68,18 @@ final class LateTotals {
     }
     List<Clause> run = block.clauses().subList(start, end);
     Set<Variable> bound = Trees.binds(run);
+    List<Clause.Binding> early =
+        Trees.bindings(run).stream()
+            .filter(each ->
+                total.keys().contains(each.variable()) && Trees.readsAny(each.value(), totals))
+            .filter(each ->
+                !Trees.readsAny(each.value(), bound) && !context.facts().canFail(each.value()))
+            .toList();
+    if (!early.isEmpty() && !Trees.isGuarded(run)) {
+      Clause first = new Clause.Let(run.getFirst().stage(), early);
+      return Trees.replace(
+          block, start, end, Trees.concat(List.of(first), Trees.withoutBindings(run, early)));
+    }
     List<Variable> own = total.keys().stream().filter(bound::contains).toList();
     if (Collections.disjoint(total.keys(), totals)
         || !Collections.disjoint(Trees.concat(Trees.reads(run), Trees.aggregated(total)), totals)) {

@@ -90,9 +90,21 @@ final class ListUses {
     if (!tested.equals(block) && !isRead(tested)) {
       return withCount(tested);
     }
-    return !counted.equals(block) && Portion.allOf(counted, index, list.result(), context) != null
+    return !counted.equals(block)
+            && (isOnlyUnwound(counted)
+                || Portion.allOf(counted, index, list.result(), context) != null)
         ? withCount(counted)
         : null;
+  }
+
+  /** Whether {@link Unwinding} may do without the list. */
+  private boolean isOnlyUnwound(Block next) {
+    List<Clause> others =
+        next.clauses().stream()
+            .filter(each ->
+                !(each instanceof Clause.Unwind unwind && unwind.list().equals(list.result())))
+            .toList();
+    return !isRead(Trees.with(next, others));
   }
 
   /** Whether a condition asks for the list's vertices, and nothing else gives the match a start. */

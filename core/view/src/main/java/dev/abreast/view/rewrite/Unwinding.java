@@ -40,6 +40,13 @@ final class Unwinding {
 
   static Block apply(Block block, Context context) {
     for (int i = 0; i + 1 < block.clauses().size(); i++) {
+      if (block.clauses().get(i) instanceof Clause.Let let
+          && block.clauses().get(i + 1) instanceof Clause.Unwind unwind
+          && followsItsList(block, i, unwind)
+          && !context.facts().canFail(let)) {
+        return Trees.replace(
+            block, i, i + 2, List.of(unwind, new Clause.Let(unwind.stage(), let.bindings())));
+      }
       if (block.clauses().get(i) instanceof Clause.Aggregate total
           && block.clauses().get(i + 1) instanceof Clause.Unwind unwind) {
         for (Aggregation list : total.aggregations()) {
@@ -56,6 +63,19 @@ final class Unwinding {
       }
     }
     return block;
+  }
+
+  /** Whether only bindings come between a list and its UNWIND, which is its one use. */
+  private static boolean followsItsList(Block block, int last, Clause.Unwind unwind) {
+    int start = Trees.startOfRun(block.clauses(), last);
+    List<Clause> between = block.clauses().subList(start, last + 1);
+    return start > 0
+        && unwind.list() instanceof Variable list
+        && block.clauses().get(start - 1) instanceof Clause.Aggregate total
+        && Trees.binds(total).contains(list)
+        && between.stream().allMatch(Clause.Let.class::isInstance)
+        && !Trees.reads(between).contains(list)
+        && !Trees.readAfter(block, last + 1).contains(list);
   }
 
   private @Nullable Block alone(Aggregation list) {
@@ -126,20 +146,30 @@ final class Unwinding {
 
     Division division = Division.atKeys(block, index, value, context);
     if (division == null
-        || list.distinct()
-        || unwind.position() != null
+        || (list.distinct() && !context.facts().isExact(value))
+        || Trees.readAfter(block, index + 1).contains(unwind.position())
         || Trees.isGuarded(division.branch())) {
       return null;
     }
     List<Clause> others = division.others(block, index);
-    if (!new Dependence(block.imports(), others, context).hasOneRowFor(total.keys())) {
+    if (!list.distinct()
+        && !new Dependence(block.imports(), others, context).hasOneRowFor(total.keys())) {
       return null;
     }
     Renaming copy = Renaming.forCopyOf(division.branch(), context);
     List<Clause> again = new ArrayList<>(copy.clauses(division.branch()));
+    if (!context.facts().isPresent(value)) {
+      again.add(Trees.filter(total.stage(), List.of(Trees.isNotNull(copy.variable(value)))));
+    }
+    if (list.distinct()) {
+      List<Variable> columns = List.of(copy.variable(value));
+      again.add(Trees.regroup(total, columns, List.of()));
+      again =
+          new ArrayList<>(
+              List.of(new Clause.Apply(total.stage(), Trees.block(again, columns), false)));
+    }
     again.addFirst(
         Trees.regroup(total, total.keys(), Trees.without(total.aggregations(), List.of(list))));
-    again.add(Trees.filter(total.stage(), List.of(Trees.isNotNull(copy.variable(value)))));
     again.add(Trees.let(unwind.stage(), unwind.element(), copy.variable(value)));
     return Trees.replace(block, index, index + 2, again);
   }

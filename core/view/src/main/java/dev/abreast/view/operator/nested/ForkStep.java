@@ -23,7 +23,8 @@ public final class ForkStep extends StatefulStep {
   @Override
   public BitSet require(BitSet later) {
     later.clear(join.scope);
-    join.imports = later.stream().toArray();
+    join.imports = successors().isEmpty() ? join.imports : later.stream().toArray();
+    later.or(slotSet(join.imports));
     later.or(slotSet(join.outer));
     return later;
   }

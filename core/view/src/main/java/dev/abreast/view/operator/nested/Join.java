@@ -3,6 +3,7 @@ package dev.abreast.view.operator.nested;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.row.FlatBags;
 import dev.abreast.view.row.FlatTable;
@@ -48,6 +49,9 @@ public final class Join extends Task {
   /** How many yielded rows the first outer row has been emitted with. */
   private int done;
 
+  /** How many scopes show that the rows which enter are far more than the outer rows. */
+  private long surprisingAt;
+
   private int committed;
   private Phase phase = Phase.GOING;
 
@@ -89,6 +93,22 @@ public final class Join extends Task {
     scopes.addToWord(number, OUTER_WEIGHT, weight);
     scope.outerChanges = outer.add(run, scope, scope.outerChanges, step.outer, weight);
     return scope;
+  }
+
+  /** Counts a row of an {@link EntryStep} as an outer row, and returns the number of its scope. */
+  int enter(Run run, int[] keys, long weight, Object site) {
+    run.chargeForSlots(keys);
+    int size = scopes.size();
+    if (surprisingAt == 0) {
+      surprisingAt = (long) Surprise.GROWTH * size + run.state.setting.tuning().hubEdges();
+    }
+    int number = scopes.findOrAdd(run, keys);
+    var _ = change(run, number, scopes.size() > size);
+    scopes.addToWord(number, OUTER_WEIGHT, weight);
+    if (size == surprisingAt) {
+      run.surprise = new Surprise(site, size);
+    }
+    return number;
   }
 
   /** Whether a scope has outer rows, once those that wait are counted. */

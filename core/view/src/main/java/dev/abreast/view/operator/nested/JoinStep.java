@@ -43,6 +43,11 @@ public final class JoinStep extends StatefulStep implements ScopeEnd {
     this.yields = new Yields.Rows(false);
   }
 
+  /** Tells scopes apart by these slots of the outer rows, if an {@link EntryStep} feeds it. */
+  public void setKeys(int[] slots) {
+    imports = slots;
+  }
+
   public void setYields(Yields what) {
     yields = what;
   }
