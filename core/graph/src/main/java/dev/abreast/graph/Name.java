@@ -21,17 +21,19 @@ public final class Name {
   private final String text;
   private final long hash;
   private final int keyedHash;
+  private final boolean isStorable;
 
   private Name(String text) {
     // Interned, so that a dictionary compares names by reference.
     this.text = text.intern();
     byte[] utf8 = text.getBytes(UTF_8);
     this.hash = Hashes.of(utf8, 0, utf8.length);
+    this.isStorable = isStorable(text);
     this.keyedHash = KeyedHash.of(utf8, 0, utf8.length);
   }
 
   public static Name of(String text) {
-    int slot = text.hashCode() & (RECENT.length - 1);
+    int slot = slotOf(text);
     Name name = RECENT[slot];
     if (name == null || !name.text.equals(text)) {
       name = new Name(text);
@@ -42,7 +44,19 @@ public final class Name {
 
   /** For text from a query. If no stored name can have it, it gets one that none has. */
   public static Name ofAny(String text) {
-    return of(text.length() > Limits.NAME_BYTES || !Values.isWellFormed(text) ? NO_NAME : text);
+    Name recent = RECENT[slotOf(text)];
+    if (recent != null && recent.isStorable && recent.text.equals(text)) {
+      return recent;
+    }
+    return of(isStorable(text) ? text : NO_NAME);
+  }
+
+  private static boolean isStorable(String text) {
+    return text.length() <= Limits.NAME_BYTES && Values.isWellFormed(text);
+  }
+
+  private static int slotOf(String text) {
+    return text.hashCode() & (RECENT.length - 1);
   }
 
   public String text() {

@@ -101,7 +101,7 @@ final class RacingCommits {
       guards.addAll(mixed.guards());
       changes.addAll(mixed.changes());
     }
-    if (kind < 36 || random.nextInt(4) == 0) {
+    for (boolean more = kind < 36 || random.nextInt(3) == 0; more; more = random.nextInt(3) == 0) {
       Member query = member(GUARDS);
       guards.add(
           random.nextInt(guards.size() + 1),

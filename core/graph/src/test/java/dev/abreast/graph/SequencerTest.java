@@ -78,6 +78,69 @@ final class SequencerTest {
   }
 
   @Test
+  void aGuardOnABusyCounterIsCheckedWithoutRunningItsStatementAgain() {
+    Guard hasRoom =
+        new Guard.Some(new Member("MATCH (t:Truck {id: 1}) WHERE t.km < " + COMMITS + " RETURN t"));
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < COMMITS; i++) {
+      leader.submit(Commit.of(Graphs.add(truck(1), "km", 1L)));
+      answers.add(leader.submit(new Commit(List.of(hasRoom), cypher("CREATE (:Load)").changes())));
+    }
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(((Failure) answers.removeLast().getFirst()).code())
+        .isEqualTo(ErrorCode.GUARD_FAILED);
+    assertThat(answers).allMatch(answer -> answer.getFirst() instanceof Committed);
+    assertThat(counts.secondRuns.sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aGuardThatHoldsOnlyThroughACommitWhichTheLogSkipsFails() {
+    Commit back = Commit.of(Graphs.add(truck(1), "km", -1L)).withRetryKey(new RetryKey("w", 1));
+    leader.submit(back);
+    leader.finish();
+    Guard isBelow = new Guard.Some(new Member("MATCH (t:Truck {id: 1}) WHERE t.km < 0 RETURN t"));
+    leader.submit(Commit.of(Graphs.add(truck(1), "km", 1L)));
+    leader.submit(back);
+    List<Outcome> guarded =
+        leader.submit(new Commit(List.of(isBelow), cypher("CREATE (:Load)").changes()));
+    leader.finish();
+
+    assertThat(((Failure) guarded.getFirst()).code()).isEqualTo(ErrorCode.GUARD_FAILED);
+  }
+
+  @Test
+  void aStatementSeesWhatAnIndexHasGainedSinceItsGuardAskedIt() {
+    leader.submit(
+        cypher("UNWIND range(1, " + Scale.of(100, 10) + ") AS i CREATE (:Load {code: i})"));
+    leader.finish();
+    Commit count = cypher("MATCH (l:Load {code: 7}) RETURN count(l)");
+    leader.submit(count);
+    leader.finish();
+    leader.submit(cypher("CREATE (:Load {code: 7})"));
+    Guard isUsed = new Guard.Some(new Member("MATCH (l:Load {code: 7}) RETURN l"));
+    List<Outcome> counted = leader.submit(new Commit(List.of(isUsed), count.changes()));
+    leader.finish();
+
+    assertThat(returned(counted)).isEqualTo(2L);
+  }
+
+  @Test
+  void aSlowWorkerLeavesNoQueueOfTimesForCommitsThatReadTheClock() {
+    Commit timed = cypher("RETURN timestamp()");
+    IntStream.range(0, 6).forEach(_ -> leader.submit(timed));
+    for (int i = 0; i < 5; i++) {
+      leader.tasks.removeFirst().run();
+      leader.logSettled();
+      leader.nowMillis += 2;
+      leader.submit(timed);
+    }
+    leader.runTasks();
+
+    assertThat(leader.logSettled()).isEqualTo(2);
+  }
+
+  @Test
   void oneRoundTripClearsAllResendsOutOfThePlan() {
     IntFunction<Commit> keyed = seq -> cypher(COUNT).withRetryKey(new RetryKey("w", seq, seq - 1));
     IntStream.rangeClosed(1, COMMITS).forEach(seq -> leader.submit(keyed.apply(seq)));
@@ -255,7 +318,7 @@ final class SequencerTest {
     IntFunction<Commit> keyed = seq -> cypher(COUNT).withRetryKey(new RetryKey("w", seq, seq - 1));
     int refused = 5001;
     IntStream.range(1, refused).forEach(seq -> leader.submit(keyed.apply(seq)));
-    leader.nowMillis += 500;
+    leader.nowMillis += 800;
     assertThat(((Failure) leader.submit(keyed.apply(refused)).getFirst()).code())
         .isEqualTo(ErrorCode.OVERLOADED);
     leader.finish();

@@ -100,6 +100,14 @@ public record Decision(
     }
   }
 
+  /** A decided commit with another trail, or with its first. That starts at {@code trailAt}. */
+  public static byte[] withTrail(byte[] decided, int trailAt, long trail) {
+    int restAt = (decided[trailAt - 1] & HAS_TRAIL) != 0 ? trailAt + Long.BYTES : trailAt;
+    Bytes out = new Bytes(decided.length + Long.BYTES).write(decided, 0, trailAt);
+    out.data[trailAt - 1] |= (byte) HAS_TRAIL;
+    return out.writeLong(trail).write(decided, restAt, decided.length).toArray();
+  }
+
   Decision refusing(Failure failure) {
     return new Decision(trail, timeMillis, failure, results, indexes, statements);
   }

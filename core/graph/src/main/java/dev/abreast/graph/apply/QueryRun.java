@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -112,8 +113,7 @@ public final class QueryRun {
       return this.<@Nullable String>refusing(
           () -> requireNonNull(transaction).check(QueryGuards.guard(flags, read(in, false), in)));
     }
-    QueryGuards.skipMember(in);
-    QueryGuards.guard(flags, new Member(""), in);
+    skipGuard(flags, in);
     Failure objection = verdicts.next();
     if (objection != null) {
       throw new Refusal(objection.code(), objection.message());
@@ -121,11 +121,18 @@ public final class QueryRun {
     return null;
   }
 
+  private static void skipGuard(int flags, Bytes in) {
+    QueryGuards.skipMember(in);
+    QueryGuards.guard(flags, new Member(""), in);
+  }
+
   /**
    * Checks the guards by query, and writes the guards as a decided commit has them: plain ones as
    * they are, and a mark for each query that holds. One that doesn't ends the list.
+   *
+   * @param isToRun is asked with the index of each guard by query. The others are taken to hold
    */
-  public void checkGuards(Bytes decided) {
+  public void checkGuards(Bytes decided, IntPredicate isToRun) {
     Bytes in = commit.in.seek(commit.guardsAt);
     int count = in.readVarint();
     for (index = 0; index < count; index++) {
@@ -136,7 +143,12 @@ public final class QueryRun {
         decided.write(in.data, from, in.at);
         continue;
       }
-      String problem = check(flags, in);
+      String problem = null;
+      if (isToRun.test(index)) {
+        problem = check(flags, in);
+      } else {
+        skipGuard(flags, in);
+      }
       if (problem != null) {
         throw new Refusal(ErrorCode.GUARD_FAILED, problem);
       }

@@ -30,6 +30,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,7 @@ public final class Decider {
   private final Bytes guards = new Bytes();
   private final List<Index> wanted = new ArrayList<>();
   private final IntArrayList statements = new IntArrayList();
+  private final IntArrayList guardEnds = new IntArrayList();
   private boolean readClock;
 
   Decider(Shared shared) {
@@ -105,7 +107,13 @@ public final class Decider {
     byte[] results = Decision.NO_RESULTS;
     boolean hasStatements = false;
     try {
-      run.checkGuards(guards);
+      run.checkGuards(
+          guards,
+          guard -> {
+            endGuardsBefore(guard, draft);
+            return true;
+          });
+      endGuardsBefore(run.index(), draft);
       hasStatements = run.readStatements();
       results = hasStatements ? runStatements(run, draft) : results;
     } catch (Refusal stop) {
@@ -144,13 +152,42 @@ public final class Decider {
         || (verdicts != null && verdicts.revision() != Verdicts.ANY_REVISION)) {
       reads = null;
     }
+    if (reads == null || reads.isEmpty() || verdicts != null || draft.hasAskedIndex) {
+      guardEnds.clear();
+    }
     int trailAt = parts.trailAt();
     return new Ruling(
         logged,
         refusal != null ? Content.REFUSED : contentOf(logged, draft, hasStatements),
         reads,
+        guardEnds.toIntArray(),
         trailAt,
         neededTime(timeMillis));
+  }
+
+  private void endGuardsBefore(int guard, Draft draft) {
+    while (guardEnds.size() < guard) {
+      guardEnds.add(draft.reads.keys.size());
+    }
+  }
+
+  /** Whether some of a ruling's {@linkplain Ruling#guardEnds guards} hold on other data too. */
+  boolean confirms(Attempt attempt, Ruling ruling, IntPredicate isInDoubt, Footing footing) {
+    EncodedCommit commit = parts.open(attempt.sent).commit;
+    long bytes = QueryRun.bytesFor(footing.heapBytes()) / SHORT_SHARE_OF_MEMORY;
+    boolean isHeldBack = shared.share().isHeldBack(parts.subject(), true);
+    QueryRun run = new QueryRun(commit, QueryShare.SHORT_STEPS, bytes, isHeldBack);
+    start(
+        run, new Draft(footing.data(), body, run.budget, run.budget), footing, attempt.timeMillis);
+    try {
+      run.checkGuards(guards, isInDoubt);
+      return !readClock || ruling.timeMillis().isPresent();
+    } catch (Refusal | StackOverflowError _) {
+      return false;
+    } finally {
+      shared.share().spend(parts.subject(), run.budget.spent());
+      parts.release();
+    }
   }
 
   private OptionalLong neededTime(long timeMillis) {
@@ -166,6 +203,7 @@ public final class Decider {
 
   private @Nullable Verdicts start(QueryRun run, Draft draft, Footing footing, long timeMillis) {
     guards.clear();
+    guardEnds.clear();
     wanted.clear();
     statements.clear();
     Verdicts verdicts =

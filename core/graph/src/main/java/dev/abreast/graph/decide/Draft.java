@@ -40,6 +40,9 @@ final class Draft implements Data {
   final Footprint reads = new Footprint();
   final Footprint writes = new Footprint();
 
+  /** A transaction keeps what an index has said, so a later query may use that and read no key. */
+  boolean hasAskedIndex;
+
   private final Layer layer;
   private final CommitCodec body;
   private final Budget budget;
@@ -191,6 +194,7 @@ final class Draft implements Data {
 
   @Override
   public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
+    hasAskedIndex = true;
     reads.readIndex(index, value);
     List<Vertex> found = new ArrayList<>();
     boolean isWhole = layer.verticesWith(index, value, into(found, most, vertex -> vertex));

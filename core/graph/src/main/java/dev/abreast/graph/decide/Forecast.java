@@ -49,12 +49,12 @@ final class Forecast {
   }
 
   /**
-   * The commits before this one that a snapshot lacks and that write one of the keys, in order. It
-   * is empty if they are too many.
+   * The commits before this one that a snapshot lacks and that write one of the keys from an index
+   * on, in order. It is empty if they are too many.
    */
-  List<Premise> writersOf(LongArrayList keys, long order, long snapshotEnd) {
+  List<Premise> writersOf(LongArrayList keys, int from, long order, long snapshotEnd) {
     List<Premise> found = new ArrayList<>(0);
-    for (int i = 0; i < 2 * keys.size() && found.size() <= MOST_PREMISES; i++) {
+    for (int i = 2 * from; i < 2 * keys.size() && found.size() <= MOST_PREMISES; i++) {
       long key = keys.getLong(i / 2);
       long entry = writers.getOpaque(slotOf(key) + i % 2);
       Premise premise =

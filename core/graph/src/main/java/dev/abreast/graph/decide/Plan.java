@@ -27,6 +27,9 @@ final class Plan {
   /** A commit may be given the time of the one before it, if that is no older than this. */
   private static final long SHARED_TIME_MILLIS = 20;
 
+  /** While commits wait for an entry, their time stands for this long. */
+  private static final long TICK_MILLIS = 3;
+
   /** So that the first of many commits need not wait for the last. */
   private static final int SETTLED_AT_ONCE = 32;
 
@@ -64,7 +67,6 @@ final class Plan {
   private long added;
   private Turn next;
   private long timeMillis;
-  private boolean mayMoveTime = true;
 
   Plan(Turn opening, @Nullable Settler settler, long clockMillis) {
     this.settler = settler;
@@ -97,17 +99,22 @@ final class Plan {
   }
 
   /**
-   * A commit gets its time before it runs. An entry has one time, so the time moves about once for
-   * each entry: otherwise commits that read the clock could need more entries than the log takes.
+   * An entry has one time, so each further time among the commits that wait may cost them an
+   * entry's delay. There is a third only if the log has stalled.
    */
+  private boolean mayMoveTimeBy(long millis) {
+    Attempt oldest = timed.peek();
+    if (oldest == null) {
+      return millis > 0;
+    }
+    return millis > (oldest.timeMillis == timeMillis ? TICK_MILLIS : SHARED_TIME_MILLIS);
+  }
+
+  /** A commit gets its time before it runs. */
   private void enterLine(Attempt attempt, long nowMillis) {
     // Verdicts that read the clock were given at the last entry's time.
-    if (attempt.isDecidedHere
-        && !attempt.needsItsTime
-        && nowMillis > timeMillis
-        && (mayMoveTime || timed.isEmpty() || nowMillis - timeMillis > SHARED_TIME_MILLIS)) {
+    if (attempt.isDecidedHere && !attempt.needsItsTime && mayMoveTimeBy(nowMillis - timeMillis)) {
       timeMillis = nowMillis;
-      mayMoveTime = false;
     }
     attempt.timeMillis = timeMillis;
     line.add(attempt);
@@ -208,7 +215,6 @@ final class Plan {
     long neededMillis =
         timeSetter == null ? Math.max(timeMillis, nowMillis) : timeSetter.timeMillis;
     timeMillis = Math.max(timeMillis, neededMillis);
-    mayMoveTime = true;
     entriesInLog++;
     Turn turn = next;
     next = new Turn(turn.first() + attempts.size(), turn.first() + attempts.size());

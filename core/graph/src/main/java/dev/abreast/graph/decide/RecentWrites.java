@@ -92,15 +92,16 @@ final class RecentWrites {
   }
 
   /**
-   * Whether a commit with this number, or a higher one, may have written any of the keys.
+   * Whether a commit with this number, or a higher one, may have written any of the keys in a
+   * range.
    *
    * @param known commits that have been added, and don't count
    */
-  boolean touch(LongArrayList keys, long from, List<Premise> known) {
+  boolean touch(LongArrayList keys, int start, int stop, long from, List<Premise> known) {
     if (from < unknownEnd) {
       return true;
     }
-    for (int i = 0; i < keys.size(); i++) {
+    for (int i = start; i < stop; i++) {
       long key = keys.getLong(i);
       long writer = newer.get(key);
       writer = writer == NONE && from < older.end ? older.get(key) : writer;

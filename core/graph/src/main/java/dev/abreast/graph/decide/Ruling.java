@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import dev.abreast.graph.apply.Decision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logged the commit as the log is to hold it
  * @param reads the keys that it rests on, or null if it rests on all the data
+ * @param guardEnds for the first guards, where the keys of each end in {@code reads}. These guards
+ *     held, and nothing else in the decision depends on what they saw
  * @param trailAt where {@code logged} has its trail, if it has one
  * @param timeMillis the only time at which it holds, if the run read the clock
  */
@@ -17,5 +20,22 @@ record Ruling(
     byte[] logged,
     Content content,
     @Nullable LongArrayList reads,
+    int[] guardEnds,
     int trailAt,
-    OptionalLong timeMillis) {}
+    OptionalLong timeMillis) {
+  /** Where the keys of one of those guards start. */
+  int startOf(int guard) {
+    return guard == 0 ? 0 : guardEnds[guard - 1];
+  }
+
+  /** Where the keys start that are not theirs. */
+  int restAt() {
+    return startOf(guardEnds.length);
+  }
+
+  /** The same, but void unless the commits before it leave this trail. */
+  Ruling withTrail(long trail) {
+    return new Ruling(
+        Decision.withTrail(logged, trailAt, trail), content, reads, guardEnds, trailAt, timeMillis);
+  }
+}

@@ -40,12 +40,15 @@ public final class Sequencer {
   private static final int MOST_IN_LINE = Scale.of(192, 12);
 
   /** More commits are refused once as many again are waiting, and the first for this long. */
-  private static final long MOST_WAIT_MILLIS = 400;
+  private static final long MOST_WAIT_MILLIS = 700;
 
   /** Nothing more is settled while this much waits for an entry. */
   private static final int MOST_SETTLED_BYTES = 8 << 20;
 
-  private static final int COMMITS_FOR_A_WORKER = Scale.of(16, 2);
+  /** Commits that come together are shared out, but a few are not worth waking a second worker. */
+  private static final int LEAST_FOR_A_WORKER = Scale.of(4, 1);
+
+  private static final int MOST_FOR_A_WORKER = Scale.of(16, 2);
 
   /** A commit that has been void so often is given back to its client. */
   private static final int MOST_VOIDS = 16;
@@ -344,9 +347,9 @@ public final class Sequencer {
       share.pass(steadyMillis - sharedUpToMillis);
       sharedUpToMillis = steadyMillis;
     }
-    for (int from = 0; from < started.size(); from += COMMITS_FOR_A_WORKER) {
-      List<Attempt> some =
-          started.subList(from, Math.min(started.size(), from + COMMITS_FOR_A_WORKER));
+    int each = Math.clamp(Math.ceilDiv(started.size(), 2), LEAST_FOR_A_WORKER, MOST_FOR_A_WORKER);
+    for (int from = 0; from < started.size(); from += each) {
+      List<Attempt> some = started.subList(from, Math.min(started.size(), from + each));
       host.execute(() -> work(current, some));
     }
   }

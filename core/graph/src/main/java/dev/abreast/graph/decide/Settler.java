@@ -6,10 +6,10 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.apply.CommitParts;
-import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +32,9 @@ final class Settler {
   private static final int CONFLICT = 32;
 
   private static final int FREQUENT = Scale.of(1024, 64);
+
+  /** Guards that read no more keys than this are quick enough to check while settling. */
+  private static final int FEW_KEYS = Scale.of(24, 3);
 
   /** A number in the sequence. The last place is empty, and waits for the next commit. */
   private static final class Place {
@@ -142,15 +145,18 @@ final class Settler {
 
   /** Runs a commit again, on a snapshot and the few commits that it seems to conflict with. */
   private void runOnPremises(Attempt attempt, Forecast hints, Decider own) {
-    LongArrayList reads = attempt.ruling == null ? null : attempt.ruling.reads();
-    if (reads == null
-        || attempt.voids >= MOST_GUESSES
-        || hints.writersOf(reads, attempt.order, attempt.snapshotEnd).isEmpty()) {
+    Ruling first = attempt.ruling;
+    LongArrayList reads = first == null ? null : first.reads();
+    if (first == null || reads == null || attempt.voids >= MOST_GUESSES) {
+      return;
+    }
+    int from = first.restAt() <= FEW_KEYS ? first.restAt() : 0;
+    if (hints.writersOf(reads, from, attempt.order, attempt.snapshotEnd).isEmpty()) {
       return;
     }
     Standing standing = graph.standing();
     long snapshotEnd = numberAt(standing);
-    List<Premise> premises = hints.writersOf(reads, attempt.order, snapshotEnd);
+    List<Premise> premises = hints.writersOf(reads, from, attempt.order, snapshotEnd);
     Footing footing = Footing.on(standing, shared.indexes()).after(premises);
     Ruling ruling =
         snapshotEnd < 0 || footing == null
@@ -233,8 +239,8 @@ final class Settler {
 
   /** Settles the next commit, or returns false if it must wait until {@link #isQuiet}. */
   boolean settle(Attempt attempt) {
-    Ruling ruling = attempt.ruling;
-    boolean mustRun = attempt.isDecidedHere && (ruling == null || !stands(ruling, attempt));
+    Ruling ruling = attempt.ruling == null ? null : uphold(attempt.ruling, attempt);
+    boolean mustRun = attempt.isDecidedHere && ruling == null;
     if (mustRun) {
       Standing standing = graph.standing();
       long number = numberAt(standing);
@@ -282,9 +288,8 @@ final class Settler {
     }
   }
 
-  /** Whether a worker's ruling holds at the next place. If it has premises, it gets its trail. */
-  private boolean stands(Ruling ruling, Attempt attempt) {
-    long snapshotEnd = attempt.snapshotEnd;
+  /** Brings the table of writes up to the last commit. */
+  private void noteWrites(long snapshotEnd) {
     for (; unnoted.next != null; unnoted = unnoted.next()) {
       Content content = contentOf(unnoted);
       if (content.changes() == null) {
@@ -296,32 +301,58 @@ final class Settler {
           unnoted.premise,
           Math.min(snapshotEnd, longSnapshotEnd));
     }
-    LongArrayList reads = ruling.reads();
+  }
+
+  /**
+   * A worker's ruling as it holds at the next place, or null if the commit must run again. Guards
+   * whose data have changed are checked by themselves, since they mostly still hold.
+   */
+  private @Nullable Ruling uphold(Ruling ruling, Attempt attempt) {
+    long snapshotEnd = attempt.snapshotEnd;
+    noteWrites(snapshotEnd);
     if (ruling.timeMillis().orElse(attempt.timeMillis) != attempt.timeMillis) {
-      return false;
+      return null;
     }
+    LongArrayList reads = ruling.reads();
     List<Premise> premises = attempt.premises;
-    if (premises.isEmpty()) {
-      return snapshotEnd == end
-          || (reads != null && (reads.isEmpty() || !writes.touch(reads, snapshotEnd, premises)));
+    if (premises.isEmpty() && (snapshotEnd == end || (reads != null && reads.isEmpty()))) {
+      return ruling;
     }
+    if (reads == null
+        || writes.touch(reads, ruling.restAt(), reads.size(), snapshotEnd, premises)) {
+      return null;
+    }
+    boolean doubtsGuards = writes.touch(reads, 0, ruling.restAt(), snapshotEnd, premises);
+    if (!doubtsGuards && premises.isEmpty()) {
+      return ruling;
+    }
+    Overlay pending = attempt.voids >= MOST_GUESSES ? null : overlayWith(premises, snapshotEnd);
+    IntPredicate isInDoubt =
+        guard ->
+            guard < ruling.guardEnds().length
+                && writes.touch(
+                    reads, ruling.startOf(guard), ruling.guardEnds()[guard], snapshotEnd, premises);
+    if (pending == null
+        || (doubtsGuards && !decider.confirms(attempt, ruling, isInDoubt, pending.footing()))) {
+      return null;
+    }
+    return ruling.withTrail(pending.trail());
+  }
+
+  /** The overlay, if its trail vouches that these commits apply, and in this order. */
+  private @Nullable Overlay overlayWith(List<Premise> premises, long snapshotEnd) {
     Standing standing = graph.standing();
     long number = numberAt(standing);
     passApplied(number);
     Overlay pending = number < 0 ? null : cover(standing);
     long least = snapshotEnd;
     for (Premise premise : premises) {
-      // This overlay's trail then vouches that they apply, and in this order.
-      if (pending == null || premise.overlay != overlays || premise.number < least) {
-        return false;
+      if (premise.overlay != overlays || premise.number < least) {
+        return null;
       }
       least = premise.number + 1;
     }
-    if (pending == null || reads == null || writes.touch(reads, snapshotEnd, premises)) {
-      return false;
-    }
-    new Bytes(0).wrap(ruling.logged()).setLong(ruling.trailAt(), pending.trail());
-    return true;
+    return pending;
   }
 
   private Content contentOf(Place place) {

@@ -1,6 +1,7 @@
 package dev.abreast.server.port;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.console.Console;
 import dev.abreast.live.console.Outlet;
@@ -31,6 +32,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
   private static final int MAX_OPEN_COMMITS = 8192;
+
+  /**
+   * A commit with queries counts as this many. A leader works on no more of them at once, so the
+   * rest would only lengthen its queue, until a burst of one writer's got everyone refused.
+   */
+  private static final int WEIGHT_OF_QUERIES = MAX_OPEN_COMMITS / 2048;
+
   private static final long MAX_OPEN_COMMIT_BYTES = 16 << 20;
   private static final long AUTH_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long CALM_MILLIS = 10_000;
@@ -184,7 +192,8 @@ final class Session {
     commit.lane = lane;
     long id = request.id();
     int bytes = commit.bytes().length;
-    openCommits++;
+    int weight = bytes > 0 && CommitFormat.hasQueries(commit.bytes()) ? WEIGHT_OF_QUERIES : 1;
+    openCommits += weight;
     openCommitBytes += bytes;
     RetryKey key = request.commit().retryKey();
     String writer = key == null || key.follows() == RetryKey.UNORDERED ? null : key.writer();
@@ -196,11 +205,12 @@ final class Session {
         () -> run == commitRun && !leaving && !ended,
         // The connection ends, so that no later commit passes this one under a new token.
         () -> endIfExpired(formerGrant == null ? grant : formerGrant, Protocol.NO_ID),
-        outcome -> answer(id, outcome, bytes));
+        outcome -> answer(id, outcome, bytes, weight));
   }
 
-  private void answer(long id, Outcome outcome, int bytes) {
-    if (--openCommits == 0) {
+  private void answer(long id, Outcome outcome, int bytes, int weight) {
+    openCommits -= weight;
+    if (openCommits == 0) {
       formerGrant = null;
     }
     openCommitBytes -= bytes;

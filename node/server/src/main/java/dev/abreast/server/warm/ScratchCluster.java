@@ -4,8 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Stamp;
+import dev.abreast.graph.decide.PlannedEntry;
+import dev.abreast.graph.decide.Sequencer;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.ClientLoad;
@@ -15,16 +21,17 @@ import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.voter.Voter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster in memory, with no log and no peers. Each batch is applied as a voter would, and then
- * to a second graph as a replica would. It has no voters to ask about or change.
+ * A cluster in memory, with no log and no peers. Commits are decided and applied as a leader would,
+ * and then applied to a second graph as a replica would. It has no voters to ask about or change.
  */
 public final class ScratchCluster implements Replication {
   private static final String NAME = "warm-up";
@@ -34,42 +41,69 @@ public final class ScratchCluster implements Replication {
   private final Graph replica = new Graph(HISTORY);
   private final Listener listener;
   private final Executor thread;
-  private List<byte[]> commits = new ArrayList<>();
-  private List<Consumer<Outcome>> answers = new ArrayList<>();
+  private final Sequencer sequencer;
 
-  /** Makes a cluster that applies commits on {@code thread}, which must run its tasks in turn. */
+  /**
+   * Makes a cluster that decides and applies commits on {@code thread}, which must run its tasks in
+   * turn.
+   */
   public ScratchCluster(Listener listener, Executor thread) {
     this.listener = listener;
     this.thread = thread;
+    sequencer = new Sequencer(new Leader(), Long.MAX_VALUE);
     listener.onGraph(replica);
   }
 
   @Override
-  public synchronized void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
-    commits.add(commit);
-    answers.add(answer);
-    if (commits.size() == 1) {
-      thread.execute(this::applyBatch);
-    }
+  public void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
+    sequencer.submit(List.of(commit), outcomes -> answer.accept(outcomes.getFirst()));
   }
 
-  private void applyBatch() {
-    List<byte[]> batch;
-    List<Consumer<Outcome>> waiting;
-    synchronized (this) {
-      batch = commits;
-      waiting = answers;
-      commits = new ArrayList<>();
-      answers = new ArrayList<>();
+  private void applyEntry() {
+    PlannedEntry entry = sequencer.take(Long.MAX_VALUE);
+    if (entry == null) {
+      return;
     }
-    Applied applied = voter.apply(System.currentTimeMillis(), batch);
+    long millis = entry.timeMillis();
+    var stamp = new Stamp(FeatureLevel.NEWEST, millis, millis, Stamp.NO_LIMIT);
+    Applied applied = voter.apply(stamp, entry.turn(), entry.commits(), () -> {});
     Block block = applied.block();
     if (block != null) {
       replica.replay(block);
       listener.onBlock(block);
     }
-    for (int i = 0; i < waiting.size(); i++) {
-      waiting.get(i).accept(applied.outcomes().get(i));
+    sequencer.onApplied(entry, applied.outcomes());
+  }
+
+  private final class Leader implements Sequencer.Host {
+    @Override
+    public Graph graph() {
+      return voter;
+    }
+
+    @Override
+    public long clockMillis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    public long steadyMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    @Override
+    public long draw() {
+      return ThreadLocalRandom.current().nextLong();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      thread.execute(task);
+    }
+
+    @Override
+    public void onSettled() {
+      thread.execute(ScratchCluster.this::applyEntry);
     }
   }
 
@@ -186,6 +220,7 @@ public final class ScratchCluster implements Replication {
   @Override
   public void close() {
     thread.execute(() -> {
+      sequencer.refuseUnlogged(new Failure(ErrorCode.UNAVAILABLE, "the warm-up is over"));
       voter.close();
       replica.close();
     });

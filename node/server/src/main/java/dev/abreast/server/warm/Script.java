@@ -32,7 +32,12 @@ final class Script {
               + " WITH i, r, b ORDER BY i.price, i.id LIMIT 1 DELETE r CREATE (i)-[:IN {at: $size}]->(b)"
               + " RETURN i.id AS item",
           "MATCH (u:User {id: $user}) MERGE (n:Note {id: $item}) SET n += {size: $size} MERGE (n)-[:BY]->(u)",
-          "MATCH (n:Note {id: $item}) DETACH DELETE n");
+          "MATCH (n:Note {id: $item}) DETACH DELETE n",
+          "MATCH (k:Kind {id: $size % 6}), (b:Box {id: $box})-[:AT]->(t:Team) WHERE t.open AND b.name <> t.name"
+              + " CREATE (b)<-[:ABOUT]-(:Memo {name: b.name, at: timestamp()})"
+              + " SET k.total = coalesce(k.total, 0.5) + b.x",
+          "UNWIND [$size % 6, $size % 5] AS kind MATCH (k:Kind {id: kind}), (b:Box {id: $box})"
+              + " OPTIONAL MATCH (b)<-[:ABOUT]-(m:Memo) DETACH DELETE m SET k.total = k.total - 2 * $size");
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> queries;
@@ -120,7 +125,7 @@ final class Script {
     int number = random.nextInt(items);
     String item = vertex("Item", number);
     String exists = "{'exists':" + item + "}";
-    return switch (random.nextInt(15)) {
+    return switch (random.nextInt(18)) {
       case 0, 1, 2 -> commit("", put("Box", random.nextInt(boxes), position()));
       case 3, 4, 5 -> commit("", "{'put':" + item + ",'if_exists':true,'set':{" + sizes() + "}}");
       case 6 -> commit("", "{'put':" + any("User", users) + ",'add':{'score':1}}");
@@ -133,7 +138,7 @@ final class Script {
               "{'exists':[null,'OWNS'," + item + "]}",
               unlink("null", "OWNS", item) + "," + link(any("User", users), "OWNS", item, ""));
       case 9 -> commit(exists, "{'delete':" + item + "}");
-      case 10, 11, 12 -> {
+      case 10, 11, 12, 13, 14, 15 -> {
         String params =
             "','params':{'item':%s,'user':%s,'box':%s,'size':%d}}"
                 .formatted(
