@@ -104,6 +104,15 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   }
 
   @Override
+  public void schedule(long delayMillis, Runnable task) {
+    long dueMillis = nowMillis + delayMillis;
+    tasks.add(() -> {
+      nowMillis = Math.max(nowMillis, dueMillis);
+      task.run();
+    });
+  }
+
+  @Override
   public void onSettled() {}
 
   @Override

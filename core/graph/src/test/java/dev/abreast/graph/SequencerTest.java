@@ -288,6 +288,38 @@ final class SequencerTest {
   }
 
   @Test
+  void aLongStatementThatReadsTheClockNeverRunsWhileOthersWait() {
+    List<Outcome> slow =
+        leader.submit(cypher("UNWIND range(1, 20000) AS a WITH count(a) AS n RETURN timestamp()"), 1);
+    List<Outcome> behind = leader.submit(cypher("RETURN timestamp()"), 1);
+    while (!leader.tasks.isEmpty()) {
+      leader.tasks.removeFirst().run();
+      leader.nowMillis += 2;
+      leader.submit(Commit.of(), 2);
+      leader.logSettled();
+    }
+
+    for (List<Outcome> answer : List.of(slow, behind)) {
+      long timeMillis = ((Committed) answer.getFirst()).timeMillis();
+      assertThat(timeMillis).isEqualTo(returned(answer)).isLessThanOrEqualTo(leader.nowMillis);
+    }
+    assertThat(counts.secondRuns.sum() + counts.voids.sum()).isZero();
+  }
+
+  @Test
+  void commitsThatHaveWaitedForALargeOneGoBackToTheWorkers() {
+    leader.submit(Commit.of(put(truck(1), "note", "x".repeat(100_000))));
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < COMMITS; i++) {
+      answers.add(leader.submit(cypher("MATCH (t:Truck {id: 1}) RETURN t.km")));
+    }
+    leader.finish();
+
+    assertThat(answers).allMatch(answer -> returned(answer).equals(0L));
+    assertThat(counts.secondRuns.sum()).isEqualTo(1);
+  }
+
+  @Test
   void nothingPassesALongStatementWhoseGuardsTheViewsHaveDecided() {
     Guard isFree =
         new Guard.None(new Member("UNWIND range(1, 30000) AS a WITH a WHERE a < 0 RETURN a"));

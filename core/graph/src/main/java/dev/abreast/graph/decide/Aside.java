@@ -18,6 +18,9 @@ final class Aside {
 
   boolean hasStarted;
 
+  /** Whether it runs as of a time that is yet to come, since its first time has passed. */
+  boolean hasAppointment;
+
   Aside(long origin, long after) {
     this.origin = origin;
     this.after = after;

@@ -21,6 +21,9 @@ final class Attempt {
   /** Whether it has stepped out of line for a long run. */
   boolean wasAside;
 
+  /** Whether it has gone back to the workers, which it does only once. */
+  boolean wasRenewed;
+
   /** A worker may read it while it is given a later one. */
   volatile long timeMillis;
 
@@ -54,6 +57,11 @@ final class Attempt {
   /** Whether a worker has found that it needs a long run, which it has not had. */
   boolean isLong() {
     return isDecidedHere && !isRunning && ruling == null && snapshotEnd >= 0 && !wasAside;
+  }
+
+  /** Whether a worker's ruling holds only at the time that it was made for. */
+  boolean hasReadClock() {
+    return ruling != null && ruling.timeMillis().isPresent();
   }
 
   /** A fresh attempt at the same commit. */

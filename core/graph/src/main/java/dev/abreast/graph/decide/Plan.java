@@ -47,6 +47,9 @@ final class Plan {
 
   final Set<String> voidedWriters = new HashSet<>();
 
+  /** Those that are to be handed to workers. */
+  final List<Attempt> unstarted = new ArrayList<>();
+
   long settledBytes;
 
   /** How many of the unsettled ones the leader decides. */
@@ -93,7 +96,10 @@ final class Plan {
       attempt.isDecidedHere =
           settler != null && Envelope.levelNeeded(attempt.sent) <= FeatureLevel.NEWEST.number();
       attempt.isRunning = attempt.isDecidedHere;
-      undecided += attempt.isDecidedHere ? 1 : 0;
+    }
+    if (attempt.isDecidedHere) {
+      undecided++;
+      unstarted.add(attempt);
     }
     enterLine(attempt, nowMillis);
   }
@@ -110,11 +116,28 @@ final class Plan {
     return millis > (oldest.timeMillis == timeMillis ? TICK_MILLIS : SHARED_TIME_MILLIS);
   }
 
+  /** The time waits a little at an appointment, for the long commit that has it. */
+  private long timeAt(long nowMillis) {
+    Aside first = firstAside();
+    if (first == null || !first.hasAppointment) {
+      return nowMillis;
+    }
+    long dueMillis = first.attempts.getFirst().timeMillis;
+    return nowMillis - dueMillis > SHARED_TIME_MILLIS / 2
+        ? nowMillis
+        : Math.min(nowMillis, dueMillis);
+  }
+
+  private @Nullable Aside firstAside() {
+    return asides.isEmpty() ? null : asides.firstEntry().getValue();
+  }
+
   /** A commit gets its time before it runs. */
   private void enterLine(Attempt attempt, long nowMillis) {
     // Verdicts that read the clock were given at the last entry's time.
-    if (attempt.isDecidedHere && !attempt.needsItsTime && mayMoveTimeBy(nowMillis - timeMillis)) {
-      timeMillis = nowMillis;
+    long nextMillis = timeAt(nowMillis);
+    if (attempt.isDecidedHere && !attempt.needsItsTime && mayMoveTimeBy(nextMillis - timeMillis)) {
+      timeMillis = nextMillis;
     }
     attempt.timeMillis = timeMillis;
     line.add(attempt);
@@ -163,13 +186,35 @@ final class Plan {
 
   /** The long commit that is to run now, if any. They run one at a time. */
   @Nullable Aside startAside() {
-    Aside first = asides.isEmpty() ? null : asides.firstEntry().getValue();
+    Aside first = firstAside();
     if (first == null || first.hasStarted || !requireNonNull(settler).hasApplied(first.after)) {
       return null;
     }
     first.hasStarted = true;
     first.attempts.getFirst().wasAside = true;
     return first;
+  }
+
+  /**
+   * If a long commit has read a time that others have passed since, gives it one that should still
+   * lie ahead after a second run. Returns how far ahead that is, or 0 if it needs no such run.
+   */
+  long appoint(Aside aside, long nowMillis, long tookMillis) {
+    Attempt attempt = aside.attempts.getFirst();
+    if (!attempt.hasReadClock() || mayKeepItsTime(attempt, nowMillis)) {
+      return 0;
+    }
+    long leadMillis = tookMillis * 3 / 2 + TICK_MILLIS;
+    attempt.timeMillis = Math.max(nowMillis + leadMillis, timeMillis);
+    aside.hasAppointment = true;
+    return leadMillis;
+  }
+
+  /** The commits before it can't have a later time, so an old one could outwit their deadlines. */
+  private boolean mayKeepItsTime(Attempt attempt, long nowMillis) {
+    return attempt.timeMillis >= timeMillis
+        && (nowMillis - attempt.timeMillis <= SHARED_TIME_MILLIS
+            || (line.isEmpty() && settled.isEmpty()));
   }
 
   /** Puts a long commit that has run at the end of the line, and all of its origin behind it. */
@@ -182,7 +227,32 @@ final class Plan {
       }
     }
     asides.remove(aside.origin);
-    aside.attempts.forEach(attempt -> enterLine(attempt, nowMillis));
+    Attempt first = aside.attempts.removeFirst();
+    boolean keepsItsTime = first.hasReadClock() && mayKeepItsTime(first, nowMillis);
+    timeMillis = keepsItsTime ? first.timeMillis : timeMillis;
+    enterLine(first, keepsItsTime ? timeMillis : nowMillis);
+    for (Attempt attempt : aside.attempts) {
+      enterLine(attempt, nowMillis);
+      renew(attempt);
+    }
+  }
+
+  /** The log has caught up with a line that had to wait for it. */
+  void endWait() {
+    awaitsQuiet = false;
+    line.stream().skip(1).forEach(this::renew);
+  }
+
+  /** Has a worker run a commit again that was held up, or the settling thread would have to. */
+  private void renew(Attempt attempt) {
+    if (!attempt.isRunning && attempt.ruling != null && !attempt.wasAside && !attempt.wasRenewed) {
+      attempt.wasRenewed = true;
+      attempt.isRunning = true;
+      attempt.ruling = null;
+      attempt.premises = List.of();
+      attempt.order = added++;
+      unstarted.add(attempt);
+    }
   }
 
   /** Notes that the first in line has been settled. */
@@ -213,7 +283,7 @@ final class Plan {
     settledBytes -= bytes;
     timeSetter = timeSetter == null ? timed.peek() : timeSetter;
     long neededMillis =
-        timeSetter == null ? Math.max(timeMillis, nowMillis) : timeSetter.timeMillis;
+        timeSetter == null ? Math.max(timeMillis, timeAt(nowMillis)) : timeSetter.timeMillis;
     timeMillis = Math.max(timeMillis, neededMillis);
     entriesInLog++;
     Turn turn = next;

@@ -73,6 +73,9 @@ public final class Sequencer {
     /** Runs a task soon, and never inside the call, on a stack that any query fits. */
     void execute(Runnable task);
 
+    /** Runs a short task after about this long, and never inside the call. */
+    void schedule(long delayMillis, Runnable task);
+
     /** There may be a new entry to {@linkplain #take take}. */
     void onSettled();
   }
@@ -327,7 +330,9 @@ public final class Sequencer {
 
   /** Lets waiting commits into the plan, and hands those with queries to the workers. */
   private void admit(Plan current) {
-    List<Attempt> started = new ArrayList<>();
+    if (current.awaitsQuiet && requireNonNull(current.settler).isQuiet()) {
+      current.endWait();
+    }
     long nowMillis = 0;
     for (Attempt next; (next = waiting.peek()) != null; ) {
       if (current.settler != null && CommitFormat.hasQueries(next.sent)) {
@@ -337,10 +342,9 @@ public final class Sequencer {
         nowMillis = nowMillis == 0 ? host.clockMillis() : nowMillis;
       }
       current.add(waiting.remove(), nowMillis);
-      if (next.isRunning) {
-        started.add(next);
-      }
     }
+    List<Attempt> started = List.copyOf(current.unstarted);
+    current.unstarted.clear();
     if (!started.isEmpty()) {
       counts.started.add(started.size());
       long steadyMillis = host.steadyMillis();
@@ -362,7 +366,6 @@ public final class Sequencer {
     }
     if (settler != null) {
       settler.trim(current.undecided > 0);
-      current.awaitsQuiet &= !settler.isQuiet();
     }
     if (current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES) {
       return List.of();
@@ -381,13 +384,32 @@ public final class Sequencer {
   }
 
   private void workAside(Plan of, Aside aside, Attempt attempt) {
-    requireNonNull(of.settler).runLong(attempt);
+    Settler settler = requireNonNull(of.settler);
+    long startMillis = host.steadyMillis();
+    settler.runLong(attempt);
+    long tookMillis = host.steadyMillis() - startMillis;
+    long nowMillis = host.clockMillis();
+    long leadMillis;
+    synchronized (this) {
+      leadMillis = of.isOver ? 0 : of.appoint(aside, nowMillis, tookMillis);
+    }
+    if (leadMillis == 0) {
+      rejoin(of, aside, true);
+      return;
+    }
+    // Both clocks round down, and no commit may have a time that is yet to come.
+    long dueMillis = host.steadyMillis() + leadMillis + 1;
+    settler.runLong(attempt);
+    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside, false));
+  }
+
+  private void rejoin(Plan of, Aside aside, boolean isWorker) {
     synchronized (this) {
       if (!of.isOver) {
         of.endAside(aside, host.clockMillis());
       }
     }
-    proceed(true);
+    proceed(isWorker);
   }
 
   private void work(Plan of, List<Attempt> attempts) {

@@ -1,5 +1,6 @@
 package dev.abreast.replication.voter;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.Block;
@@ -237,6 +238,11 @@ public final class Voter implements AutoCloseable {
     @Override
     public void execute(Runnable task) {
       deciders.execute(task);
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+      raft.schedule(MILLISECONDS.toNanos(delayMillis), task);
     }
 
     @Override

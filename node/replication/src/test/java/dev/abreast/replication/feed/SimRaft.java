@@ -303,6 +303,11 @@ public final class SimRaft implements AutoCloseable {
       }
 
       @Override
+      public void schedule(long delayMillis, Runnable task) {
+        process.schedule(delayMillis * MILLISECOND, task);
+      }
+
+      @Override
       public void onSettled() {
         for (PlannedEntry entry; (entry = sequencer.take(Long.MAX_VALUE)) != null; ) {
           propose(entry);

@@ -102,6 +102,11 @@ public final class ScratchCluster implements Replication {
     }
 
     @Override
+    public void schedule(long delayMillis, Runnable task) {
+      CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, thread).execute(task);
+    }
+
+    @Override
     public void onSettled() {
       thread.execute(ScratchCluster.this::applyEntry);
     }
