@@ -290,7 +290,8 @@ final class SequencerTest {
   @Test
   void aLongStatementThatReadsTheClockNeverRunsWhileOthersWait() {
     List<Outcome> slow =
-        leader.submit(cypher("UNWIND range(1, 20000) AS a WITH count(a) AS n RETURN timestamp()"), 1);
+        leader.submit(
+            cypher("UNWIND range(1, 20000) AS a WITH count(a) AS n RETURN timestamp()"), 1);
     List<Outcome> behind = leader.submit(cypher("RETURN timestamp()"), 1);
     while (!leader.tasks.isEmpty()) {
       leader.tasks.removeFirst().run();

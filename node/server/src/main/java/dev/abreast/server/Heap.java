@@ -25,6 +25,9 @@ final class Heap {
 
   private static final long BASE_BYTES = 768L << 20;
 
+  /** About what a busy leader's queries leave behind in a second. */
+  private static final long GARBAGE_BYTES = 1536L << 20;
+
   /**
    * A leader that runs the queries of this many commits between two calls makes as much garbage.
    */
@@ -63,7 +66,8 @@ final class Heap {
   void fit(long viewBytes) {
     long ofFew = LEAST_BYTES + BYTES_FOR_A_FIRST_VIEW_BYTE * viewBytes;
     long ofMany = Math.max(BUSY_BYTES, BASE_BYTES + (long) (BYTES_FOR_A_VIEW_BYTE * viewBytes));
-    long wanted = Math.min(limitBytes, busyCalls > 0 ? ofMany : Math.min(ofFew, ofMany));
+    long wanted =
+        Math.min(limitBytes, busyCalls > 0 ? ofMany + GARBAGE_BYTES : Math.min(ofFew, ofMany));
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));

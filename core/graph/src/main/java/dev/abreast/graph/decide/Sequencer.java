@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,8 @@ public final class Sequencer {
    */
   private static final int MOST_LEAD = Scale.of(2048, 24);
 
-  /** Nor while this many have yet to be settled, which is enough to keep all workers busy. */
-  private static final int MOST_IN_LINE = Scale.of(192, 12);
+  /** Nor while this many have yet to be settled, which keeps workers busy while one has no core. */
+  private static final int MOST_IN_LINE = Scale.of(512, 12);
 
   /** More commits are refused once as many again are waiting, and the first for this long. */
   private static final long MOST_WAIT_MILLIS = 700;
@@ -94,6 +95,7 @@ public final class Sequencer {
   private final Shedding shedding = new Shedding();
   private final QueryShare share = new QueryShare();
   private final AtomicLong stems;
+  private final AtomicInteger untold = new AtomicInteger();
 
   /** Those that are in no plan yet. */
   private final ArrayDeque<Attempt> waiting = new ArrayDeque<>();
@@ -282,25 +284,41 @@ public final class Sequencer {
     attempts.clear();
   }
 
-  /** Does what can be done now. Only a worker settles commits whose queries may have to run. */
+  /**
+   * Does what can be done now. Only a worker settles commits whose queries may have to run. A
+   * thread that wakes another may lose its core to it, so it first gives up the lock and its turn
+   * to settle.
+   */
   private void proceed(boolean isWorker) {
-    Plan current;
-    List<Attempt> finished;
-    synchronized (this) {
-      current = currentPlan();
-      if (current == null) {
+    for (boolean isFirst = true; ; isFirst = false) {
+      List<Runnable> tasks = new ArrayList<>();
+      Plan current;
+      synchronized (this) {
+        current = currentPlan();
+        if (current == null) {
+          return;
+        }
+        admit(current, tasks);
+      }
+      tasks.forEach(host::execute);
+      if (!isFirst) {
+        tellSettled();
+      }
+      if (!settleSome(current, isWorker, isFirst)) {
+        if (isFirst) {
+          tellSettled();
+        }
         return;
       }
-      admit(current);
-      finished = claim(current);
-      startAside(current);
     }
-    if (finished.isEmpty()) {
-      host.onSettled();
-    } else if (isWorker || finished.stream().noneMatch(attempt -> attempt.isDecidedHere)) {
-      settle(current, finished, isWorker);
-    } else {
-      host.execute(() -> settle(current, finished, true));
+  }
+
+  /** Leaves it to a thread that is telling the host already, rather than wait behind that one. */
+  private void tellSettled() {
+    if (untold.getAndIncrement() == 0) {
+      for (int told = 1; told > 0; told = untold.addAndGet(-told)) {
+        host.onSettled();
+      }
     }
   }
 
@@ -328,8 +346,8 @@ public final class Sequencer {
     return plan;
   }
 
-  /** Lets waiting commits into the plan, and hands those with queries to the workers. */
-  private void admit(Plan current) {
+  /** Lets waiting commits into the plan, and adds workers' tasks for those with queries. */
+  private void admit(Plan current, List<Runnable> tasks) {
     if (current.awaitsQuiet && requireNonNull(current.settler).isQuiet()) {
       current.endWait();
     }
@@ -354,33 +372,20 @@ public final class Sequencer {
     int each = Math.clamp(Math.ceilDiv(started.size(), 2), LEAST_FOR_A_WORKER, MOST_FOR_A_WORKER);
     for (int from = 0; from < started.size(); from += each) {
       List<Attempt> some = started.subList(from, Math.min(started.size(), from + each));
-      host.execute(() -> work(current, some));
+      tasks.add(() -> work(current, some));
     }
   }
 
-  /** The commits that can be settled now. If there are any, the caller must settle them. */
-  private List<Attempt> claim(Plan current) {
-    Settler settler = current.settler;
+  /** The commits that can be settled now. */
+  private List<Attempt> finished(Plan current) {
     if (current.isSettling) {
       return List.of();
     }
-    if (settler != null) {
-      settler.trim(current.undecided > 0);
+    if (current.settler != null) {
+      current.settler.trim(current.undecided > 0);
     }
-    if (current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES) {
-      return List.of();
-    }
-    List<Attempt> finished = current.finished();
-    current.isSettling = !finished.isEmpty();
-    return finished;
-  }
-
-  private void startAside(Plan current) {
-    Aside aside = current.startAside();
-    if (aside != null) {
-      Attempt attempt = aside.attempts.getFirst();
-      host.execute(() -> workAside(current, aside, attempt));
-    }
+    boolean mustWait = current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES;
+    return mustWait ? List.of() : current.finished();
   }
 
   private void workAside(Plan of, Aside aside, Attempt attempt) {
@@ -425,32 +430,57 @@ public final class Sequencer {
     proceed(true);
   }
 
-  private void settle(Plan of, List<Attempt> first, boolean isWorker) {
-    List<Attempt> attempts = first;
-    while (!attempts.isEmpty()) {
-      int count = 0;
-      while (count < attempts.size()
-          && (of.settler == null || of.settler.settle(attempts.get(count)))) {
-        count++;
+  /**
+   * Returns whether the line has moved. Other threads than workers settle plain commits once, and
+   * leave the rest to a worker.
+   */
+  private boolean settleSome(Plan of, boolean isWorker, boolean isFirst) {
+    List<Attempt> attempts;
+    boolean settles;
+    boolean isShorter;
+    Aside aside;
+    Attempt slow;
+    synchronized (this) {
+      if (of.isOver) {
+        return false;
       }
-      synchronized (this) {
-        if (of.isOver) {
-          return;
-        }
+      int before = of.inLine();
+      attempts = finished(of);
+      isShorter = of.inLine() < before;
+      settles =
+          !attempts.isEmpty()
+              && (isWorker || (isFirst && attempts.stream().noneMatch(each -> each.isDecidedHere)));
+      of.isSettling |= settles;
+      aside = of.startAside();
+      slow = aside == null ? null : aside.attempts.getFirst();
+    }
+    if (aside != null && slow != null) {
+      host.execute(() -> workAside(of, aside, slow));
+    }
+    if (attempts.isEmpty()) {
+      return isShorter;
+    }
+    if (settles) {
+      settle(of, attempts);
+    } else {
+      host.execute(() -> proceed(true));
+    }
+    return settles;
+  }
+
+  private void settle(Plan of, List<Attempt> attempts) {
+    int count = 0;
+    while (count < attempts.size()
+        && (of.settler == null || of.settler.settle(attempts.get(count)))) {
+      count++;
+    }
+    synchronized (this) {
+      if (!of.isOver) {
         for (int i = 0; i < count; i++) {
           of.advance();
         }
         of.isSettling = false;
         of.awaitsQuiet = count < attempts.size();
-        admit(of);
-        attempts = claim(of);
-        startAside(of);
-      }
-      host.onSettled();
-      if (!isWorker && !attempts.isEmpty()) {
-        List<Attempt> more = attempts;
-        host.execute(() -> settle(of, more, true));
-        return;
       }
     }
   }
