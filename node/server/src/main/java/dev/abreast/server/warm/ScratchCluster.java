@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScratchCluster implements Replication {
   private static final String NAME = "warm-up";
-  private static final GraphOptions HISTORY = new GraphOptions(1000, 16L << 20);
+  private static final GraphOptions HISTORY = new GraphOptions(60_000, 16L << 20);
 
   private final Graph voter = new Graph(HISTORY);
   private final Graph replica = new Graph(HISTORY);
