@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
  * its threads race. Any thread may call it.
  */
 final class Forecast {
-  private static final int SLOTS = Scale.of(1 << 14, 1 << 8);
-  private static final int COMMITS = Scale.of(1 << 11, 1 << 6);
+  private static final int BUCKETS = Scale.of(1 << 13, 1 << 6);
+
+  /** They fill a cache line. A busy key takes all of a bucket's, for its last writers. */
+  private static final int SLOTS_IN_BUCKET = 8;
+
+  private static final int COMMITS = Scale.of(1 << 12, 1 << 6);
 
   /** A commit that depends on more is in a long chain, which only one thread can follow. */
-  private static final int MOST_PREMISES = 8;
+  private static final int MOST_PREMISES = 16;
 
   /** A slot holds the high bits of a key over the low bits of its writer's order. */
   private static final long ORDER_MASK = (1 << 24) - 1;
 
-  /** Each slot has its last two writers, since a commit often writes what it reads. */
-  private final AtomicLongArray writers = new AtomicLongArray(2 * SLOTS);
+  private final AtomicLongArray writers = new AtomicLongArray(BUCKETS * SLOTS_IN_BUCKET);
 
   private final AtomicReferenceArray<@Nullable Premise> byOrder =
       new AtomicReferenceArray<>(COMMITS);
@@ -38,14 +41,29 @@ final class Forecast {
     }
     LongArrayList keys = premise.content.writes();
     for (int i = 0; i < keys.size(); i++) {
-      int slot = slotOf(keys.getLong(i));
-      long entry = (keys.getLong(i) & ~ORDER_MASK) | (order & ORDER_MASK);
-      long last = writers.getOpaque(slot);
-      if (last != entry) {
-        writers.setOpaque(slot + 1, last);
-        writers.setOpaque(slot, entry);
+      file(keys.getLong(i), order);
+    }
+  }
+
+  /** Takes the slot of the bucket's oldest writer. */
+  private void file(long key, long order) {
+    long entry = (key & ~ORDER_MASK) | (order & ORDER_MASK);
+    int first = firstSlotOf(key);
+    int oldest = first;
+    long mostAge = -1;
+    for (int slot = first; slot < first + SLOTS_IN_BUCKET; slot++) {
+      long other = writers.getOpaque(slot);
+      if (other == entry) {
+        return;
+      }
+      // Commits that are a little later in line may be filed already.
+      long age = other == 0 ? ORDER_MASK : (order + COMMITS - other) & ORDER_MASK;
+      if (age > mostAge) {
+        mostAge = age;
+        oldest = slot;
       }
     }
+    writers.setOpaque(oldest, entry);
   }
 
   /**
@@ -54,25 +72,28 @@ final class Forecast {
    */
   List<Premise> writersOf(LongArrayList keys, int from, long order, long snapshotEnd) {
     List<Premise> found = new ArrayList<>(0);
-    for (int i = 2 * from; i < 2 * keys.size() && found.size() <= MOST_PREMISES; i++) {
-      long key = keys.getLong(i / 2);
-      long entry = writers.getOpaque(slotOf(key) + i % 2);
-      Premise premise =
-          ((entry ^ key) & ~ORDER_MASK) == 0 ? byOrder.getAcquire(placeOf(entry)) : null;
-      if (premise != null
-          && ((premise.order ^ entry) & ORDER_MASK) == 0
-          && premise.order < order
-          && premise.number >= snapshotEnd
-          && !found.contains(premise)) {
-        found.add(premise);
+    for (int i = from; i < keys.size() && found.size() <= MOST_PREMISES; i++) {
+      long key = keys.getLong(i);
+      int first = firstSlotOf(key);
+      for (int slot = first; slot < first + SLOTS_IN_BUCKET; slot++) {
+        long entry = writers.getOpaque(slot);
+        Premise premise =
+            ((entry ^ key) & ~ORDER_MASK) == 0 ? byOrder.getAcquire(placeOf(entry)) : null;
+        if (premise != null
+            && ((premise.order ^ entry) & ORDER_MASK) == 0
+            && premise.order < order
+            && premise.number >= snapshotEnd
+            && !found.contains(premise)) {
+          found.add(premise);
+        }
       }
     }
     found.sort(Comparator.comparingLong(premise -> premise.order));
     return found.size() > MOST_PREMISES ? List.of() : found;
   }
 
-  private static int slotOf(long key) {
-    return 2 * ((int) key & (SLOTS - 1));
+  private static int firstSlotOf(long key) {
+    return SLOTS_IN_BUCKET * ((int) key & (BUCKETS - 1));
   }
 
   private static int placeOf(long order) {

@@ -38,7 +38,7 @@ public final class Sequencer {
   private static final int MOST_LEAD = Scale.of(2048, 24);
 
   /** Nor while this many have yet to be settled, which keeps workers busy while one has no core. */
-  private static final int MOST_IN_LINE = Scale.of(512, 12);
+  private static final int MOST_IN_LINE = Scale.of(320, 12);
 
   /** More commits are refused once as many again are waiting, and the first for this long. */
   private static final long MOST_WAIT_MILLIS = 700;

@@ -137,6 +137,10 @@ final class Settler {
     Forecast hints = forecast;
     Content content = attempt.ruling == null ? Content.OPAQUE : attempt.ruling.content();
     boolean isPremise = hints != null && content.isChecked() && !content.isRefused();
+    // A second run often comes to the same, and then the commits that counted on the first stand.
+    if (isPremise && attempt.own != null && attempt.own.content.equals(content)) {
+      return;
+    }
     attempt.own = isPremise ? new Premise(attempt.order, content) : null;
     if (hints != null) {
       hints.expect(attempt.order, attempt.own);
