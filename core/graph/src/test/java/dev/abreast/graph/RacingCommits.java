@@ -47,6 +47,8 @@ final class RacingCommits {
           "MATCH (v:A {id: $i})-[:R*1..2]->(w) RETURN count(w)",
           "MATCH (v:A {id: $i}) DELETE v",
           "MATCH (v:C {id: $i}) DETACH DELETE v",
+          "MATCH (v:A {id: $i}) SET v.n = v.n + $j",
+          "MATCH (v:A {id: $i}), (w:A {id: $j}) SET v.n = v.n - 0.5, w.n = w.n + v.m",
           "MATCH (v:B {id: $i}) SET v.t = timestamp() RETURN v.t",
           "MATCH (v:B {id: $i}) SET v.n = 6 / v.n");
 

@@ -67,6 +67,47 @@ final class SequencerTest {
   }
 
   @Test
+  void additionsToOneCounterRunOnlyOnce() {
+    for (int i = 0; i < COMMITS; i++) {
+      leader.submit(cypher("MATCH (t:Truck {id: 1}) SET t.km = t.km + 3"));
+      leader.submit(cypher("MATCH (t:Truck {id: 1}) SET t.km = t.km - 0.5"));
+    }
+    leader.finish();
+    List<Outcome> last = leader.submit(cypher(COUNT));
+    leader.finish();
+
+    assertThat(returned(last)).isEqualTo(2.5 * COMMITS + 1);
+    assertThat(counts.secondRuns.sum()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "'text'", "9223372036854775807", "t.km + 9223372036854775807"})
+  void anAdditionSeesThatItsCounterHasCeasedToBeOne(String value) {
+    List<Commit> commits =
+        List.of(
+            Commit.of(put(truck(2), "km", 0L)),
+            cypher("MATCH (t:Truck {id: 1}) SET t.km = " + value),
+            cypher("MATCH (t:Truck {id: 1}) SET t.km = t.km + 1"),
+            Commit.of(Graphs.add(truck(2), "km", Long.MAX_VALUE)),
+            cypher("MATCH (t:Truck {id: 2}) SET t.km = t.km + 1"),
+            cypher("MATCH (t:Truck) RETURN t.km"));
+    List<List<Outcome>> answers = new ArrayList<>(List.of(leader.submit(commits.getFirst())));
+    leader.finish();
+    commits.stream().skip(1).forEach(commit -> answers.add(leader.submit(commit)));
+    leader.finish();
+
+    try (Graph alone = new Graph(GraphOptions.DEFAULT, FeatureLevel.SIX)) {
+      Stamp old = new Stamp(FeatureLevel.SIX, leader.nowMillis, 0, Stamp.NO_LIMIT);
+      alone.apply(old, List.of(CommitCodec.encode(Commit.of(put(truck(1), "km", 0L)))), () -> {});
+      assertThat(answers.stream().map(List::getFirst).toList())
+          .isEqualTo(
+              alone
+                  .apply(old, commits.stream().map(CommitCodec::encode).toList(), () -> {})
+                  .outcomes());
+    }
+  }
+
+  @Test
   void commitsOnOtherPropertiesRunOnlyOnce() {
     for (int i = 0; i < COMMITS; i++) {
       leader.submit(Commit.of(put(truck(1), "lat", (long) i)));

@@ -73,6 +73,19 @@ public interface Data {
   /** The same, but a text or a list is given as an empty one, and is not read. */
   @Nullable Object outline(Entity entity, String name);
 
+  /**
+   * Whether adding to a property may be left to the log, since it is a number that small addends
+   * can't make overflow. The commit then doesn't depend on its value.
+   */
+  default boolean isCounter(Vertex vertex, String name) {
+    return false;
+  }
+
+  /** Whether a value is such an addend. A billion of them fit a counter. */
+  static boolean isSmallAddend(Number value) {
+    return Math.abs(value.doubleValue()) <= 0x1p32;
+  }
+
   Map<String, Object> properties(Entity entity);
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -160,12 +161,42 @@ final class Writes {
         relabel(subject, assignment.labels());
       } else if (subject instanceof Entity entity) {
         reader.requireAlive(entity);
-        update(entity, asProperties(assigned(assignment, row)), assignment.replaces());
+        if (!(entity instanceof Vertex vertex && addToCounter(vertex, assignment, row))) {
+          update(entity, asProperties(assigned(assignment, row)), assignment.replaces());
+        }
       } else if (subject != null) {
         throw new QueryError(
             "only a vertex or an edge has properties to write, not " + ValueType.of(subject));
       }
     }
+  }
+
+  /** Writes {@code SET v.n = v.n + x} as an addition, if it can. Those don't conflict. */
+  private boolean addToCounter(Vertex vertex, Write.Assignment assignment, Row row) {
+    if (assignment.name() instanceof Expr.Literal(String name)
+        && assignment.value() instanceof Expr.Binary(var operator, Expr.Property left, var right)
+        && (operator == BinaryOperator.ADD || operator == BinaryOperator.SUBTRACT)
+        && left.name().equals(name)
+        && left.subject() instanceof Expr.Variable variable
+        && vertex.equals(row.get(variable))
+        && transaction.data.isCounter(vertex, name)
+        && run.expressions.eval(right, row) instanceof Number amount
+        && Data.isSmallAddend(amount)
+        // An integer has no negative zero.
+        && amount.doubleValue() != 0) {
+      Number addend = operator == BinaryOperator.ADD ? amount : negated(amount);
+      transaction.write(
+          new Change.Put(vertex.id(), new Update(Map.of(), Map.of(name, addend), false, false)));
+      return true;
+    }
+    return false;
+  }
+
+  private static Number negated(Number number) {
+    if (number instanceof Double real) {
+      return -real;
+    }
+    return -number.longValue();
   }
 
   private void relabel(Object subject, Map<String, Boolean> labels) {

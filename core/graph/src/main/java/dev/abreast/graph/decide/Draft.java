@@ -37,6 +37,8 @@ final class Draft implements Data {
   /** Changes are kept as objects only while they are this few. */
   private static final int MOST_KEPT = 256;
 
+  private static final double LARGEST_COUNTER = 0x1p61;
+
   final Footprint reads = new Footprint();
   final Footprint writes = new Footprint();
 
@@ -142,7 +144,8 @@ final class Draft implements Data {
       Vertex to = find(id.to());
       target = from == null || to == null ? null : find(from, id.type(), to, id.key());
     }
-    if (target != null) {
+    // A statement adds only to counters.
+    if (target != null && !isInStatement) {
       for (String name : updateOf(change).add().keySet()) {
         reads.readProperty(target, name);
       }
@@ -252,6 +255,13 @@ final class Draft implements Data {
   public @Nullable Object outline(Entity entity, String name) {
     reads.readProperty(entity, name);
     return layer.outline(entity, name);
+  }
+
+  @Override
+  public boolean isCounter(Vertex vertex, String name) {
+    reads.readCounter(vertex.id(), name);
+    return layer.outline(vertex, name) instanceof Number number
+        && Math.abs(number.doubleValue()) <= LARGEST_COUNTER;
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
@@ -33,6 +34,8 @@ final class Footprint {
     /** A vertex has lost more than its change names: itself, all properties, or some edges. */
     GONE,
     PROPERTY,
+    /** A property has changed by other means than a small addition. */
+    ASSIGNED,
     ANY_PROPERTY,
     LABELS,
     /** A vertex with this first label may have come into being. */
@@ -71,6 +74,11 @@ final class Footprint {
     } else {
       add(name == null ? Kind.ANY_PROPERTY : Kind.PROPERTY, hash(((Vertex) entity).id()), of(name));
     }
+  }
+
+  /** See {@link Data#isCounter}. */
+  void readCounter(VertexId id, String name) {
+    add(Kind.ASSIGNED, hash(id), of(name));
   }
 
   void readLabels(VertexId id) {
@@ -128,16 +136,22 @@ final class Footprint {
       add(Kind.MEMBERS, ANY, 0);
     }
     add(update.replace() ? Kind.GONE : Kind.ANY_PROPERTY, vertex, update.replace() ? 0 : ANY);
-    update.set().forEach((name, value) -> set(id, vertex, name, value));
-    update.add().forEach((name, _) -> set(id, vertex, name, null));
+    update.set().forEach((name, value) -> set(id, vertex, name, value, true));
+    update
+        .add()
+        .forEach((name, addend) -> set(id, vertex, name, null, !Data.isSmallAddend(addend)));
     for (String label : update.labels().keySet()) {
       add(Kind.LABELS, vertex, 0);
       add(Kind.CARRIERS, of(label), 0);
     }
   }
 
-  private void set(VertexId id, long vertex, String name, @Nullable Object value) {
+  private void set(
+      VertexId id, long vertex, String name, @Nullable Object value, boolean isAssigned) {
     add(Kind.PROPERTY, vertex, of(name));
+    if (isAssigned) {
+      add(Kind.ASSIGNED, vertex, of(name));
+    }
     addValue(id.label(), name, value);
   }
 
