@@ -41,9 +41,6 @@ final class Prefetcher {
   /** In the place of a list: the way leads through the index to the record of a keyed edge. */
   private static final int TO_EDGE_RECORD = -2;
 
-  /** In the place of a list: the vertex is to be deleted, so ways lead on to all that names it. */
-  private static final int TO_ALL = -3;
-
   /** A way down from a vertex to an entry of one of its lists. */
   private static final class Descent {
     EncodedCommit commit = new EncodedCommit();
@@ -112,7 +109,7 @@ final class Prefetcher {
     for (int i = Math.min(changesLeft, CHANGES_AT_ONCE); i > 0; i--) {
       int kind = in.readByte() & CommitFormat.KIND_MASK;
       if (kind == CommitFormat.PUT || kind == CommitFormat.DELETE) {
-        addVertex(commit, in.readVarint(), ANY, kind == CommitFormat.PUT ? NO_LIST : TO_ALL);
+        addVertex(commit, in.readVarint(), ANY, NO_LIST);
       } else {
         addEdges(commit);
       }
@@ -175,8 +172,9 @@ final class Prefetcher {
    * have been noted since the last {@link #run}.
    */
   void fetchFarEnds(int vertex, int list, TreeWalk walk) {
-    for (int i = -1; i < walk.keysAhead(); i++) {
-      addWay(TreeNode.high(walk.keyAhead(i)), vertex, EdgeLists.reverse(list), 0);
+    for (int i = -1; i < walk.keysAhead() && count < MAX_DESCENTS; i++) {
+      int farEnd = TreeNode.high(walk.keyAhead(i));
+      addDescent(descents[count].commit, farEnd, vertex, EdgeLists.reverse(list));
     }
     descend();
   }
@@ -239,22 +237,15 @@ final class Prefetcher {
   }
 
   private void addDescent(EncodedCommit commit, int near, int far, int list) {
-    if (count < MAX_DESCENTS) {
-      descents[count].commit = commit;
-    }
-    addWay(near, far, list, 0);
-  }
-
-  /** Adds a descent that needs no commit, since its vertices are cells. */
-  private void addWay(int near, int far, int list, int firstNode) {
     if (count == MAX_DESCENTS) {
       return;
     }
     Descent descent = descents[count++];
+    descent.commit = commit;
     descent.near = near;
     descent.far = far;
     descent.list = list;
-    descent.node = firstNode;
+    descent.node = 0;
   }
 
   /** The cell that the vertex probably has, or 0. */
@@ -276,10 +267,6 @@ final class Prefetcher {
   /** Reads what has just been fetched, and returns whether there is a node below it. */
   private boolean advance(Descent descent) {
     if (descent.list == NO_LIST) {
-      return false;
-    }
-    if (descent.list == TO_ALL) {
-      addAllThatNames(descent.near);
       return false;
     }
     if (descent.list == TO_EDGE_RECORD) {
@@ -310,31 +297,10 @@ final class Prefetcher {
       descent.node = node.child(node.childIndex(TreeNode.key(far, 0)));
       return true;
     }
-    if (descent.far == ANY) {
-      addFarEnds(descent.near, descent.list);
+    for (int i = 0; descent.far == ANY && i < Math.min(node.count(), MAX_FAR_ENDS); i++) {
+      int reverse = EdgeLists.reverse(descent.list);
+      addDescent(descent.commit, TreeNode.high(node.key(i)), descent.near, reverse);
     }
     return false;
-  }
-
-  /** Its label's members, and the far ends of its short lists. Long ones are fetched as they go. */
-  private void addAllThatNames(int vertex) {
-    if (!store.entities.read(vertex, Cells.NEWEST, record).isVertex()) {
-      return;
-    }
-    Names.Entry label = store.labels.get(record.identity().readVarint() - 1);
-    addWay(vertex, vertex, 0, label.members);
-    for (lists.rewind(record); lists.next(); ) {
-      if (lists.root == 0) {
-        node.copy(record.bytes, lists.treeAt, lists.end);
-        addFarEnds(vertex, lists.code);
-      }
-    }
-  }
-
-  /** The first few of those in {@link #node}, which is a leaf of this list. */
-  private void addFarEnds(int vertex, int list) {
-    for (int i = 0; i < Math.min(node.count(), MAX_FAR_ENDS); i++) {
-      addWay(TreeNode.high(node.key(i)), vertex, EdgeLists.reverse(list), 0);
-    }
   }
 }
