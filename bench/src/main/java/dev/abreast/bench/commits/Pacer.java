@@ -65,7 +65,7 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
 
   /** Opens the window, sends the commits and closes it. */
   public void send(Window window) throws InterruptedException {
-dev.abreast.model.Stamps.at(31,0,System.nanoTime()-Clock.nanos());    long start = Clock.nanos();
+    long start = Clock.nanos();
     window.open(start + (long) (pace.warmupSeconds() * Clock.NANOS_PER_SECOND));
     double length = (pace.warmupSeconds() + pace.seconds()) * Clock.NANOS_PER_SECOND;
     long end = (long) (start + length);
@@ -137,7 +137,6 @@ dev.abreast.model.Stamps.at(31,0,System.nanoTime()-Clock.nanos());    long start
 
   @Override
   public void onOutcome(Writer.Job job, Outcome outcome, long nanos) {
-dev.abreast.model.Stamps.at(1,outcome,job.dueNanos());dev.abreast.model.Stamps.at(16,outcome,nanos);if(job.line().hot())dev.abreast.model.Stamps.at(30,0,job.dueNanos());
     switch (outcome) {
       case Committed committed ->
           ledger.onAccepted(

@@ -186,7 +186,7 @@ public final class Scorer {
         }
       }
     } else if (due >= window.from()) {
-      seat.cohort.fresh.record(push.nanos() - due);if(push.nanos()%11==0)dev.abreast.model.Stamps.at(19,push.nanos()-due,due);
+      seat.cohort.fresh.record(push.nanos() - due);
       if (seat.plain) {
         series.at(due).latencies.record(push.nanos() - due);
         if (hot != null) {

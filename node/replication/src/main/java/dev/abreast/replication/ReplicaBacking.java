@@ -94,7 +94,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   @Override
   public void apply(List<Block> blocks) {
     long bytes = blocks.stream().mapToLong(block -> block.bytes().length).sum();
-    unappliedBytes.addAndGet(bytes);if(!blocks.isEmpty())dev.abreast.model.Stamps.at(17,blocks.getLast().lastRevision());
+    unappliedBytes.addAndGet(bytes);
     applier.execute(() -> {
       Graph graph = host.graph();
       for (Block block : blocks) {
@@ -107,7 +107,7 @@ final class ReplicaBacking implements Backing, ReplicaStore {
       // Once for the batch: on one core, each call would hand the core over for a turn of the
       // views.
       if (!blocks.isEmpty()) {
-dev.abreast.model.Stamps.at(18,blocks.getLast().lastRevision());        host.onBlock(blocks.getLast());
+        host.onBlock(blocks.getLast());
       }
       files.endBatch();
       unappliedBytes.addAndGet(-bytes);

@@ -46,8 +46,8 @@ final class RequestQueue {
       new Failure(ErrorCode.BEHIND, "this node did not reach the leader's newest revision in time");
 
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
-  private record Letter(byte[] commit, int lane, Consumer<Outcome> answer, long nanos) {
-    void finish(Outcome outcome) {dev.abreast.model.Stamps.at(2,outcome,nanos);
+  private record Letter(byte[] commit, int lane, Consumer<Outcome> answer) {
+    void finish(Outcome outcome) {
       answer.accept(OutcomeCodec.explain(commit, outcome));
     }
   }
@@ -81,7 +81,7 @@ final class RequestQueue {
       return;
     }
     bytes.addAndGet(commit.length);
-    letters.add(new Letter(commit, lane, answer, System.nanoTime()));
+    letters.add(new Letter(commit, lane, answer));
     if (!Errands.putOff(waker)) {
       wake();
     }
@@ -128,12 +128,11 @@ final class RequestQueue {
     }
     if (!commits.isEmpty()) {
       bytes.addAndGet(-size);
-long fed=System.nanoTime();
       feed.submit(
           commits,
           outcomes -> {
             for (int i = 0; i < answers.size(); i++) {
-              dev.abreast.model.Stamps.at(3,outcomes.get(i),fed);dev.abreast.model.Stamps.at(14,outcomes.get(i),System.nanoTime());answers.get(i).accept(outcomes.get(i));
+              answers.get(i).accept(outcomes.get(i));
             }
           });
     }

@@ -50,7 +50,7 @@ final class Applier extends StateMachineAdapter {
 
   /** Goes through JRaft with an entry. JRaft runs it only if the entry fails. */
   static final class Ticket implements Closure {
-    private final Proposal proposal; final long nanos=System.nanoTime();
+    private final Proposal proposal;
     private volatile LogPosition position = LogPosition.NONE;
 
     Ticket(Proposal proposal) {
@@ -200,11 +200,11 @@ final class Applier extends StateMachineAdapter {
     }
     if (ticket != null) {
       // The next entry travels while this one is applied.
-      ticket.position = position;dev.abreast.model.Stamps.at(5,position.index(),ticket.nanos);
+      ticket.position = position;
       ticket.proposal.onCommitted();
     }
     if (!ControlEntry.is(entry)) {
-dev.abreast.model.Stamps.at(10,position.index(),startNanos);dev.abreast.model.Stamps.at(11,position.index());      slowEntry.begin(position.index(), startNanos);
+      slowEntry.begin(position.index(), startNanos);
       applyToMachine(position, entry, ticket == null ? null : ticket.proposal);
       slowEntry.end();
       disk.witness().check(position, machine.head());
@@ -227,7 +227,7 @@ dev.abreast.model.Stamps.at(10,position.index(),startNanos);dev.abreast.model.St
           entry,
           proposal,
           () -> disk.appliedMark().raise(position.index()),
-          () -> {disk.witness().note(position, machine.head());dev.abreast.model.Stamps.at(12,position.index());dev.abreast.model.Stamps.at(20,position.index(),machine.head().revision());});
+          () -> disk.witness().note(position, machine.head()));
     } catch (RuntimeException | Error e) {
       LOG.error(
           "Cannot apply log entry {}. If it halts every voter, see `abreast set-aside --help`.",

@@ -127,7 +127,7 @@ final class ChangeGate {
         append.timeoutMillis(),
         answer -> {
           if (hasEntries && answer instanceof AppendEntriesResponse stored && stored.getSuccess()) {
-            matched.put(to, end);dev.abreast.model.Stamps.at(9,end.index());
+            matched.put(to, end);
           }
           done.accept(answer);
         });

@@ -220,7 +220,7 @@ final class Exchange implements RpcPlugin.Outbox {
     }
     timeout.note(append);
     if (append.getEntriesCount() > 0) {
-dev.abreast.model.Stamps.at(6,append.getPrevLogIndex()+append.getEntriesCount());      overrides.makeRoomFor(append, disk.log());
+      overrides.makeRoomFor(append, disk.log());
     }
     answer(done, node.handleAppendEntriesRequest(overrides.sparingTheApplyQueue(append), done));
   }

@@ -264,7 +264,7 @@ final class SegmentLog implements LogStorage {
   }
 
   private void append(List<LogEntry> entries) throws IOException {
-    flushingSinceNanos = System.nanoTime();dev.abreast.model.Stamps.at(7,entries.getLast().getId().getIndex());
+    flushingSinceNanos = System.nanoTime();
     Segment segment = open;
     if (segment == null || segment.bytes() >= Segment.FULL_BYTES) {
       // The disk may have been full when the spare was due, and have room again now.
@@ -277,7 +277,7 @@ final class SegmentLog implements LogStorage {
     Objects.requireNonNull(end).raise(segment.nextIndex());
     // In this order, a kill never leaves the records ahead of the log's end.
     segment.seal();
-    flushingSinceNanos = null;dev.abreast.model.Stamps.at(8,entries.getLast().getId().getIndex());
+    flushingSinceNanos = null;
     synchronized (this) {
       segments.put(segment.firstIndex(), segment);
       for (LogEntry entry : entries) {

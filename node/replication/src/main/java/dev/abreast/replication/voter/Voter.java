@@ -116,7 +116,7 @@ public final class Voter implements AutoCloseable {
    * @param commits each from {@link dev.abreast.graph.CommitCodec#encode}
    */
   public void submit(List<byte[]> commits, Consumer<List<Outcome>> done) {
-    long t=System.nanoTime();longGuards.submit(commits, o->{done.accept(o);o.forEach(x->dev.abreast.model.Stamps.at(4,x,t));});
+    longGuards.submit(commits, done);
   }
 
   /**

@@ -213,7 +213,7 @@ final class Session {
     if (openCommits == 0) {
       formerGrant = null;
     }
-    openCommitBytes -= bytes;dev.abreast.model.Stamps.at(15,outcome,System.nanoTime());
+    openCommitBytes -= bytes;
     send(ResponseJson.encode(Response.of(id, outcome)));
     if (leaving) {
       leave();
