@@ -82,6 +82,7 @@ Most systems give shared memory no huge pages. `8753bd2` has a node ask for them
 second. One run seemed to halve the hot commit, but the host had gone quiet just then. With both kinds of node in
 one cluster, view work was 10% cheaper and socket work 5%. Calls took up to a second, and both runs had a stall
 of 150 ms or more. We took it out. Since then we compare CPU between the nodes of one run.
+[A later way](commit-way.md#huge-pages-again) asks for them before they are used.
 
 ## A cold node
 
