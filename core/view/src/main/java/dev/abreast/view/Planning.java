@@ -92,7 +92,7 @@ final class Planning {
             : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
     return whole
         + heading
-        + (rewriting(part) + Plans.ofPart(part.tree(), statistics).explanation()).indent(2)
+        + (rewriting(part) + Plans.ofPart(part, statistics).explanation()).indent(2)
         + sharing.explanation();
   }
 

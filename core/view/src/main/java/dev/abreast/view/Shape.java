@@ -52,7 +52,7 @@ final class Shape {
   Planning plan(
       Rewriter rewriter, Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
     Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
-    Planned alone = planAlone(tuned.tree(), statistics, rowLimit);
+    Planned alone = planAlone(tuned, statistics, rowLimit);
     Sharing cut = isPart ? null : cut(tuned.tree(), statistics);
     Rewritten shown = tuned;
     if (cut == null && !isPart && !tuned.equals(query) && (split == null || gate != null)) {
@@ -73,7 +73,7 @@ final class Shape {
   Planning planVariant(
       Rewriter rewriter, Statistics statistics, int rowLimit, PlanVariants family) {
     Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
-    Planned alone = planAlone(tuned.tree(), statistics, rowLimit);
+    Planned alone = planAlone(tuned, statistics, rowLimit);
     return new Planning(this, tuned, alone, alone, null, statistics, family);
   }
 
@@ -88,8 +88,8 @@ final class Shape {
     return (gate == null || isSame) ? cut : null;
   }
 
-  private Planned planAlone(Block tree, Statistics statistics, int rowLimit) {
-    return isPart ? Plans.ofPart(tree, statistics) : Plans.ofQuery(tree, rowLimit, statistics);
+  private Planned planAlone(Rewritten tuned, Statistics statistics, int rowLimit) {
+    return isPart ? Plans.ofPart(tuned, statistics) : Plans.ofQuery(tuned, rowLimit, statistics);
   }
 
   /** Drops these plans, unless they have been replaced. A race costs only planning again. */

@@ -67,7 +67,12 @@ final class RulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MEETINGS, joined on", "SHARED_SUBQUERIES, from the shared part"})
+  @CsvSource({
+    "MEETINGS, joined on",
+    "SCREENS, only what can reach the ranking",
+    "WINDOWS, look ahead on the clock",
+    "SHARED_SUBQUERIES, from the shared part"
+  })
   void norDoesAWayToPlan(String section, String step) {
     assumeTrue(System.getProperty("rules", section).contains(section));
     run(section, Set.of(), plans -> plans.sharing.explanation().contains(step));
@@ -124,8 +129,8 @@ final class RulesTest {
     for (int step = 0; step < ADVANCES; step++) {
       for (int i = 0; i < 3; i++) {
         Commit commit = step + i == 0 ? commits.population(0) : commits.next(naive.newest());
-        graph.apply(0, commit);
-        naive.apply(0, commit);
+        graph.apply(step, commit);
+        naive.apply(step, commit);
       }
       Snapshot snapshot = graph.pinNewest();
       while (members.size() < QUERIES_A_SEED) {

@@ -3,6 +3,7 @@ package dev.abreast.cypher.value;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ public final class Bounds {
   /** The same for a list of so many strings, with so many characters in all. */
   static void checkStrings(long count, long chars) {
     checkChars(count * CHARS_PER_ELEMENT + chars);
+  }
+
+  /** Whether an error is that of a value beyond these bounds. */
+  public static boolean isTooLarge(QueryError error) {
+    return Objects.equals(error.getMessage(), tooLarge().getMessage());
   }
 
   static QueryError tooLarge() {

@@ -6,8 +6,22 @@ import java.util.List;
 
 /** Values for new slots. All are computed, and the row fails with the least of their errors. */
 public final class Assignments implements Calculation {
-  /** One slot and its value. */
-  public record Assignment(int slot, Code value) {}
+  /**
+   * One slot and its value.
+   *
+   * @param isSkippable whether the rows that a ranking won't show may do without it, though it can
+   *     fail. It then fails for all of the query's rows or for none, or by a value's size alone
+   */
+  public record Assignment(int slot, Code value, boolean isSkippable) {
+    public Assignment(int slot, Code value) {
+      this(slot, value, false);
+    }
+
+    /** Whether any row that skips it might hide an error. */
+    public boolean isRisky() {
+      return value.canFail() && !isSkippable;
+    }
+  }
 
   private final int stage;
   private final List<Assignment> assignments;

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param label that of the lookup, whose size bounds the work of a renewal
  */
 public record Fence(
-    Scalar moving, Timeline timeline, boolean isUpper, @Nullable Scalar opposite, Name label)
+    Scalar moving,
+    Timeline timeline,
+    boolean isUpper,
+    @Nullable Scalar opposite,
+    @Nullable Name label)
     implements Scalar {
   private static final int SHORTEST_MILLIS = Scale.of(1000, 1);
 
@@ -45,7 +49,8 @@ public record Fence(
           opposite == null && drawsBack(frame, present, now + span - 1)
               ? span
               : Math.min(span, leaseMillis(frame, present));
-      Timeline.expireAfter(frame, lease);
+      // Even a lease that never ends must be kept, since a later one would have another fence.
+      frame.expireAt(now + lease);
       Object last = Timeline.stateAt(frame, moving, now + lease - 1);
       return isWithin(last, present) ? present : isWithin(present, last) ? last : null;
     } catch (QueryError _) {

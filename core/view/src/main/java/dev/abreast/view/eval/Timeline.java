@@ -85,10 +85,6 @@ public final class Timeline {
     return span;
   }
 
-  static void expireAfter(Frame frame, long millis) {
-    frame.expireAt(millis == HORIZON_MILLIS ? Long.MAX_VALUE : frame.clockMillis() + millis);
-  }
-
   /** The first time up to {@code last} with another state than now, or else the one after it. */
   private static long nextChange(Frame frame, Scalar state, long now, long last, long guess) {
     Object current = stateAt(frame, state, now);

@@ -2,6 +2,7 @@ package dev.abreast.view.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
@@ -292,6 +293,10 @@ public final class Pipeline extends ViewState {
 
   @Override
   public void fail(Run current, QueryError error, long weight) {
+    // Which rows beyond the ranking come this far depends on the view's past, so it is no result.
+    if (weight > 0 && plan.screen != null && plan.screen.skipsSome && Bounds.isTooLarge(error)) {
+      throw new AbreastException(ErrorCode.TOO_EXPENSIVE, requireNonNull(error.getMessage()));
+    }
     super.fail(current, error, weight);
     mayHaveChanged = true;
   }

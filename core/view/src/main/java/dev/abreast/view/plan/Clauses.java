@@ -139,7 +139,11 @@ final class Clauses {
         // unused.
         Expr check = new Expr.Binary(BinaryOperator.LESS, value, new Expr.Literal(null));
         if (!(value instanceof Expr.Timestamp)) {
-          assignments.add(new Assignment(flow.newSlot(), expressions.compile(check).code()));
+          assignments.add(
+              new Assignment(
+                  flow.newSlot(),
+                  expressions.compile(check).code(),
+                  new Failures(flow).maySkip(check)));
         }
         flow.bind(variable, new Binding.Moving(value));
       } else if (value instanceof Expr.Call call && call.function() == ScalarFunction.PATH_OF) {
@@ -149,7 +153,7 @@ final class Clauses {
         int slot = typed.slot();
         if (slot == Typed.COMPUTED) {
           slot = flow.newSlot();
-          assignments.add(new Assignment(slot, typed.code()));
+          assignments.add(new Assignment(slot, typed.code(), new Failures(flow).maySkip(value)));
           flow.draft.slopes.put(slot, Slopes.of(value, flow));
           shown.add(isShownAsValue ? text : Text.of(variable) + " = " + text);
         }

@@ -7,6 +7,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.lookup.SortKey;
 import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.rewrite.Facts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Draft {
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
+  final Facts facts;
 
   /** What is known of the values in some slots. */
   final Map<Integer, List<SortKey>> slopes = new HashMap<>();
@@ -60,14 +62,21 @@ final class Draft {
   private long copied;
   private int madeUp;
 
+  /** One that knows nothing of its query's values. */
   Draft(Statistics statistics) {
+    this(statistics, Facts.none());
+  }
+
+  Draft(Statistics statistics, Facts facts) {
     this.statistics = statistics;
+    this.facts = facts;
     this.meanings = new HashMap<>();
     this.first = this;
   }
 
   private Draft(Draft other) {
     this.statistics = other.statistics;
+    this.facts = other.facts;
     this.meanings = other.meanings;
     this.first = other.first;
   }

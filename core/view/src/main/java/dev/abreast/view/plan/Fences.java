@@ -3,6 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Assignments.Assignment;
@@ -16,9 +17,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Fence}s of one seek. A comparison of a property with the clock is tested after the
+ * The {@link Fence}s of one lookup. A comparison of a property with the clock is tested after the
  * seek, for each row. With a fence in its input, the seek finds and watches only the vertices for
  * which that comparison may soon hold.
  */
@@ -32,33 +34,48 @@ final class Fences {
   /** A comparison, and the slot of its fence. */
   private record Limit(String property, boolean isUpper, Expr value, int slot) {}
 
-  /**
-   * Appends the step that computes them, if there are any.
-   *
-   * @param isKnown whether an expression can be computed before the seek
-   */
-  Fences(Variable vertex, Name label, List<Expr> conditions, Predicate<Expr> isKnown, Flow flow) {
+  private Fences(Variable element, List<Expr> conditions, Predicate<Expr> isKnown, Flow flow) {
     this.flow = flow;
     flow.draft.charge(conditions.size());
     for (Expr condition : conditions) {
       if (condition instanceof Expr.Binary(var operator, var left, var right)
           && Constraint.Compare.isOrder(operator)) {
         boolean isLess = Constraint.Compare.isUpper(operator);
-        add(vertex, left, isLess, right, isKnown);
-        add(vertex, right, !isLess, left, isKnown);
+        add(element, left, isLess, right, isKnown);
+        add(element, right, !isLess, left, isKnown);
       }
     }
+  }
+
+  /**
+   * Appends the step that computes them, if there are any.
+   *
+   * @param isKnown whether an expression can be computed before the seek
+   */
+  static Fences ofSeek(
+      Variable vertex, Name label, List<Expr> conditions, Predicate<Expr> isKnown, Flow flow) {
+    var fences = new Fences(vertex, conditions, isKnown, flow);
     // Renewals wake the view and take revisions, which a small label doesn't repay.
     Statistics statistics = flow.draft.statistics;
-    if (!limits.isEmpty()
-        && statistics.vertices(label.text()) < FEW_HUBS * statistics.tuning.hubEdges()) {
-      limits.clear();
-    }
+    fences.limits.removeIf(
+        _ -> statistics.vertices(label.text()) < FEW_HUBS * statistics.tuning.hubEdges());
+    return fences.append(label);
+  }
+
+  /** The same for a hop. It has only those that shut out the past, which seldom need renewing. */
+  static Fences ofHop(Variable element, List<Expr> conditions, Predicate<Expr> isKnown, Flow flow) {
+    var fences = new Fences(element, conditions, isKnown, flow);
+    fences.limits.removeIf(limit -> limit.isUpper || limit.property.equals(Entities.ID));
+    return fences.append(null);
+  }
+
+  private Fences append(@Nullable Name label) {
     if (!limits.isEmpty()) {
       List<Assignment> fences =
           limits.stream().map(limit -> new Assignment(limit.slot, fence(limit, label))).toList();
       flow.assign(0, fences, "look ahead on the clock");
     }
+    return this;
   }
 
   /** The tests of the seek, once it has bound its vertex. */
@@ -87,7 +104,7 @@ final class Fences {
   }
 
   /** A value that changes in steps is its own fence. None fails. */
-  private Code fence(Limit limit, Name label) {
+  private Code fence(Limit limit, @Nullable Name label) {
     var expressions = new Expressions(flow);
     if (!Clock.moves(limit.value, flow)) {
       Code value = expressions.compile(limit.value).code();

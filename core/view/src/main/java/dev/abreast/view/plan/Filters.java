@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Name;
+import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Routines;
@@ -17,11 +18,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,7 @@ final class Filters {
   private final Flow flow;
   private final List<Expr> waiting;
   private final List<Expr> permissions;
+  private final Set<Variable> own;
   private final Set<Variable> unbound;
   private final Holdback holdback;
 
@@ -42,12 +47,16 @@ final class Filters {
   /** The slot that holds a row's least error so far. */
   private int mark = Conditions.NO_MARK;
 
+  /** The last such slot that has taken the error of a test which no row may skip. */
+  private int riskyMark = Conditions.NO_MARK;
+
   private Filters(Clause.Match match, List<Expr> more, Flow flow) {
     this.stage = match.stage();
     this.flow = flow;
     this.waiting = new ArrayList<>(match.conditions());
     this.permissions = match.barrier().permissions();
-    this.unbound = MoveOrder.newVariables(match);
+    this.own = MoveOrder.newVariables(match);
+    this.unbound = new HashSet<>(own);
     this.holdback = new Holdback(match, flow);
     flow.hidesSome |= holdback.isNeeded();
     waiting.addAll(more);
@@ -90,9 +99,22 @@ final class Filters {
     if (!holdback.mayNarrow(variable, waiting)) {
       usable.removeIf(each -> holdback.rank(each) > 0);
     }
-    var fences = new Fences(variable, label, usable, this::isReady, flow);
+    var fences = Fences.ofSeek(variable, label, usable, this::isReady, flow);
     bind(variable, vertex);
     fenced = fences.tests(vertex);
+  }
+
+  /** The same for the edge and the far end of a hop, which look only at bounds from below. */
+  void bindFenced(Variable variable, Binding.Found element) {
+    var fences =
+        Fences.ofHop(variable, holdback.isNeeded() ? List.of() : waiting, this::isGiven, flow);
+    bind(variable, element);
+    fenced = Stream.concat(fenced.stream(), fences.tests(element).stream()).toList();
+  }
+
+  /** Whether it reads nothing that this clause binds. */
+  private boolean isGiven(Expr expr) {
+    return flow.draft.within(expr).noneMatch(own::contains);
   }
 
   private boolean isReady(Expr expr) {
@@ -193,8 +215,34 @@ final class Filters {
   /** Ends the clause: a row that is marked, and that no condition rejected, fails. */
   void raise() {
     if (mark != Conditions.NO_MARK) {
-      flow.store(stage, Code.pure(Routines.outcome(mark), mark).failingIf(true));
+      flow.assign(
+          stage,
+          IntStream.of(riskyMark, mark)
+              .filter(slot -> slot != Conditions.NO_MARK)
+              .distinct()
+              .mapToObj(this::raising)
+              .toList(),
+          "");
     }
+  }
+
+  private Assignment raising(int slot) {
+    Code error = Code.pure(Routines.outcome(slot), slot).failingIf(true);
+    return new Assignment(flow.newSlot(), error, slot != riskyMark);
+  }
+
+  /** Takes a new slot for the mark after some tests, and returns the one before. */
+  private int markAgain(Tests tests) {
+    int earlier = mark;
+    mark = flow.newSlot();
+    int implied = tests.codes.size() - tests.shown.size();
+    for (int i = 0; i < tests.codes.size(); i++) {
+      if (tests.codes.get(i).canFail()
+          && (i < implied || !new Failures(flow).maySkipTest(tests.shown.get(i - implied)))) {
+        riskyMark = mark;
+      }
+    }
+    return earlier;
   }
 
   /** Gives a lookup its tests, of which the pattern itself implies the first few. */
@@ -221,8 +269,7 @@ final class Filters {
       lookup.keepOrderOfTests();
     }
     if (tests.codes.stream().anyMatch(Code::canFail)) {
-      int earlier = mark;
-      mark = flow.newSlot();
+      int earlier = markAgain(tests);
       lookup.test(stage, conditions, earlier, mark);
     } else {
       lookup.test(stage, conditions, Conditions.NO_MARK, Conditions.NO_MARK);
@@ -240,8 +287,7 @@ final class Filters {
     if (tests.codes.stream().noneMatch(Code::canFail)) {
       return new Conditions(stage, tests.codes, Conditions.NO_MARK, Conditions.NO_MARK);
     }
-    int earlier = mark;
-    mark = flow.newSlot();
+    int earlier = markAgain(tests);
     return new Conditions(stage, tests.codes, earlier, mark);
   }
 

@@ -352,10 +352,10 @@ final class Patterns {
       tests.add(Handles.areSame(edgeHandle, expressions.handle(hop.edge(), Kind.EDGE)));
       filters.reach(hop.edge());
     } else {
-      filters.bind(hop.edge(), edge);
+      bind(move, hop.edge(), edge);
     }
     if (!move.closes()) {
-      filters.bind(move.far().variable(), new Binding.Found(step, Kind.VERTEX, flow));
+      bind(move, move.far().variable(), new Binding.Found(step, Kind.VERTEX, flow));
     }
     filters.append(step, (move.closes() ? "close " : "expand ") + describe(move), tests);
     if (!move.closes() && !isRelayed && readsLate(move, step)) {
@@ -377,14 +377,26 @@ final class Patterns {
     }
   }
 
+  private void bind(Move.Follow move, Variable variable, Binding.Found element) {
+    if (!move.closes() && isWide(move)) {
+      filters.bindFenced(variable, element);
+    } else {
+      filters.bind(variable, element);
+    }
+  }
+
   private boolean readsLate(Move.Follow move, HopStep step) {
-    Statistics statistics = flow.draft.statistics;
     return flow.isOutermost()
         && !step.offers.has(Load.Kind.VERTEX_PROPERTY)
         && flow.draft.lateReads.pay(
             move.hop().edge(), move.far().variable(), step.offers.has(Load.Kind.EDGE_PROPERTY))
-        && statistics.typicalDegree(move.near().label(), move.hop().types(), move.directions())
-            >= statistics.tuning.sharedEdges();
+        && isWide(move);
+  }
+
+  private boolean isWide(Move.Follow move) {
+    Statistics statistics = flow.draft.statistics;
+    return statistics.typicalDegree(move.near().label(), move.hop().types(), move.directions())
+        >= statistics.tuning.sharedEdges();
   }
 
   private void walk(Move.Follow move) {

@@ -11,6 +11,8 @@ import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.rewrite.Facts;
+import dev.abreast.view.rewrite.Rewritten;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,18 +25,19 @@ public final class Plans {
 
   private final Flow flow;
 
-  private Plans(Statistics statistics) {
-    this.flow = new Flow(new Draft(statistics));
+  private Plans(Statistics statistics, Facts facts) {
+    this.flow = new Flow(new Draft(statistics, facts));
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
-  public static Planned ofQuery(Block query, int rowLimit, Statistics statistics) {
-    return new Plans(statistics).finish(query, rowLimit);
+  public static Planned ofQuery(Rewritten query, int rowLimit, Statistics statistics) {
+    return new Plans(statistics, query.facts()).finish(query.tree(), rowLimit);
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
-  public static Planned ofPart(Block part, Statistics statistics) {
-    Plans plans = new Plans(statistics);
+  public static Planned ofPart(Rewritten query, Statistics statistics) {
+    Block part = query.tree();
+    Plans plans = new Plans(statistics, query.facts());
     plans.flow.draft.lateReads = new LateReads(part.clauses());
     new Clauses(plans.flow).plan(part.clauses());
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
@@ -43,7 +46,7 @@ public final class Plans {
   /** As {@link #ofQuery}, but taking the rows of shared parts. */
   public static Planned ofSharing(
       Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
-    Plans plans = new Plans(statistics);
+    Plans plans = new Plans(statistics, Facts.none());
     new Clauses(plans.flow).plan(sharing.before());
     plans.takePart(sharing, keys);
     return plans.finish(sharing.rest(), rowLimit);

@@ -1,6 +1,5 @@
 package dev.abreast.view.rewrite;
 
-import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -76,9 +75,7 @@ final class EarlyRanking {
         && !(clause instanceof Clause.Apply call && !call.optional() && Trees.isGuarded(call))
         && !Trees.binds(clause).contains(vertex)
         && switch (clause) {
-          // A plan takes a list to be able to fail, by being too large.
-          case Clause.Aggregate total -> !Trees.has(total.aggregations(), Aggregation.Kind.COLLECT);
-          case Clause.Let _, Clause.Apply _ -> true;
+          case Clause.Aggregate _, Clause.Let _, Clause.Apply _ -> true;
           default -> false;
         };
   }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * What is certain about the values of one query, whatever the graph holds: their types, whether
  * they can be null, and whether computing them can fail. It works each out only when asked.
  */
-final class Facts {
+public final class Facts {
   private static final Types ID = Types.INTEGER.or(Types.STRING);
 
   /** The functions that fail only on an argument of the wrong type. */
@@ -105,8 +105,13 @@ final class Facts {
     note(query);
   }
 
+  /** Those that hold for any query. */
+  public static Facts none() {
+    return new Facts(Trees.block(List.of(), List.of()), _ -> Answer.UNKNOWN);
+  }
+
   /** Whether a value is null, or of one of these types. */
-  boolean is(Expr value, Types types) {
+  public boolean is(Expr value, Types types) {
     Types own = of(value).types;
     return own.and(types).equals(own);
   }
@@ -126,7 +131,7 @@ final class Facts {
     return nodes.get(variable);
   }
 
-  boolean canFail(Expr expr) {
+  public boolean canFail(Expr expr) {
     return failsByItself(expr) || expr.children().stream().anyMatch(this::canFail);
   }
 
@@ -168,7 +173,7 @@ final class Facts {
   }
 
   /** Whether an expression can fail where none of its operands does. */
-  boolean failsByItself(Expr expr) {
+  public boolean failsByItself(Expr expr) {
     return switch (expr) {
       case Expr.Literal _, Expr.Parameter _, Variable _, Expr.Timestamp _ -> false;
       case Expr.Coalesce _, Expr.ListOf _, Expr.MapOf _ -> false;

@@ -20,6 +20,11 @@ public record Rewritten(Block tree, Map<Expr, Answer> answers, List<Rule> rules)
     return new Rewritten(newTree, answers, rules);
   }
 
+  /** What is certain of it, for all the arguments that it serves. */
+  public Facts facts() {
+    return new Facts(tree, question -> answers.getOrDefault(question, Answer.UNKNOWN));
+  }
+
   /** A piece of this query as one of its own, which shares the arguments at these indexes. */
   public Rewritten piece(Block piece, List<Integer> parameters) {
     Set<Expr> shared = parameters.stream().map(Expr.Parameter::new).collect(Collectors.toSet());

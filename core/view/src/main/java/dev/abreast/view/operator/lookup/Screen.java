@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A dropped row might still have failed the query. So there is a screen only if all that can
  * fail on the way to the ranking can be foreseen at the lookup, and a row that would fail is kept.
+ * It overlooks only what is {@linkplain Assignment#isSkippable skippable}.
  */
 public final class Screen {
   /** The rank of a row that fails. */
@@ -41,6 +42,9 @@ public final class Screen {
 
   public final LookupStep lookup;
   final SortStep sort;
+
+  /** Whether a row that it drops might have had a value that is too large. */
+  public final boolean skipsSome;
 
   /** The slots that {@link #rank} reads, and whether the lookup's own tests write one. */
   final BitSet reads;
@@ -73,15 +77,21 @@ public final class Screen {
   public int origin;
 
   private Screen(
-      LookupStep lookup, SortStep sort, int key, List<Assignment> known, List<SortKey> slopes) {
+      LookupStep lookup,
+      SortStep sort,
+      int key,
+      List<Assignment> known,
+      List<SortKey> slopes,
+      boolean skipsSome) {
     this.lookup = lookup;
+    this.skipsSome = skipsSome;
     this.sort = sort;
     this.key = key;
     descends = sort.order.descends();
     BitSet needed = Step.slotSet(key);
     var kept = new ArrayDeque<Assignment>();
     for (Assignment each : known.reversed()) {
-      if (needed.get(each.slot()) || each.value().canFail()) {
+      if (needed.get(each.slot()) || each.isRisky()) {
         kept.addFirst(each);
         needed.clear(each.slot());
         needed.or(each.value().reads());
@@ -137,6 +147,7 @@ public final class Screen {
     List<Assignment> known = new ArrayList<>();
     int depth = 0;
     boolean isGrouped = false;
+    boolean skipsSome = false;
     ReduceStep.Lead lead = null;
     for (Step step : later) {
       depth += step instanceof ForkStep ? 1 : step instanceof JoinStep ? -1 : 0;
@@ -152,7 +163,7 @@ public final class Screen {
                 ? lead.argument()
                 : sort.layout[0];
         return available.get(key)
-            ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()))
+            ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()), skipsSome)
             : null;
       }
       if (step instanceof PartStep) {
@@ -162,6 +173,7 @@ public final class Screen {
         if (reduce.canFail()) {
           return null;
         }
+        skipsSome |= reduce.collects();
         lead = (depth == 0 && !isGrouped) ? reduce.lead : lead;
         isGrouped |= depth == 0;
       }
@@ -169,9 +181,10 @@ public final class Screen {
         Code value = each.value();
         boolean isKnown =
             !value.tracked() && !isGrouped && Step.without(value.reads(), available).isEmpty();
-        if (value.canFail() && !isKnown) {
+        if (each.isRisky() && !isKnown) {
           return null;
         }
+        skipsSome |= value.canFail() && each.isSkippable();
         if (isKnown) {
           known.add(each);
           available.set(each.slot(), depth == 0 && !branching.get(each.slot()));

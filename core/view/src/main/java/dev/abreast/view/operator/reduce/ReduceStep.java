@@ -21,7 +21,8 @@ public final class ReduceStep extends StatefulStep {
           Aggregation.Kind.COUNT,
           Aggregation.Kind.MIN,
           Aggregation.Kind.MAX,
-          Aggregation.Kind.FIRST);
+          Aggregation.Kind.FIRST,
+          Aggregation.Kind.COLLECT);
 
   /**
    * A result that is the best of its group's values, where nothing of the group depends on its
@@ -124,7 +125,11 @@ public final class ReduceStep extends StatefulStep {
     return new Reduce(this, run);
   }
 
-  /** Whether an aggregate can fail on some values. */
+  public boolean collects() {
+    return Arrays.stream(aggregators).anyMatch(each -> each.kind() == Aggregation.Kind.COLLECT);
+  }
+
+  /** Whether an aggregate can fail on some values, other than by the size of a list. */
   public boolean canFail() {
     return Arrays.stream(aggregators).anyMatch(each -> !SAFE.contains(each.kind()));
   }

@@ -1,0 +1,91 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewLimits;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A view of what has happened lately passes over the past, and stays exact as the clock moves. */
+final class WindowsTest {
+  private static final int POSTS = 10_000;
+  private static final VertexId ME = new VertexId("User", 0);
+
+  private final Planner planner = new Planner(ViewLimits.DEFAULT);
+
+  @Test
+  void aRowThatChangesLaterLeavesNothingBehind() {
+    try (Graph graph = posts()) {
+      Watched view =
+          watch(
+              "MATCH (me:User {id: 0}) MATCH (p:Post) WHERE p.at > timestamp() - 10 RETURN me.name, count(p)",
+              graph);
+      assertThat(view.catchUp().rows()).containsExactly(List.of("old", 9L));
+      int watches = view.watchCount();
+      graph.apply(POSTS + 5, Commit.of(put(ME, Map.of("name", "new"))));
+      assertThat(view.catchUp().rows()).containsExactly(List.of("new", 4L));
+      graph.apply(POSTS + 5, post(POSTS));
+      assertThat(view.catchUp().rows()).containsExactly(List.of("new", 5L));
+      assertThat(view.watchCount()).isEqualTo(watches);
+    }
+  }
+
+  @Test
+  void aHopHearsNothingOfWhatIsBeforeItsWindow() {
+    try (Graph graph = posts()) {
+      Watched view =
+          watch(
+              "MATCH (:User {id: 0})-[:WROTE]->(p:Post) WHERE p.at > timestamp() - 3 RETURN sum(p.score)",
+              graph);
+      assertThat(view.catchUp().rows()).containsExactly(List.of(2L));
+      graph.apply(POSTS, Commit.of(put(new VertexId("Post", 7), Map.of("score", 5L))));
+      assertThat(view.catchUp().rows()).containsExactly(List.of(2L));
+      assertThat(view.advances).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE p.at > timestamp() - 20000 RETURN p.id",
+        "RETURN p {.id, authors: [(p)<-[:WROTE]-(u) | u.name]}",
+        "OPTIONAL MATCH (p)<-[:WROTE]-(u) WITH p, collect(u.name) AS names RETURN p.id, names"
+      })
+  void aPageKeepsFewRowsDespiteAWindowOrAList(String middle) {
+    try (Graph graph = posts()) {
+      Watched view =
+          watch(
+              "MATCH (:User {id: 0})-[:WROTE]->(p:Post) " + middle + " ORDER BY p.at DESC LIMIT 5",
+              graph);
+      assertThat(view.catchUp().rows()).hasSize(5);
+      assertThat(view.bytesWithParts()).isLessThan(50_000);
+    }
+  }
+
+  private Watched watch(String query, Graph graph) {
+    return new Watched(planner, planner.key(new Member(query)), graph);
+  }
+
+  private static Graph posts() {
+    var graph = new Graph();
+    graph.apply(POSTS, Commit.of(put(ME, Map.of("name", "old"))));
+    for (int at = 0; at < POSTS; at++) {
+      graph.apply(POSTS, post(at));
+    }
+    return graph;
+  }
+
+  private static Commit post(long at) {
+    var post = new VertexId("Post", at);
+    return Commit.of(put(post, Map.of("at", at, "score", 1L)), link(ME, "WROTE", post));
+  }
+}
