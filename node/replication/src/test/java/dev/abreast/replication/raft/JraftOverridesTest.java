@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,10 +46,7 @@ class JraftOverridesTest extends PlayedVotersTestBase {
     startAsLeader();
 
     // The first entry names the voters, and the second the cluster.
-    first.await(request ->
-        request instanceof AppendEntriesRequest notice
-            && notice.getPeerId().isEmpty()
-            && notice.getCommittedIndex() == 2);
+    awaitNotice(committed -> committed == 2);
   }
 
   @Test
@@ -67,10 +65,7 @@ class JraftOverridesTest extends PlayedVotersTestBase {
     for (int count = 1; count <= 2; count++) {
       long index = 2L + count;
       await(() -> node.propose(ByteBuffer.wrap(new byte[] {1}), unheard));
-      first.await(request ->
-          request instanceof AppendEntriesRequest notice
-              && notice.getPeerId().isEmpty()
-              && notice.getCommittedIndex() >= index);
+      awaitNotice(committed -> committed >= index);
     }
 
     assertThat(machine.applied).hasValue(0);
@@ -122,5 +117,16 @@ class JraftOverridesTest extends PlayedVotersTestBase {
 
     assertThat(first.appends(1, new LogPosition(1, count), count, List.of())).isTrue();
     await(() -> machine.applied.get() == count);
+  }
+
+  /** Only a follower that has made the majority is sure to have its link open by then. */
+  private void awaitNotice(LongPredicate ofIndex) {
+    await(() ->
+        others.stream()
+            .flatMap(follower -> follower.requests.stream())
+            .anyMatch(asked ->
+                asked.request() instanceof AppendEntriesRequest notice
+                    && notice.getPeerId().isEmpty()
+                    && ofIndex.test(notice.getCommittedIndex())));
   }
 }
