@@ -145,6 +145,13 @@ final class Advance extends Latecomer {
     return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
   }
 
+  /** Fetches the state of views that this thread is about to advance. */
+  static void fetchAll(Iterable<Advance> advances) {
+    long sum = 0;
+    for (int round = 0; round < View.FETCH_ROUNDS; round++) { for (Advance advance : advances) { sum += advance.runner.fetch(round); } }
+    dev.abreast.view.watch.ReadAhead.keep(sum);
+  }
+
   int touchCount() {
     return touches == null ? 0 : touches.size();
   }

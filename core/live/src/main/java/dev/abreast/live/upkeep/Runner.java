@@ -112,7 +112,10 @@ final class Runner implements Watches {
     }
   }
 
-  /** Any thread may ask. */
+  /** As {@link View#fetch}. */
+long fetch(int round) { View known = view; return known == null ? 0 : known.fetch(round); }
+
+/** Any thread may ask. */
   boolean isOutdated() {
     View known = view;
     return known != null && known.isOutdated();

@@ -64,7 +64,10 @@ public abstract sealed class RowTree permits Leaf, Branch {
     return sum;
   }
 
-  public final PackedRow first() {
+  /** Reads from the start of its rows or children, as {@link Shelf#fetch} does. */
+public final int fetch() { return this instanceof Leaf leaf ? leaf.data.length : items(); }
+
+public final PackedRow first() {
     return rowAt(0);
   }
 

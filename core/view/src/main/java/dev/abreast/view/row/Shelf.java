@@ -117,7 +117,10 @@ public class Shelf {
     for (int at = 0; at < FETCHED_BYTES && at < bytes.length; at += LINE_BYTES) {
       sum += bytes[at];
     }
-    for (int i = 0; i < FETCHED_OBJECTS && i < objects.length; i++) {
+    return sum; }
+
+/** The same for the first few arrays of its own that its places have. */
+public final int fetchArrays() { int sum = 0; for (int i = 0; i < FETCHED_OBJECTS && i < objects.length; i++) {
       sum += objects[i] instanceof byte[] array ? array.length : 0;
     }
     return sum;
