@@ -46,7 +46,8 @@ public interface View {
   int FETCH_ROUNDS = 4;
 
   /**
-   * Reads from the state that lies so many references deep, and returns a sum for {@code ReadAhead}. Doing each round for many views in turn makes their cache misses overlap.
+   * Reads from the state that lies so many references deep, and returns a sum for {@code
+   * ReadAhead}. Doing each round for many views in turn makes their cache misses overlap.
    */
   long fetch(int round);
 

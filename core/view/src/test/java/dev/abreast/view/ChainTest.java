@@ -47,6 +47,59 @@ final class ChainTest {
   }
 
   @Test
+  void aSubqueryOfHopsThatFindOneEdgeKeepsNothing() {
+    for (String rest :
+        List.of(
+            " OPTIONAL MATCH (i)-[:IN]->(b:Bin) RETURN count(i), sum(b.size)",
+            " RETURN sum(i.price * COUNT { (i)-[:IN]->(:Bin) })")) {
+      Watched watched = warehouse.watch(OF_THE_SITE + rest);
+      for (int i = 0; i < 60; i++) {
+        warehouse.changeALittle();
+        watched.catchUp();
+      }
+
+      assertAgrees(watched, OF_THE_SITE + rest);
+      assertThat(watched.mostWatches).isBetween(1, 5);
+      assertThat(watched.bytesWithParts()).isLessThan(4000);
+    }
+  }
+
+  @Test
+  void aChainGoesOnFromAHubWithNoRowsAndHearsOfItsEdges() {
+    addMakers();
+    String query =
+        OF_THE_SITE
+            + "-[:BY]->(m:Maker) OPTIONAL MATCH (m)-[:SUPPLIES]->(s) RETURN s.id, sum(i.price * size(m.land))";
+    warehouse.commit(link(maker(2), "SUPPLIES", Warehouse.SITE));
+    Watched watched = warehouse.watch(query);
+    long work = watched.workWithParts();
+
+    warehouse.commit(link(maker(3), "SUPPLIES", Warehouse.SITE));
+    watched.catchUp();
+
+    assertAgrees(watched, query);
+    assertThat(watched.workWithParts() - work).isBetween(1L, work / 3);
+    assertThat(watched.bytesWithParts()).isLessThan(4000);
+  }
+
+  @Test
+  void aSeekOfOneIdKeepsItsRowsOnlyOnceThatVertexHasComeOrGone() {
+    String query =
+        OF_THE_SITE + " OPTIONAL MATCH (m:Maker {id: 1}) WHERE m.id + i.id > 9 RETURN count(m)";
+    Watched watched = warehouse.watch(query);
+    long leanBytes = watched.view.memoryBytes();
+
+    for (Change change : List.of(put(maker(1), Map.of()), new Change.Delete(maker(1)))) {
+      warehouse.commit(change);
+      watched.catchUp();
+      assertAgrees(watched, query);
+    }
+
+    assertThat(watched.view.memoryBytes()).isGreaterThan(leanBytes + ITEMS);
+    watched.close();
+  }
+
+  @Test
   void anAggregateOfTheWholeGraphKeepsNoMatches() {
     addMakers();
     Watched watched =

@@ -91,7 +91,8 @@ public final class ExactSum {
     words[at + INTEGERS] = small;
     words[at + FLOATS] = floats;
     words[at + HIGH] = Double.doubleToRawLongBits(high);
-    words[at + LOW] = Double.doubleToRawLongBits(low);
+    // It has few digits, so this way round it is a small number.
+    words[at + LOW] = Long.reverseBytes(Double.doubleToRawLongBits(low));
   }
 
   /** Changes a sum that {@link #fitsWords}. */
@@ -100,7 +101,7 @@ public final class ExactSum {
     small = words[at + INTEGERS];
     floats = words[at + FLOATS];
     high = Double.longBitsToDouble(words[at + HIGH]);
-    low = Double.longBitsToDouble(words[at + LOW]);
+    low = Double.longBitsToDouble(Long.reverseBytes(words[at + LOW]));
   }
 
   /**

@@ -148,7 +148,11 @@ final class Advance extends Latecomer {
   /** Fetches the state of views that this thread is about to advance. */
   static void fetchAll(Iterable<Advance> advances) {
     long sum = 0;
-    for (int round = 0; round < View.FETCH_ROUNDS; round++) { for (Advance advance : advances) { sum += advance.runner.fetch(round); } }
+    for (int round = 0; round < View.FETCH_ROUNDS; round++) {
+      for (Advance advance : advances) {
+        sum += advance.runner.fetch(round);
+      }
+    }
     dev.abreast.view.watch.ReadAhead.keep(sum);
   }
 

@@ -100,6 +100,7 @@ public abstract class ViewState extends Shelf {
   /** Gives it the state in which no step has had a row. */
   public final void start(Run run) {
     reset(argumentAt(arguments.length));
+    beginFilling();
     for (int i = 0; i < arguments.length; i++) {
       run.set(run.result(), arguments[i]);
       setInt(argumentAt(i), run.tag(run.result()));
@@ -111,9 +112,11 @@ public abstract class ViewState extends Shelf {
     hold((long) OWN_BYTES + argumentAt(arguments.length));
   }
 
-  /** Tidies its shelf, once an advance has ended. */
+  /** Tidies its shelf, once an advance has ended, unless there will be no other. */
   public final void tidy() {
-    tidy(layout);
+    if (watches != null) {
+      tidy(layout);
+    }
   }
 
   final void loadArgument(int index, Registers target, int slot) {

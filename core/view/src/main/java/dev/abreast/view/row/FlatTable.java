@@ -6,6 +6,7 @@ import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.Tag;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,11 @@ public class FlatTable extends ObjectCells {
 
   private static final int USUAL_OBJECT = 1 << 10;
 
+  /** On a shelf that is being filled, a table grows this many times larger, up to so many rows. */
+  private static final int STRIDE = 4;
+
+  private static final int MOST_ROWS_IN_STRIDES = 8192;
+
   private static final int[] NO_SLOTS = {};
   private static final Registers NO_VALUES = new Registers(0);
 
@@ -45,6 +51,8 @@ public class FlatTable extends ObjectCells {
 
   /** The column after the values that a row is known by. */
   private final int firstCarried;
+
+  private boolean isRoomy;
 
   /** Each row has so many values and so many words. */
   public FlatTable(Shelf shelf, int place, int values, int words) {
@@ -170,7 +178,11 @@ public class FlatTable extends ObjectCells {
   public final void attach(int number, int index, @Nullable Object attachment) {
     dropObject(number, firstValue + index);
     if (attachment != null) {
-      setObject(number, firstValue + index, attachment);
+      setObject(
+          number,
+          firstValue + index,
+          attachment,
+          attachment instanceof byte[] ? null : Packer.ofOwnValue(attachment));
     }
   }
 
@@ -301,7 +313,7 @@ public class FlatTable extends ObjectCells {
   private void store(int number, int column, Registers row, int slot) {
     byte tag = row.tag(slot);
     if (tag == Tag.OBJECT) {
-      setObject(number, column, row.object(slot));
+      setObject(number, column, row.object(slot), Packer.ofValue(row.object(slot)));
     } else {
       setCell(number, column, tag, row.bits(slot));
     }
@@ -328,10 +340,31 @@ public class FlatTable extends ObjectCells {
 
   private void grow() {
     int size = size();
-    int wanted = size < FEW ? Math.min(FEW, 4 * size) : size + 4 + size / 2;
-    int room = Math.toIntExact((long) fact(USED) * wanted / size);
-    reshape(LINK, formOf(Tag.INTEGER, wanted), wanted, Math.max(room, fact(ROOM)));
-    for (int number = 0; wanted > FEW && number < size; number++) {
+    List<FlatTable> roomy = shelf.roomy;
+    int wanted = size < FEW ? Math.min(FEW, STRIDE * size) : size + 4 + size / 4;
+    if (roomy != null && size >= FEW) {
+      wanted = size < MOST_ROWS_IN_STRIDES ? STRIDE * size : size + size / 2;
+      if (!isRoomy) {
+        isRoomy = true;
+        roomy.add(this);
+      }
+    }
+    resize(wanted);
+  }
+
+  /** Gives back most of the room that no row has had. */
+  final void trim() {
+    isRoomy = false;
+    int wanted = fact(LIMIT) + 2 + fact(LIMIT) / 16;
+    if (size() > 0 && wanted + wanted / 8 < capacity()) {
+      resize(wanted);
+    }
+  }
+
+  private void resize(int wanted) {
+    int room = Math.toIntExact((long) fact(USED) * wanted / fact(LIMIT));
+    reshape(LINK, formOf(Tag.INTEGER, wanted), wanted, Math.max(room, fact(WRITTEN)));
+    for (int number = after(NONE); wanted > FEW && number != NONE; number = after(number)) {
       if (isListed(number)) {
         link(number, hashOfRow(number));
       }

@@ -83,9 +83,12 @@ abstract class ObjectCells extends Cells {
         && Arrays.equals(data, at, at + packer.length, packer.bytes, 0, packer.length);
   }
 
-  /** The cell must hold no object, and its row must be below the limit. */
-  final void setObject(int row, int column, Object value) {
-    Packer packer = value instanceof byte[] ? null : Packer.ofValue(value);
+  /**
+   * The cell must hold no object, and its row must be below the limit.
+   *
+   * @param packer holds the value, if that can be packed
+   */
+  final void setObject(int row, int column, Object value, @Nullable Packer packer) {
     int bits;
     if (value instanceof byte[] array) {
       bits = reserve(ARRAY_HEAD + array.length);

@@ -1,6 +1,7 @@
 package dev.abreast.view.row;
 
 import dev.abreast.model.CompoundType;
+import dev.abreast.model.Vertex;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.ShortText;
 import dev.abreast.view.eval.Sizes;
@@ -25,7 +26,7 @@ final class Packer {
   /**
    * The limit on a row. Past this, packing would save little, and each copy of a leaf would pay.
    */
-  static final int MAX_BYTES = 300;
+  static final int MAX_BYTES = 500;
 
   /** The limit on a value by itself. Many rows may share a longer one by reference. */
   private static final int MAX_VALUE_BYTES = 120;
@@ -61,8 +62,11 @@ final class Packer {
   /** Each key and its value, in order of key. */
   static final int MAP = 9;
 
-  static final int HANDLE = MAP;
-  static final int INTEGER = HANDLE + Long.BYTES;
+  /** A vertex as a query returns it: its one label, its id and its properties. */
+  static final int WHOLE_VERTEX = 10;
+
+  static final int HANDLE = WHOLE_VERTEX;
+  static final int INTEGER = HANDLE + Integer.BYTES;
   static final int SMALL_INTEGER = INTEGER + Long.BYTES + 1;
 
   private static final int BYTE_VALUES = 256;
@@ -89,6 +93,15 @@ final class Packer {
       packer.packed = packer.longValue(value) ? value : null;
     }
     return packer.packed == null ? null : packer;
+  }
+
+  /** The same for an object that no other row has, and which may therefore be as long as a row. */
+  static @Nullable Packer ofOwnValue(Object value) {
+    Packer packer = OWN.get();
+    packer.packed = null;
+    packer.length = 0;
+    packer.limit = MAX_BYTES;
+    return packer.longValue(value) ? packer : null;
   }
 
   /** This thread's packer, which holds the row's record until the thread packs another. */
@@ -195,6 +208,10 @@ final class Packer {
       bytes[length++] = VERTEX;
       integer(vertex.vertex());
       return string(vertex.id().label()) && value(vertex.id().id());
+    }
+    if (value instanceof Vertex vertex && vertex.otherLabels().isEmpty()) {
+      bytes[length++] = WHOLE_VERTEX;
+      return string(vertex.id().label()) && value(vertex.id().id()) && entries(vertex.properties());
     }
     if (value instanceof List<?> list) {
       return elements(LIST, list);

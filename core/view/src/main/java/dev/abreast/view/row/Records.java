@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.model.CompoundType;
 import dev.abreast.model.Ranks;
+import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.ShortText;
@@ -30,7 +31,8 @@ final class Records {
     Arrays.fill(lengths, Packer.SMALL_INTEGER, lengths.length, (byte) 1);
     lengths[Packer.DOUBLE] = 1 + Long.BYTES;
     for (int size = 1; size <= Long.BYTES; size++) {
-      lengths[Packer.HANDLE + size] = (byte) (1 + size);
+      lengths[Packer.HANDLE + Math.min(size, Integer.BYTES)] =
+          (byte) (1 + Math.min(size, Integer.BYTES));
       lengths[Packer.INTEGER + size] = (byte) (1 + size);
     }
     return lengths;
@@ -124,9 +126,13 @@ final class Records {
           ? byLabel
           : compare(order, left, end(left, label), right, end(right, otherLabel));
     } else {
-      return Arrays.equals(left, a, end(left, a), right, b, end(right, b))
-          ? 0
-          : order.compare(value(left, a), value(right, b));
+      if (Arrays.equals(left, a, end(left, a), right, b, end(right, b))) {
+        return 0;
+      }
+      ascending = tag == otherTag ? Sequences.compare(tag, left, a, right, b) : 0;
+      if (ascending == 0) {
+        return order.compare(value(left, a), value(right, b));
+      }
     }
     return order.descends() ? -ascending : ascending;
   }
@@ -180,6 +186,7 @@ final class Records {
       case Packer.VERTEX -> vertex(data, at + 1);
       case Packer.WIDE_STRING -> wideString(data, at);
       case Packer.MAP -> map(data, at);
+      case Packer.WHOLE_VERTEX -> wholeVertex(data, at + 1);
       default -> Integer.valueOf((int) number(data, at, tag - Packer.HANDLE));
     };
   }
@@ -194,14 +201,14 @@ final class Records {
     return switch (tag) {
       case Packer.LATIN_STRING -> at + 2 + size(data, at);
       case Packer.LIST, Packer.COMPOUND -> endOfAll(data, at + 2, size(data, at));
-      case Packer.VERTEX -> endOfAll(data, at + 1, 3);
+      case Packer.VERTEX, Packer.WHOLE_VERTEX -> endOfAll(data, at + 1, 3);
       case Packer.WIDE_STRING -> at + 2 + Character.BYTES * size(data, at);
       case Packer.MAP -> endOfAll(data, at + 2, 2 * size(data, at));
       default -> throw new IllegalArgumentException("no value has the tag " + tag);
     };
   }
 
-  private static int endOfAll(byte[] data, int first, int count) {
+  static int endOfAll(byte[] data, int first, int count) {
     int at = first;
     for (int i = 0; i < count; i++) {
       at = end(data, at);
@@ -210,7 +217,7 @@ final class Records {
   }
 
   /** How many characters, elements or entries a value has. */
-  private static int size(byte[] data, int at) {
+  static int size(byte[] data, int at) {
     return data[at + 1] & 0xFF;
   }
 
@@ -236,6 +243,14 @@ final class Records {
     Object id = requireNonNull(value(data, end(data, label)));
     return new VertexRef(
         (int) integer(data, at), new VertexId((String) requireNonNull(value(data, label)), id));
+  }
+
+  @SuppressWarnings("unchecked") // It was packed from such a map, and no property is null.
+  private static Vertex wholeVertex(byte[] data, int at) {
+    @Nullable Object[] parts = values(data, at, 3);
+    return new Vertex(
+        new VertexId((String) requireNonNull(parts[0]), requireNonNull(parts[1])),
+        (Map<String, Object>) requireNonNull(parts[2]));
   }
 
   private static double real(byte[] data, int at) {

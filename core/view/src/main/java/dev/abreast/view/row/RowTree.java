@@ -65,9 +65,11 @@ public abstract sealed class RowTree permits Leaf, Branch {
   }
 
   /** Reads from the start of its rows or children, as {@link Shelf#fetch} does. */
-public final int fetch() { return this instanceof Leaf leaf ? leaf.data.length : items(); }
+  public final int fetch() {
+    return this instanceof Leaf leaf ? leaf.data.length : items();
+  }
 
-public final PackedRow first() {
+  public final PackedRow first() {
     return rowAt(0);
   }
 

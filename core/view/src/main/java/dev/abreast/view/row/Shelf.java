@@ -2,7 +2,9 @@ package dev.abreast.view.row;
 
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ public class Shelf {
   private int objectCount;
   private int fixedLength;
   private boolean isUntidy;
+
+  /** While it is being filled: the tables that have taken ample room. */
+  @Nullable List<FlatTable> roomy;
 
   /** Of its tables: what their rows take, and what their whole arrays do. */
   long rowBytes;
@@ -86,9 +91,15 @@ public class Shelf {
     objects = NO_OBJECTS;
     objectCount = 0;
     isUntidy = false;
+    roomy = null;
     rowBytes = 0;
     arrayBytes = 0;
     otherBytes = 0;
+  }
+
+  /** Has its tables grow in long strides, and give back their spare room when it is next tidied. */
+  public final void beginFilling() {
+    roomy = new ArrayList<>(0);
   }
 
   /** Whether it has no numbers and no places. */
@@ -117,10 +128,13 @@ public class Shelf {
     for (int at = 0; at < FETCHED_BYTES && at < bytes.length; at += LINE_BYTES) {
       sum += bytes[at];
     }
-    return sum; }
+    return sum;
+  }
 
-/** The same for the first few arrays of its own that its places have. */
-public final int fetchArrays() { int sum = 0; for (int i = 0; i < FETCHED_OBJECTS && i < objects.length; i++) {
+  /** The same for the first few arrays of its own that its places have. */
+  public final int fetchArrays() {
+    int sum = 0;
+    for (int i = 0; i < FETCHED_OBJECTS && i < objects.length; i++) {
       sum += objects[i] instanceof byte[] array ? array.length : 0;
     }
     return sum;
@@ -186,6 +200,10 @@ public final int fetchArrays() { int sum = 0; for (int i = 0; i < FETCHED_OBJECT
 
   /** Gathers the few bytes of each place, unless nothing has moved. No table may be open. */
   public final void tidy(Layout layout) {
+    if (roomy != null) {
+      roomy.forEach(FlatTable::trim);
+      roomy = null;
+    }
     if (isUntidy) {
       isUntidy = false;
       gather(layout.places, fixedLength);

@@ -44,8 +44,11 @@ class FlatBagsTest {
         model.add(new HashMap<>());
       }
       for (int step = 0; step < 20 * distinctRows; step++) {
-        if (random.nextInt(4) == 0) {
+        if (random.nextInt(round % 2 == 0 ? 4 : 100) == 0) {
           shelf.tidy(layout);
+          if (random.nextBoolean()) {
+            shelf.beginFilling();
+          }
           owners = new FlatTable(shelf, ofOwners, 0, 1);
           bags = new FlatBags(owners, 0, ofRows, slots.length);
         }
@@ -116,7 +119,7 @@ class FlatBagsTest {
       case 3 -> Integer.valueOf(random.nextInt() >> random.nextInt(Integer.SIZE));
       case 4 -> Double.valueOf(Double.longBitsToDouble(random.nextLong()));
       case 5 ->
-          List.of(0L, 0.0, -0.0, 0, Double.NaN, Long.MIN_VALUE, 231L, 232L).get(random.nextInt(8));
+          List.of(0L, 0.0, -0.0, 0, Double.NaN, Long.MIN_VALUE, 232L, 233L).get(random.nextInt(8));
       case 6 -> List.of("\0", "a", "ÿ", "Ā", "😀").get(random.nextInt(5)).repeat(random.nextInt(3));
       case 7 -> "x".repeat(random.nextInt(300));
       case 8 -> new VertexRef(random.nextInt(9), new VertexId("A", random.nextBoolean() ? "7" : 7));

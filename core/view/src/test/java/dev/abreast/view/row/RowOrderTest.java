@@ -3,10 +3,12 @@ package dev.abreast.view.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.model.DateTime;
 import dev.abreast.model.Ranks;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.VertexRef;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,7 +26,7 @@ class RowOrderTest {
           Map.of("a", 1L),
           Map.of("a", 1.0),
           Map.of("b", List.of("ă"), "a", Map.of("ÿ", 2L)),
-          Map.of("a", "x".repeat(400)),
+          Map.of("a", "x".repeat(600)),
           new VertexRef(7, new VertexId("A", "x")),
           new VertexRef(3, new VertexId("A", 2L)),
           new VertexRef(4, new VertexId("A", 300L)),
@@ -42,8 +44,8 @@ class RowOrderTest {
           "a".repeat(200),
           "a".repeat(255),
           "a".repeat(256),
-          "Ā".repeat(148),
-          "Ā".repeat(149),
+          "Ā".repeat(248),
+          "Ā".repeat(249),
           "þz",
           "ÿa",
           "ÿb",
@@ -85,6 +87,35 @@ class RowOrderTest {
         assertThat(Integer.signum(rows.reversed().compare(row(a), row(b))))
             .isEqualTo(-Integer.signum(comparison));
         assertThat(Integer.signum(comparison))
+            .as("%s against %s", a, b)
+            .isEqualTo(Integer.signum(order.compare(a, b)));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void timesListsAndMapsAreComparedWhereTheyArePacked(Order order) {
+    List<Object> parts = new ArrayList<>(Arrays.asList(1L, 1.0, 2L, -0.0, 0.0, "a", null));
+    for (String time : List.of("1969-12-31T23:59", "2027-01-05T14:30", "2027-01-05T14:30:00.5")) {
+      LocalDateTime local = LocalDateTime.parse(time);
+      parts.addAll(List.of(local, local.toLocalDate(), local.toLocalTime()));
+      for (String zone : List.of("Z", "+01:00", "+01:00[Europe/Berlin]")) {
+        parts.add(DateTime.parse(time + zone));
+      }
+    }
+    List<Object> values = new ArrayList<>(parts);
+    for (Object part : parts) {
+      values.addAll(List.of(Arrays.asList(part, 1L), Arrays.asList(part, 2L, 0L)));
+      if (part != null) {
+        values.addAll(
+            List.of(Map.of("a", part), Map.of("a", part, "b", 1L), Map.of("a", part, "c", 0L)));
+      }
+    }
+    RowOrder rows = new RowOrder(new int[] {0}, new Order[] {order});
+    for (Object a : values) {
+      for (Object b : values) {
+        assertThat(Integer.signum(rows.compare(row(a), row(b))))
             .as("%s against %s", a, b)
             .isEqualTo(Integer.signum(order.compare(a, b)));
       }

@@ -1,6 +1,7 @@
 package dev.abreast.view.operator.lookup;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.graph.Name;
 import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Scalar;
@@ -25,7 +26,8 @@ final class Binder {
     READ,
     DERIVE,
     TEST,
-    SCREEN
+    SCREEN,
+    LABEL
   }
 
   private record Op(Kind kind, int slot, @Nullable Load load, @Nullable Scalar scalar) {}
@@ -41,13 +43,15 @@ final class Binder {
    *
    * @param earlierMark the slot of the row's least error so far, as in {@link Conditions}
    * @param wanted the slots to fill for an element that passes
+   * @param label one that the vertex must have, and that the caller has not tested
    */
   Binder(
       LookupStep step,
       List<Condition> tests,
       int earlierMark,
       @Nullable Screen screen,
-      BitSet wanted) {
+      BitSet wanted,
+      @Nullable Name label) {
     this.stage = step.stage;
     this.earlierMark = earlierMark;
     this.mark = step.mark;
@@ -55,6 +59,9 @@ final class Binder {
     var schedule = new Schedule(step.offers);
     boolean screensFirst = screen != null && !screen.fetches;
     for (boolean fetches : new boolean[] {false, true}) {
+      if (fetches && label != null) {
+        schedule.ops.add(new Op(Kind.LABEL, 0, new Load(Load.Kind.VERTEX_HAS_LABEL, label), null));
+      }
       boolean isLate = false;
       for (Condition test : tests) {
         isLate = (isLate && step.keepsOrder) || schedule.fetches(test.code().reads());
@@ -90,6 +97,11 @@ final class Binder {
         }
       } else if (op.kind == Kind.DERIVE) {
         derive(frame, op.slot, op.scalar);
+      } else if (op.kind == Kind.LABEL) {
+        element.read(op.load, frame, frame.result());
+        if (frame.bits(frame.result()) == 0) {
+          return false;
+        }
       } else if (bound != Sieve.NO_BOUND && screen.rank(frame) > bound) {
         return false;
       }

@@ -266,8 +266,12 @@ public abstract class LookupStep extends StatefulStep {
     width = frameWidth;
     sourceOnly = new int[] {frameWidth - 1};
     sourceAndKept = IntStream.concat(IntStream.of(sourceOnly), IntStream.of(kept)).toArray();
-    binder = new Binder(this, tests, earlierMark, screen, slotSet(output));
-    ranker = screen == null ? null : new Binder(this, tests, earlierMark, screen, new BitSet());
+    binder = new Binder(this, tests, earlierMark, screen, slotSet(output), null);
+    ranker =
+        screen == null
+            ? null
+            : new Binder(
+                this, tests, earlierMark, screen, new BitSet(), ranksBeforeLabel() ? label : null);
   }
 
   /** Extends the frame's row by an element, and says whether the row goes on. */
@@ -278,6 +282,11 @@ public abstract class LookupStep extends StatefulStep {
   /** The same, but only as far as its {@link Screen#rank} needs. */
   final boolean bindForRank(Run run, Element element, long bound) {
     return bindCounted(run, requireNonNull(ranker), element, bound);
+  }
+
+  /** Whether that tests the label itself, once the edge alone has not ruled the element out. */
+  final boolean ranksBeforeLabel() {
+    return this instanceof HopStep && screen != null && !screen.fetches && !keepsOrder;
   }
 
   /** As {@link Binder#bind}, and notes the work if a sieve was to do it. */

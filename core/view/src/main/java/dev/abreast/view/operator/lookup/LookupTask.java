@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.eval.Tag;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.SparedTests;
@@ -23,6 +24,7 @@ final class LookupTask extends Task {
   private static final int EDGES_PER_UNIT = 8;
   private static final int WAITING_BYTES = 96;
   private static final int REVISIT_WORK = 2;
+  private static final int FETCHED_TOGETHER = 32;
 
   private final Lookup lookup;
   private final LookupStep step;
@@ -44,6 +46,9 @@ final class LookupTask extends Task {
 
   /** How many input rows have been through this pass. */
   private int done;
+
+  /** How many of the next have had their sources fetched. */
+  private int fetched;
 
   /** Once an input row's turn has come: what is left of its walk. */
   private @Nullable Walk walk;
@@ -132,6 +137,9 @@ final class LookupTask extends Task {
     RowQueue waiting = requireNonNull(queue);
     shortlist = shortlist == null ? new Shortlist(cutoff.wanted(run)) : shortlist;
     waiting.load(done, run, step.sourceAndKept);
+    if (walk == null) {
+      fetchSources(run, waiting, done);
+    }
     Walk own = walk == null ? beginWalk(run) : walk;
     isOpen = isOpen || lookup.open(run, own, shortlist);
     if (isOpen && rank(run, own, shortlist, cutoff.screen)) {
@@ -200,6 +208,7 @@ final class LookupTask extends Task {
     waiting.load(0, run, step.sourceAndKept);
     Walk own = walk;
     if (own == null) {
+      fetchSources(run, waiting, 0);
       own = beginWalk(run);
       keep(run, waiting);
       // A vertex that needs a watch of its own needs it beyond the bound too.
@@ -279,7 +288,8 @@ final class LookupTask extends Task {
   /** Returns whether it came to the end. */
   private boolean rank(Run run, Walk own, Shortlist best, Screen screen) {
     Snapshot graph = run.graph();
-    boolean admitsAll = lookup.admitsAll(own, graph);
+    boolean admitsAll =
+        (step.ranksBeforeLabel() && best.bound() != Sieve.NO_BOUND) || lookup.admitsAll(own, graph);
     own.prefetches = screen.fetches || !admitsAll;
     own.prefetchesEdges = step.readsEdgeProperty();
     for (long end = run.sliceEnd(); run.work() < end; ) {
@@ -299,6 +309,15 @@ final class LookupTask extends Task {
       }
     }
     return false;
+  }
+
+  /** Where several rows wait to go on from a vertex each, those are fetched a run at a time. */
+  private void fetchSources(Run run, RowQueue waiting, int first) {
+    int count = Math.min(waiting.size() - first, FETCHED_TOGETHER);
+    if (--fetched <= 0 && count > 2 && waiting.cells().tag(waiting.start(first)) == Tag.HANDLE) {
+      run.graph().prefetch(count, i -> waiting.cells().handle(waiting.start(first + i)));
+      fetched = count;
+    }
   }
 
   private Matches matches(Run run) {

@@ -229,7 +229,9 @@ public final class Screen {
   /** The same for a first key that is in a slot. */
   long rankOf(Frame frame, int slot) {
     long rank =
-        frame.get(origin) instanceof String near && frame.get(slot) instanceof String text
+        !frame.isNull(origin)
+                && frame.get(origin) instanceof String near
+                && frame.get(slot) instanceof String text
             ? TextRanks.around(near, text)
             : frame.rank(slot);
     return descends ? ~rank : rank;

@@ -94,7 +94,7 @@ final class Sifter implements Sieve.Test {
       shown.set(step.mark);
     }
     int earlierMark = withRow ? step.earlierMark : Conditions.NO_MARK;
-    binder = new Binder(step, tests, earlierMark, screen, shown);
+    binder = new Binder(step, tests, earlierMark, screen, shown, null);
     seen = shown.stream().toArray();
     if (screen != null) {
       read.or(screen.reads);

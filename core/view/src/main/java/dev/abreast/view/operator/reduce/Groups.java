@@ -60,6 +60,12 @@ final class Groups extends Variants {
     facts = new long[2 * (1 + words)];
   }
 
+  /** After its count, a sum needs some words for integers and others for floats. */
+  @Override
+  protected boolean isRare(int word) {
+    for (Accumulator each : step.accumulators) { if (word > FIRST_WORD + each.word && word < FIRST_WORD + each.word + each.words()) { return true; } } return super.isRare(word);
+  }
+
   boolean hasOpen() {
     return head < tail;
   }

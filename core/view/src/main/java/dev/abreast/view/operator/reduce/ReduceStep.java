@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one row for each group of rows: aggregates, or DISTINCT. */
 public final class ReduceStep extends StatefulStep {
+  private static final int LENDERS_TRIED = 16;
   private static final Set<Aggregation.Kind> SAFE =
       EnumSet.of(
           Aggregation.Kind.COUNT,
@@ -66,7 +67,11 @@ public final class ReduceStep extends StatefulStep {
     this.accumulators = new Accumulator[this.aggregators.length];
     int word = 0;
     for (int i = 0; i < accumulators.length; i++) {
-      accumulators[i] = Accumulator.of(this.aggregators[i], i, word);
+      Accumulator lent = null;
+      for (int earlier = Math.max(0, i - LENDERS_TRIED); lent == null && earlier < i; earlier++) {
+        lent = accumulators[earlier] instanceof Sum sum ? sum.lendTo(this.aggregators[i]) : null;
+      }
+      accumulators[i] = lent != null ? lent : Accumulator.of(this.aggregators[i], i, word);
       word += accumulators[i].words();
     }
     this.words = word;

@@ -24,19 +24,40 @@ final class Sum extends Accumulator {
   private final Aggregation.Kind kind;
   private final boolean takesParts;
 
+  /** Whether it only reads what an earlier one with the same argument keeps. */
+  private final boolean borrows;
+
   Sum(Aggregator aggregator, int index, int word) {
+    this(aggregator, index, word, false);
+  }
+
+  private Sum(Aggregator aggregator, int index, int word, boolean borrows) {
     super(aggregator, index, word);
+    this.borrows = borrows;
     kind = aggregator.kind();
     takesParts = kind == Aggregation.Kind.SUM_OF_PARTS || kind == Aggregation.Kind.AVG_OF_PARTS;
   }
 
+  /** One that reads this one's state, if that is all that it needs, and else null. */
+  @Nullable Sum lendTo(Aggregator other) {
+    boolean fits =
+        !takesParts
+            && !other.distinct()
+            && other.argument() == argument
+            && (other.kind() == Aggregation.Kind.SUM || other.kind() == Aggregation.Kind.AVG);
+    return fits ? new Sum(other, index, word, true) : null;
+  }
+
   @Override
   int words() {
-    return ExactSum.WORDS;
+    return borrows ? 0 : ExactSum.WORDS;
   }
 
   @Override
   void add(Run run, Groups group, int slot, long weight) {
+    if (borrows) {
+      return;
+    }
     boolean isSpilled = isSpilled(group);
     if (!isSpilled && run.tag(slot) == Tag.INTEGER && addsUp(group, run.bits(slot), weight)) {
       return;
