@@ -54,6 +54,7 @@ public final class Hubs {
    * What a lookup wants of a hub.
    *
    * @param order a load by whose rank only the best few edges are wanted, if any
+   * @param ofEdges the properties of the edges that will be read
    */
   public record Ask(
       int vertex,
@@ -63,7 +64,8 @@ public final class Hubs {
       Region region,
       @Nullable Load order,
       boolean descends,
-      int wanted) {}
+      int wanted,
+      List<Load> ofEdges) {}
 
   /** The answer to an {@link Ask}. */
   public sealed interface Answer {}
@@ -128,11 +130,12 @@ public final class Hubs {
           ask.order != null && positions.cardinality() > (long) ORDER_SHARE * ask.wanted
               ? hub.column(new Measure(ask.order, Axis.RANK))
               : null;
+      loads.addAll(ask.ofEdges);
       long mask = loads.stream().mapToLong(load -> load.mask(graph)).reduce(0, (a, b) -> a | b);
       LongOpenHashSet changed = changesOf(key, hub, graph, mask | Keys.EXISTENCE);
       return changed == null
           ? Other.NO_COPY
-          : new Selected(new Selection(hub, graph, changed, positions, order, ask.descends));
+          : new Selected(new Selection(hub, graph, changed, positions, order, ask));
     } catch (Hub.Unfinished unfinished) {
       return new NotYet(unfinished.copy);
     } catch (AbreastException compacted) {
