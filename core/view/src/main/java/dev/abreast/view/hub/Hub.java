@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
@@ -30,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Hub {
   private static final int SLICE = Scale.of(2048, 3);
   private static final int EDGE_BYTES = 12;
-  private static final int MOST_PROPERTIES = 8;
 
   /** A property that more than one in this many far ends have is not listed. */
   private static final int SPARSE = 4;
@@ -89,7 +87,6 @@ final class Hub {
   private final IntArrayList dense = new IntArrayList(0);
   private int named;
   private final Map<Measure, Column> columns = new HashMap<>();
-  private final Map<Load, EdgeValues> values = new ConcurrentHashMap<>();
 
   Hub(long number, Family family, int vertex, Snapshot graph) {
     this.number = number;
@@ -129,21 +126,6 @@ final class Hub {
       throw new Unfinished(number);
     }
     return column;
-  }
-
-  /**
-   * Only once its edges are listed, and for a property of edges. Null if it has too many already.
-   */
-  @Nullable EdgeValues values(Load load) {
-    if (values.size() >= MOST_PROPERTIES) {
-      return values.get(load);
-    }
-    return values.computeIfAbsent(
-        load,
-        _ -> {
-          bytes.addAndGet((long) EdgeValues.EDGE_BYTES * edges.size());
-          return new EdgeValues(load, edges.size());
-        });
   }
 
   /** Takes the cheapest parts first, and stops once reading what is left is cheaper still. */

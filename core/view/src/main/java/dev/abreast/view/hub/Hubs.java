@@ -54,7 +54,6 @@ public final class Hubs {
    * What a lookup wants of a hub.
    *
    * @param order a load by whose rank only the best few edges are wanted, if any
-   * @param ofEdges the properties of the edges that will be read
    */
   public record Ask(
       int vertex,
@@ -64,8 +63,7 @@ public final class Hubs {
       Region region,
       @Nullable Load order,
       boolean descends,
-      int wanted,
-      List<Load> ofEdges) {}
+      int wanted) {}
 
   /** The answer to an {@link Ask}. */
   public sealed interface Answer {}
@@ -130,12 +128,11 @@ public final class Hubs {
           ask.order != null && positions.cardinality() > (long) ORDER_SHARE * ask.wanted
               ? hub.column(new Measure(ask.order, Axis.RANK))
               : null;
-      loads.addAll(ask.ofEdges);
       long mask = loads.stream().mapToLong(load -> load.mask(graph)).reduce(0, (a, b) -> a | b);
       LongOpenHashSet changed = changesOf(key, hub, graph, mask | Keys.EXISTENCE);
       return changed == null
           ? Other.NO_COPY
-          : new Selected(new Selection(hub, graph, changed, positions, order, ask));
+          : new Selected(new Selection(hub, graph, changed, positions, order, ask.descends));
     } catch (Hub.Unfinished unfinished) {
       return new NotYet(unfinished.copy);
     } catch (AbreastException compacted) {

@@ -3,18 +3,18 @@ package dev.abreast.view.hub;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Ranks;
-import dev.abreast.view.eval.Registers;
-import dev.abreast.view.watch.Load;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Some edges of a hub: first those that have changed since its copy, and then the others. */
 public final class Selection {
   /** How many vertices are fetched together. */
   static final int RUN = 32;
+
+  /** Whether the properties of its edges will be read. */
+  public boolean prefetchesEdges;
 
   private final Hub hub;
   private final Snapshot graph;
@@ -32,12 +32,6 @@ public final class Selection {
   private final int[] run = new int[RUN];
   private int runSize;
   private int taken;
-
-  /**
-   * The properties that will be read. They are as in the copy for each edge that hasn't changed.
-   */
-  private final EdgeValues[] values;
-
   private int vertex;
   private long edge;
 
@@ -47,16 +41,14 @@ public final class Selection {
       LongOpenHashSet changed,
       BitSet positions,
       @Nullable Column order,
-      Hubs.Ask ask) {
+      boolean descends) {
     this.hub = hub;
     this.graph = graph;
     this.changed = changed;
     this.changedLeft = changed.iterator();
     this.positions = positions;
     this.order = order;
-    this.descends = ask.descends();
-    values =
-        ask.ofEdges().stream().map(hub::values).filter(Objects::nonNull).toArray(EdgeValues[]::new);
+    this.descends = descends;
   }
 
   /**
@@ -64,9 +56,8 @@ public final class Selection {
    *
    * @param bound for a selection in order: edges may be left out whose rank is above this, or whose
    *     rank's complement is if the order descends
-   * @param readsVertices whether the records of the far ends will be read
    */
-  public boolean next(long bound, boolean readsVertices) {
+  public boolean next(long bound) {
     while (changedLeft.hasNext()) {
       edge = changedLeft.nextLong();
       if (graph.hasEdge(edge)) {
@@ -75,7 +66,7 @@ public final class Selection {
       }
     }
     if (taken == runSize) {
-      takeRun(bound, readsVertices);
+      takeRun(bound);
     }
     if (taken == runSize) {
       return false;
@@ -94,23 +85,7 @@ public final class Selection {
     return edge;
   }
 
-  /** Reads a value of the edge or of its far end into a slot. */
-  public void read(Load load, Registers row, int slot) {
-    EdgeValues kept = null;
-    for (int i = 0; taken > 0 && kept == null && i < values.length; i++) {
-      kept = values[i].load.equals(load) ? values[i] : null;
-    }
-    if (kept != null && kept.has(run[taken - 1])) {
-      kept.read(run[taken - 1], row, slot);
-      return;
-    }
-    load.read(graph, vertex, edge, null, row, slot);
-    if (kept != null) {
-      kept.offer(run[taken - 1], row, slot);
-    }
-  }
-
-  private void takeRun(long bound, boolean readsVertices) {
+  private void takeRun(long bound) {
     taken = 0;
     runSize = 0;
     for (int position; runSize < RUN && (position = nextPosition(bound)) >= 0; ) {
@@ -118,22 +93,7 @@ public final class Selection {
         run[runSize++] = position;
       }
     }
-    boolean readsEdges = false;
-    for (int i = 0; values.length > 0 && i < runSize && !readsEdges; i++) {
-      readsEdges = !hasAny(run[i]);
-    }
-    if (readsEdges || readsVertices) {
-      hub.prefetch(graph, runSize, i -> run[i], readsEdges);
-    }
-  }
-
-  private boolean hasAny(int position) {
-    for (EdgeValues each : values) {
-      if (each.has(position)) {
-        return true;
-      }
-    }
-    return false;
+    hub.prefetch(graph, runSize, i -> run[i], prefetchesEdges);
   }
 
   /** Null ranks last, so it comes first where the order descends. */

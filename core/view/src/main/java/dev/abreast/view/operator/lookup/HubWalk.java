@@ -1,7 +1,6 @@
 package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Name;
-import dev.abreast.view.eval.Registers;
 import dev.abreast.view.hub.Hubs;
 import dev.abreast.view.hub.Selection;
 import dev.abreast.view.operator.Run;
@@ -10,7 +9,6 @@ import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Region;
 import dev.abreast.view.watch.Sieve;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a hop out of a hub through the {@link Hubs}, if it wants only some of the edges. */
@@ -19,21 +17,6 @@ final class HubWalk {
   private static final int SLICE_WORK = 2048;
 
   private HubWalk() {}
-
-  private record Selected(Selection selection, @Nullable Shortlist best) implements Walk.Listed {
-    @Override
-    public boolean advance(Walk walk) {
-      boolean moved = selection.next(best == null ? Sieve.NO_BOUND : best.bound(), walk.prefetches);
-      walk.vertex = selection.vertex();
-      walk.edge = selection.edge();
-      return moved;
-    }
-
-    @Override
-    public void read(Walk walk, Load load, Registers row, int slot) {
-      selection.read(load, row, slot);
-    }
-  }
 
   /** As {@link Lookup#open}. It leaves the walk alone if there is no selection for it. */
   static boolean open(
@@ -66,13 +49,17 @@ final class HubWalk {
             region,
             order,
             screen != null && screen.descends(),
-            best == null ? 0 : best.wanted(),
-            Arrays.stream(step.loads)
-                .filter(load -> load.kind() == Load.Kind.EDGE_PROPERTY)
-                .toList());
+            best == null ? 0 : best.wanted());
     Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
     if (answer instanceof Hubs.Selected(Selection selection)) {
-      walk.listed = new Selected(selection, best);
+      selection.prefetchesEdges = step.readsEdgeProperty();
+      walk.listed =
+          own -> {
+            boolean moved = selection.next(best == null ? Sieve.NO_BOUND : best.bound());
+            own.vertex = selection.vertex();
+            own.edge = selection.edge();
+            return moved;
+          };
     }
     // If the copy that it has waited for was dropped, the next would be too.
     if (answer instanceof Hubs.NotYet(long copy)

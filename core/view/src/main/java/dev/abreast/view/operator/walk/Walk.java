@@ -21,11 +21,6 @@ public final class Walk implements Element {
   public interface Listed {
     /** Puts a walk on the next, and returns false at the end. */
     boolean advance(Walk walk);
-
-    /** Reads a value of the one that the walk is on. */
-    default void read(Walk walk, Load load, Registers row, int slot) {
-      load.read(requireNonNull(walk.graph), walk.vertex, walk.edge, null, row, slot);
-    }
   }
 
   private static final Listed NO_MORE = _ -> false;
@@ -92,11 +87,7 @@ public final class Walk implements Element {
 
   @Override
   public void read(Load load, Registers row, int slot) {
-    if (listed == null) {
-      load.read(requireNonNull(graph), vertex, edge, cursor, row, slot);
-    } else {
-      listed.read(this, load, row, slot);
-    }
+    load.read(requireNonNull(graph), vertex, edge, listed == null ? cursor : null, row, slot);
   }
 
   /** Puts it on one element, with no cursor. */
