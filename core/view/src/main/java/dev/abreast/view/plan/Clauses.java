@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.view.eval.Scalar;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -105,6 +106,10 @@ final class Clauses {
   }
 
   static ToLongFunction<Frame> argument(@Nullable Expr count, long absent) {
+    if (count instanceof Expr.Parameter(int index)) {
+      var argument = new Scalar.Argument(index);
+      return frame -> frame.bits(argument.locate(frame));
+    }
     return frame -> count(count, frame.arguments(), absent);
   }
 
