@@ -14,6 +14,7 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +154,7 @@ final class Advance extends Latecomer {
         sum += advance.runner.fetch(round);
       }
     }
-    dev.abreast.view.watch.ReadAhead.keep(sum);
+    ReadAhead.keep(sum);
   }
 
   int touchCount() {

@@ -3,9 +3,9 @@
  * all steps have in common, and each package below it has one kind of step.
  *
  * <p>A plan is a list of {@link dev.abreast.view.operator.Step}s, which every view of a shape
- * shares. A step that needs state keeps it on each view's {@link dev.abreast.view.row.Shelf}, and is called an operator.
- * Rows flow forwards with a weight, positive as they come and negative as they go, and a step emits
- * the same rows for a row that goes as it did when the row came.
+ * shares. A step that needs state keeps it on each view's {@link dev.abreast.view.row.Shelf}, and
+ * is called an operator. Rows flow forwards with a weight, positive as they come and negative as
+ * they go, and a step emits the same rows for a row that goes as it did when the row came.
  *
  * <h2>One rule</h2>
  *
@@ -23,8 +23,8 @@
  *
  * A lookup keeps its input and never its output, which the graph's history can give back. So the
  * last hop of a pattern holds no path, nor does a hop that runs in the lookup before it as part of
- * a chain. A ranking holds only its best rows and some spares. What lasts only for one advance is in a {@link
- * dev.abreast.view.operator.Task}.
+ * a chain. A ranking holds only its best rows and some spares. What lasts only for one advance is
+ * in a {@link dev.abreast.view.operator.Task}.
  */
 @NullMarked
 package dev.abreast.view.operator;

@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.view.eval.Scalar;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -16,6 +15,7 @@ import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Routines;
+import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.calculate.UnwindStep;
 import dev.abreast.view.operator.reduce.Aggregator;

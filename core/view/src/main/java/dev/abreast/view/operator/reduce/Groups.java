@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.view.operator.Run;
+import dev.abreast.view.row.SortedBag;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -60,10 +61,16 @@ final class Groups extends Variants {
     facts = new long[2 * (1 + words)];
   }
 
-  /** After its count, a sum needs some words for integers and others for floats. */
+  /** The later words of a sum are only for floats. */
   @Override
   protected boolean isRare(int word) {
-    for (Accumulator each : step.accumulators) { if (word > FIRST_WORD + each.word && word < FIRST_WORD + each.word + each.words()) { return true; } } return super.isRare(word);
+    for (Accumulator each : step.accumulators) {
+      if (word > FIRST_WORD + each.word + ExactSum.INTEGERS
+          && word < FIRST_WORD + each.word + each.words()) {
+        return true;
+      }
+    }
+    return super.isRare(word);
   }
 
   boolean hasOpen() {
@@ -104,7 +111,10 @@ final class Groups extends Variants {
       Object state = states[position * aggregates + i];
       if (state != null) {
         states[position * aggregates + i] = null;
-        attach(current, step.group.length + i, step.accumulators[i].close(run, this, state));
+        Object kept = step.accumulators[i].close(run, this, state);
+        if (!(kept instanceof byte[] && state instanceof SortedBag bag && bag.isAsRestored())) {
+          attach(current, step.group.length + i, kept);
+        }
       }
     }
     if (isEmpty(current)) {

@@ -95,7 +95,7 @@ public class Ranking extends SortedBag {
 
   /** By how much more it counts while it is open than as it is stored. */
   private long unpackedBytes(@Nullable Object stored) {
-    packedBytes = stored instanceof byte[] ? peek().bytes() : 0;
+    packedBytes = stored instanceof byte[] ? bytes() : 0;
     return stored == null || stored instanceof byte[] || stored instanceof RowTree
         ? BYTES + packedBytes
         : 0;
@@ -103,7 +103,11 @@ public class Ranking extends SortedBag {
 
   /** How many rows it has been given, without those that wait. */
   public final long rows() {
-    return peek().size() + beyond;
+    return size() + beyond;
+  }
+
+  final boolean hasWaiting() {
+    return pending != null;
   }
 
   /** Takes the frame's row. */
@@ -134,7 +138,7 @@ public class Ranking extends SortedBag {
     long firstChange = merge(run, rule);
     if (beyond == 0) {
       boundary = null;
-    } else if (peek().size() < rule.end()) {
+    } else if (size() < rule.end()) {
       rule.runOut(run);
       run.mustStartOver = true;
     }
@@ -162,19 +166,19 @@ public class Ranking extends SortedBag {
       return UNCHANGED;
     }
     run.charge(buffer.size());
-    long oldBytes = peek().bytes() + buffer.bytes();
+    long oldBytes = bytes() + buffer.bytes();
     long firstChange = apply(buffer, rule.order());
     pending = null;
     run.giveBack(buffer);
-    long size = peek().size();
+    long size = size();
     long capacity = size <= rule.end() ? size : capacity(run, rule);
     if (size > (run.fromScratch ? capacity : 2 * capacity - Math.min(capacity, rule.end()))) {
       truncate(peek().endOfCopies(capacity - 1));
       boundary = peek().last().detached();
       boundaryRank = boundary.rank();
-      beyond = Math.addExact(beyond, size - peek().size());
+      beyond = Math.addExact(beyond, size - size());
     }
-    run.hold(peek().bytes() - oldBytes);
+    run.hold(bytes() - oldBytes);
     return firstChange;
   }
 }

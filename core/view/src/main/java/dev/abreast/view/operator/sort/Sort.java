@@ -1,5 +1,7 @@
 package dev.abreast.view.operator.sort;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.view.operator.RankBound;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
@@ -36,7 +38,9 @@ public final class Sort extends Task implements Ranking.Rule {
   /** A ranking, and the range of it that has been passed on. */
   private static final class Window extends Ranking {
     int number;
-    RowTree shown = RowTree.empty();
+
+    /** Null until its rows are about to change. */
+    @Nullable RowTree shown;
   }
 
   Sort(SortStep step, Run run) {
@@ -82,7 +86,10 @@ public final class Sort extends Task implements Ranking.Rule {
   @Override
   public void end(Run run) {
     if (whole != null) {
-      run.state.update(step.place, whole.close(run, run.state.isLast(step) ? whole.shown : null));
+      Object kept = whole.close(run, run.state.isLast(step) ? whole.shown : null);
+      if (!whole.isAsRestored()) {
+        run.state.update(step.place, kept);
+      }
       run.state.count(whole.packedBytes());
     }
   }
@@ -112,6 +119,9 @@ public final class Sort extends Task implements Ranking.Rule {
     FlatTable table = scopes;
     Window window = table == null ? whole(run) : open.removeLast();
     unflushed = !open.isEmpty();
+    if (window.shown == null && window.hasWaiting()) {
+      window.shown = window.freeze(start, end);
+    }
     long firstChange = window.settle(run, this);
     if (!run.mustStartOver && (firstChange < end || run.fromScratch)) {
       show(run, window);
@@ -122,7 +132,9 @@ public final class Sort extends Task implements Ranking.Rule {
         table.remove(window.number);
       } else {
         table.setWord(window.number, OPEN, 0);
-        table.attach(window.number, 0, kept);
+        if (!window.isAsRestored()) {
+          table.attach(window.number, 0, kept);
+        }
       }
     }
   }
@@ -134,7 +146,7 @@ public final class Sort extends Task implements Ranking.Rule {
       boolean isLast = run.state.isLast(step);
       whole.open(run, kept == null && isLast ? run.state.rows : kept);
       run.state.count(-whole.packedBytes());
-      whole.shown = isLast ? run.state.rows : whole.freeze(start, end);
+      whole.shown = isLast ? run.state.rows : shownAtOnce(run, whole);
     }
     return whole;
   }
@@ -148,14 +160,19 @@ public final class Sort extends Task implements Ranking.Rule {
     var window = new Window();
     window.number = number;
     window.open(run, table.get(number, 0));
-    window.shown = window.freeze(start, end);
+    window.shown = shownAtOnce(run, window);
     open.add(window);
     table.setWord(number, OPEN, open.size());
     return window;
   }
 
+  /** In a first evaluation, rows are merged as they come. */
+  private @Nullable RowTree shownAtOnce(Run run, Window window) {
+    return run.fromScratch ? window.freeze(start, end) : null;
+  }
+
   private void show(Run run, Window window) {
-    RowTree old = window.shown;
+    RowTree old = requireNonNull(window.shown);
     RowTree now = window.freeze(start, end);
     window.shown = now;
     if (run.state.isLast(step)) {
