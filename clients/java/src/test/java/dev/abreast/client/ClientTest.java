@@ -45,6 +45,21 @@ class ClientTest {
   }
 
   @Test
+  void aClientThatHasStalledReadsBeforeItTakesItsNodeForSilent() {
+    var world = new FakeEnvironment(1);
+    Client.builder(List.of("a:1")).environment(world).connect();
+    var socket = world.accept();
+    greet(socket, List.of());
+    world.stall(3000);
+    world.advance(10);
+    socket.listener.onMessage(ResponseJson.encode(new Response.Alive()));
+    world.advance(1900);
+    assertThat(socket.closed).isFalse();
+    world.advance(200);
+    assertThat(socket.closed).isTrue();
+  }
+
+  @Test
   void aClientBehindALoadBalancerKeepsItsFirstConnection() {
     for (int seed = 0; seed < 20; seed++) {
       var world = new FakeEnvironment(seed);

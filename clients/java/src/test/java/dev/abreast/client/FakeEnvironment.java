@@ -52,10 +52,15 @@ final class FakeEnvironment implements Environment {
     long until = nowMillis + millis;
     while (!tasks.isEmpty() && tasks.peek().atMillis() <= until) {
       Task task = tasks.remove();
-      nowMillis = task.atMillis();
+      nowMillis = Math.max(nowMillis, task.atMillis());
       task.action().run();
     }
     nowMillis = until;
+  }
+
+  /** Time passes, and no task runs. */
+  void stall(long millis) {
+    nowMillis += millis;
   }
 
   void advanceUntil(BooleanSupplier condition, long mostMillis) {

@@ -8,6 +8,7 @@ import dev.abreast.live.budget.Account;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.MemberUpdate;
+import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,25 @@ final class FullNodeTest {
 
       console.readOnly(Response.Refused.class);
       assertThat(guards.rows(1, "m")).containsExactly(List.of(6L));
+    }
+  }
+
+  @Test
+  void viewsThatNobodyUsesMakeWayForNewOnes() {
+    try (var node = new TestNode(SMALL)) {
+      node.commit("{'put':['Page',1],'set':{'text':'" + "x".repeat(10_000) + "'}}");
+      Screen console = node.connect();
+      for (long id = 0; id < 300; id++) {
+        console.subscribe(
+            id,
+            Map.of(
+                "m",
+                new Member("MATCH (p:Page {id: 1}) RETURN p.text + $end", Map.of("end", "" + id))));
+        node.settle();
+        assertThat(console.read()).last().isInstanceOf(Response.Snapshot.class);
+        console.send(new Request.Unsubscribe(id));
+        node.settle();
+      }
     }
   }
 

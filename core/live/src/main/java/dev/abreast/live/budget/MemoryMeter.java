@@ -34,6 +34,11 @@ public final class MemoryMeter {
     return bytes() > limitBytes;
   }
 
+  /** Whether views that nobody uses must go, which is well before anyone is refused. */
+  public boolean isTight() {
+    return bytes() > limitBytes / 8 * 5;
+  }
+
   /** The last quarter is kept for the clients that hold little. Guards may go past it. */
   public boolean isFullFor(Account client) {
     return !client.isForGuards

@@ -38,7 +38,7 @@ public final class Coordinator {
   /** So that a storm of subscriptions lengthens no turn by much. */
   private static final int COMMANDS_IN_TURN = 64;
 
-  private static final int EXPIRIES_IN_TICK = 256;
+  private static final int EXPIRIES_IN_TURN = 256;
 
   /** It runs in a turn that reaches the revision which the graph had when it was given. */
   private record Command(long revision, Runnable action) {}
@@ -159,6 +159,8 @@ public final class Coordinator {
     if (tickDue) {
       tickDue = false;
       onTick();
+    } else if (context.memory.isTight()) {
+      dropUnused();
     }
     if (hasDueCommand()) {
       askForTurn();
@@ -220,9 +222,13 @@ public final class Coordinator {
     openCuts.tick(frontier.turnMillis);
     context.encoded.expire(frontier.turnMillis);
     scheduler.alarms.commitIfNothingElseDoes();
-    boolean needRoom = context.memory.isFull();
+    dropUnused();
+  }
+
+  private void dropUnused() {
+    boolean needRoom = context.memory.isTight();
     SharedView view;
-    for (int i = 0; i < EXPIRIES_IN_TICK && (view = views.expired(needRoom)) != null; i++) {
+    for (int i = 0; i < EXPIRIES_IN_TURN && (view = views.expired(needRoom)) != null; i++) {
       drop(view);
     }
   }
