@@ -35,7 +35,7 @@ const REFUSALS = {
     ["bad syntax", "query", group("MATCH (n)\nRETURN n n"), "bad_query", 400, "line 2"],
     ["a missing parameter", "query", group("RETURN $gone"), "bad_query", 400, "gone"],
     ["a write", "query", group("CREATE (n:A)"), "unsupported", 400, "CREATE"],
-    ["no bound", "query", group("MATCH (a)-[*]->(b) RETURN a"), "unsupported", 400, "bound"],
+    ["no bounds", "query", group("MATCH (a)-[*]->()-[*]->() RETURN a"), "unsupported", 400, "bound"],
     ["rand()", "query", group("RETURN rand()"), "unsupported", 400, "rand"],
     ["a far revision", "query", { min: 1e12, wait_ms: 10, ...trivial(1) }, "behind", 503],
   ],
@@ -45,7 +45,7 @@ const REFUSALS = {
     ["a long id", "commit", { do: [{ put: ["L", "é".repeat(513)] }] }, "too_large", 413],
     ["brackets", "query", group(`RETURN ${"[".repeat(51)}${"]".repeat(51)}`), "too_large", 413],
     ["a long text", "query", group(`RETURN '${"x".repeat(262_144)}'`), "too_large", 413],
-    ["a long chain", "query", group("MATCH (a)-[*1..33]->(b) RETURN a"), "unsupported", 400],
+    ["a long chain", "query", group("MATCH (a)-[*33..34]->(b) RETURN a"), "unsupported", 400],
   ],
 };
 

@@ -50,7 +50,6 @@ final class RefusalTest {
           RETURN nope(1)                           @ there is no function `nope()`
           MATCH ()-[r]->() MATCH (r) RETURN r      @ needs a vertex, but gets an edge
           MATCH (a) WHERE (a)-->(b) RETURN a       @ write EXISTS { pattern }
-          MATCH (a) RETURN size((a)-->())          @ write COUNT { pattern }
           RETURN normalize('a', 'NFC')             @ without quotes
           MATCH (a) CALL { RETURN a AS b } RETURN b @ `a` is not defined
           MATCH (a) CALL (a) { RETURN a } RETURN a @ `a` is already defined
@@ -86,20 +85,14 @@ final class RefusalTest {
           MATCH (n) set n.x = 1                               @ SET is not supported
           MATCH (n) WITH n DETACH DELETE n                    @ DETACH is not supported
           LOAD CSV FROM 'f' AS l RETURN l                     @ abreast import
-          MATCH (a)-[*]->(b) RETURN a                         @ unbounded paths
-          MATCH (a)-[:R*2..]->(b) RETURN a                    @ give an upper bound
-          MATCH (a)-[:R]->+(b) RETURN a                       @ unbounded paths
-          MATCH (a)-[*1..33]->(b) RETURN a                    @ more than 32 edges
-          MATCH (a)-[*]->(b) RETURN count(b)                  @ cannot be listed or counted
-          MATCH p = (a)-[*]->(b) RETURN DISTINCT length(p)    @ cannot be listed or counted
-          MATCH (a)-[*]->(b) WITH b LIMIT 2 RETURN DISTINCT b @ cannot be listed or counted
           MATCH (a)-[*]->(b)-[:R*]->(c) RETURN DISTINCT c     @ a MATCH of its own
           MATCH (a)-[*33..]->(b) RETURN DISTINCT b            @ more than 32 edges
           MATCH p = SHORTEST 1 (a)-->+(b)-->(c) RETURN p      @ repeats one edge
           MATCH p = SHORTEST 2 GROUPS (a)-->+(b) RETURN p     @ use ANY SHORTEST
           MATCH p = shortestPath((a)-[*]-(b)) WHERE length(p) > 1 RETURN p @ hold for each step
           MATCH ((a)-->(b)){1,3} RETURN a                     @ quantified path patterns
-          MATCH (x) ((a)-->(b)){1,3} (y) RETURN a             @ quantified path patterns
+          MATCH (x) ((a)-->()-->(b)){1,3} (y) RETURN a        @ quantified path patterns
+          MATCH (x) ((a)--(b) WHERE a.n < b.n)+ (y) RETURN a  @ its edge has a direction
           RETURN rand()                                       @ as a parameter
           CALL db.labels()                                    @ procedures
           RETURN apoc.coll.sum([1])                           @ column 8: functions in a namespace

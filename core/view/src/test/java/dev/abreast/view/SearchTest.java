@@ -5,9 +5,7 @@ import static dev.abreast.view.Roads.between;
 import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.abreast.cypher.Cypher;
 import dev.abreast.model.Change;
 import dev.abreast.model.Member;
 import java.util.List;
@@ -155,9 +153,13 @@ class SearchTest {
         "min(length(p)), length(p)",
         "min(-length(p))"
       })
-  void anyOtherUseOfTheirLengthsIsRefused(String result) {
-    assertThatThrownBy(() -> Cypher.parse("MATCH p = (:Depot)-[r*]->() RETURN " + result))
-        .hasMessageContaining("unbounded paths");
+  void anyOtherUseOfTheirLengthsSeesEveryPath(String result) {
+    try (Roads roads = new Roads(2, 4)) {
+      String query = "MATCH p = (:Depot {id: 0})-[r*%s]->() RETURN " + result;
+      assertThat(roads.read(new Member(query.formatted(""))).rows())
+          .isNotEmpty()
+          .isEqualTo(roads.read(new Member(query.formatted("..8"))).rows());
+    }
   }
 
   @Test

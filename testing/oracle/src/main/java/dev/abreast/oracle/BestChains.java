@@ -96,7 +96,7 @@ final class BestChains {
     for (Partial next = queue.poll(); next != null; next = queue.poll()) {
       if (search.goal() == Search.Goal.ALL_BEST
           ? first != null && next.least.compareTo(first) > 0
-          : chains.size() >= count) {
+          : search.goal() != Search.Goal.EVERY && chains.size() >= count) {
         break;
       }
       if (next.isWhole) {

@@ -76,7 +76,7 @@ choice
 node : '(' filler ')' | LINKED_OPEN filler LINKED_CLOSE ;
 filler : variable? labels? (map | PARAMETER)? where? ;
 relationship : LT? MINUS ('[' detail ']')? MINUS GT? repeat? | group repeat ;
-group : '(' node relationship node where? cost? ')' ;
+group : '(' node (relationship node)+ where? cost? ')' ;
 detail : variable? labels? length? (map | PARAMETER)? where? cost? ;
 cost : COST expression ;
 length : STAR min=INTEGER? (DOTS max=INTEGER?)? ;

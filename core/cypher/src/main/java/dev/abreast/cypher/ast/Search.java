@@ -8,9 +8,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a {@link Hop} match only the best of the chains between each pair of ends. Chains go by
- * their exact cost, then by their length, then by their edges from left to right. A chain uses no
- * edge twice, but may use those of the pattern's other hops.
+ * Makes a {@link Hop} search for the chains between each pair of ends. Chains go by their exact
+ * cost, then by their length, then by their edges from left to right. A chain uses no edge twice,
+ * but may use those of the pattern's other hops.
  *
  * <p>A step that no test rejects may be taken, even if a test or its cost fails. A cost that fails
  * counts as 0. A chain that is matched fails as a condition does, with its steps' least error. If
@@ -36,7 +36,14 @@ public record Search(
     /** All that have the first one's cost and length. */
     ALL_BEST,
     /** The first. Nothing reads it, and matching more of them would change no result. */
-    REACH
+    REACH,
+    /** All of them. Its tests keep it off the edges of the pattern's other hops. */
+    EVERY;
+
+    /** Whether the query itself has asked for only some of them. */
+    public boolean chooses() {
+      return this == BEST || this == ALL_BEST;
+    }
   }
 
   /** A part of one step. */

@@ -147,10 +147,9 @@ final class Calls {
         List<Expr> arguments = arguments(syntax, least, function.parameters().size(), scope);
         if (function == ScalarFunction.SIZE
             && checker.edition.atLeast(Edition.SIXTH)
-            && arguments.getFirst() instanceof Expr.Exists) {
-          throw Position.of(syntax)
-              .bad(
-                  "size() needs a list or a string; to count a pattern's matches, write COUNT { pattern }");
+            && arguments.getFirst() instanceof Expr.Exists pattern
+            && checker.typing.takeBarePattern(pattern)) {
+          yield new Expr.Count(pattern.body());
         }
         yield function.result().isAmong(Types.COMPOUND)
             ? checker.compounds.call(function, arguments, syntax)

@@ -2,17 +2,12 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.ChoiceContext;
 import dev.abreast.cypher.grammar.CypherParser.CostContext;
-import dev.abreast.cypher.grammar.CypherParser.DetailContext;
-import dev.abreast.cypher.grammar.CypherParser.FillerContext;
-import dev.abreast.cypher.grammar.CypherParser.GroupContext;
 import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
-import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.Types;
@@ -31,7 +26,6 @@ final class ChosenPath {
 
   private final RelationshipContext link;
   private final List<Expr> ofEnds = new ArrayList<>();
-  private Scope scope = Scope.EMPTY;
 
   ChosenPath(
       Checker checker,
@@ -60,9 +54,8 @@ final class ChosenPath {
    * functions do the same with WHERE, which a SHORTEST leaves to filter the paths that it chose.
    */
   Hop resolve(Hop hop, List<Hop> hops, Scope visible, List<Expr> conditions) {
-    scope = visible;
     StepTests steps = new StepTests(hop, hops);
-    Expr cost = addStep(steps);
+    Expr cost = addStep(steps, visible);
     List<Expr> steering =
         (choice == null ? conditions : ofEnds)
             .stream().filter(each -> reads(List.of(each), hop)).toList();
@@ -86,51 +79,19 @@ final class ChosenPath {
   }
 
   /** Adds the conditions that are written inside the pattern, and returns its cost. */
-  private @Nullable Expr addStep(StepTests steps) {
-    GroupContext group = link.group();
-    DetailContext detail = Patterns.arrow(link).detail();
-    Variable edge = declare(detail == null ? null : detail.variable(), Search.Role.EDGE, steps);
-    List<CostContext> costs = new ArrayList<>();
-    if (group != null) {
-      FillerContext left = group.node(0).filler();
-      FillerContext right = group.node(1).filler();
-      Variable from = declare(left.variable(), Search.Role.LEFT, steps);
-      Variable to = declare(right.variable(), Search.Role.RIGHT, steps);
-      addTests(from, left, steps);
-      addTests(to, right, steps);
-      steps.tests.addAll(checker.expressions.conditions(group.where(), scope));
-      costs.addAll(group.getRuleContexts(CostContext.class));
-    }
-    if (detail != null) {
-      steps.tests.addAll(checker.patterns.testsOf(edge, detail, scope));
-      costs.addAll(detail.getRuleContexts(CostContext.class));
-    }
+  private @Nullable Expr addStep(StepTests steps, Scope visible) {
+    var step = new RepeatedStep(checker, link, visible);
+    steps.roles.putAll(step.roles);
+    steps.tests.addAll(step.tests);
+    List<CostContext> costs = step.costs;
     if (costs.size() != (choice != null && choice.CHEAPEST() != null ? 1 : 0)) {
       throw Patterns.misplacedCost(Position.of(start));
     }
     if (costs.isEmpty()) {
       return null;
     }
-    Expr cost = checker.expressions.value(costs.getFirst().expression(), scope);
+    Expr cost = checker.expressions.value(costs.getFirst().expression(), step.scope);
     return checker.typing.expect(cost, Types.NUMBER, "COST", costs.getFirst());
-  }
-
-  private void addTests(Variable vertex, FillerContext syntax, StepTests steps) {
-    Patterns.refuseParameter(syntax.PARAMETER());
-    if (syntax.labels() != null) {
-      steps.tests.add(Labels.test(vertex, syntax.labels()));
-    }
-    steps.tests.addAll(checker.patterns.inline(vertex, syntax.map(), syntax.where(), scope));
-  }
-
-  /** Inside the pattern, the name of a list stands for one step's part. */
-  private Variable declare(@Nullable VariableContext syntax, Search.Role role, StepTests steps) {
-    String name = syntax == null ? null : Literals.name(syntax);
-    Variable one =
-        checker.variable(name, role == Search.Role.EDGE ? Types.EDGE : Types.VERTEX, link);
-    scope = name == null ? scope : scope.with(name, one);
-    steps.roles.put(one, role);
-    return one;
   }
 
   private Search.Goal goal() {

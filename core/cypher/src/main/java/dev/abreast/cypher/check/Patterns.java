@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.grammar.CypherParser.DetailContext;
 import dev.abreast.cypher.grammar.CypherParser.EntryContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
@@ -24,6 +25,7 @@ import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
@@ -41,8 +43,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks patterns, and writes each as one MATCH, and a LET for its named paths. */
 final class Patterns {
-  /** The chains that are too long to be listed, and where each is written. */
-  final Map<Variable, Position> longChains = new HashMap<>();
+  /** Where a chain is written, and a spare variable for the edge of one step. */
+  record LongChain(Position position, Variable step) {}
+
+  /** The chains that are too long to be written out as hops. */
+  final Map<Variable, LongChain> longChains = new HashMap<>();
 
   /** Whether any pattern has such a chain, or a shortest or cheapest path. */
   boolean searches;
@@ -114,10 +119,10 @@ final class Patterns {
     if (link.group() == null) {
       return link;
     }
-    if (length(link.group().relationship()) != null) {
+    if (link.group().relationship().size() > 1 || length(link.group().relationship(0)) != null) {
       throw UnsupportedCypher.quantifiedPattern(Position.of(link));
     }
-    return link.group().relationship();
+    return link.group().relationship(0);
   }
 
   static AbreastException misplacedCost(Position position) {
@@ -287,7 +292,7 @@ final class Patterns {
       RelationshipContext syntax = arrow(link);
       DetailContext detail = syntax.detail();
       Hop.Length length = length(link);
-      if (chosen == null && link.group() != null) {
+      if (chosen == null && link.group() != null && !checker.edition.atLeast(Edition.SIXTH)) {
         throw UnsupportedCypher.quantifiedPattern(Position.of(link));
       }
       if (chosen == null && detail != null && detail.cost() != null) {
@@ -307,11 +312,14 @@ final class Patterns {
       refuseParameter(detail == null ? null : detail.PARAMETER());
       if (chosen != null) {
         chosenPaths.put(hops.size(), chosen);
+      } else if (link.group() != null) {
+        addRepeatedStep(link, hops.size());
       } else if (detail != null) {
         addDetail(detail, edge, length != null);
       }
       if (chosen == null && isLong) {
-        longChains.put(edge, Position.of(link));
+        longChains.put(
+            edge, new LongChain(Position.of(link), checker.variable(null, Types.EDGE, link)));
       }
       Hop.Direction direction = Hop.Direction.EITHER;
       if ((syntax.LT() == null) != (syntax.GT() == null)) {
@@ -320,16 +328,20 @@ final class Patterns {
       Variable right = addNode(rightSyntax, chosen);
       hops.add(new Hop(left, edge, right, edge.slot() < firstSlot, types, direction, length, null));
       if (link.group() != null) {
-        Expr vertices =
-            new Expr.Call(ScalarFunction.NODES, List.of(StepTests.pathOf(hops.getLast())));
-        addList(
-            link.group().node(0),
-            new Expr.Call(
-                ScalarFunction.SLICE,
-                List.of(vertices, new Expr.Literal(0L), new Expr.Literal(-1L))));
-        addList(link.group().node(1), new Expr.Call(ScalarFunction.TAIL, List.of(vertices)));
+        addList(link.group().node(0), RepeatedStep.listOf(Search.Role.LEFT, hops.getLast()));
+        addList(link.group().node(1), RepeatedStep.listOf(Search.Role.RIGHT, hops.getLast()));
       }
       return hops.getLast();
+    }
+
+    private void addRepeatedStep(RelationshipContext link, int hop) {
+      deferred.add(() -> {
+        var step = new RepeatedStep(checker, link, scope);
+        if (!step.costs.isEmpty()) {
+          throw misplacedCost(Position.of(step.costs.getFirst()));
+        }
+        return step.conditionsOn(hops.get(hop));
+      });
     }
 
     /** Outside its parentheses, the name of a repeated vertex lists those of every step. */

@@ -8,8 +8,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
-import dev.abreast.cypher.syntax.Position;
-import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -22,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, other
@@ -34,12 +31,14 @@ public final class Reachability {
   private final BiPredicate<Hop, Search> isWanted;
 
   /** The chains that have to be, and where they were written. */
-  private final Map<Variable, Position> required;
+  private final Map<Variable, Patterns.LongChain> required;
 
   private final Edition edition;
 
   private Reachability(
-      BiPredicate<Hop, Search> isWanted, Map<Variable, Position> required, Edition edition) {
+      BiPredicate<Hop, Search> isWanted,
+      Map<Variable, Patterns.LongChain> required,
+      Edition edition) {
     this.edition = edition;
     this.isWanted = isWanted;
     this.required = required;
@@ -50,8 +49,8 @@ public final class Reachability {
     return new Reachability(isWanted, Map.of(), Edition.NEWEST).block(query, query.columns(), true);
   }
 
-  /** The same for chains that are too long to be listed. It refuses one that can't be searched. */
-  static Block require(Block query, Map<Variable, Position> chains, Edition edition) {
+  /** The same for long chains. Where more than its ends matter, one is searched for every path. */
+  static Block require(Block query, Map<Variable, Patterns.LongChain> chains, Edition edition) {
     return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains, edition)
         .block(query, query.columns(), true);
   }
@@ -152,10 +151,7 @@ public final class Reachability {
       boolean wantsShortest = match.hops().size() == 1 && lengths.has(hop.edge());
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
-        List<Expr> rest =
-            steps.takeFrom(
-                conditions.stream().sorted(Comparator.comparingInt(barrier::rank)).toList(),
-                barrier);
+        List<Expr> rest = steps.takeFrom(byRank(conditions, barrier), barrier);
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
             && avoidOthers(hop, match.hops(), steps)) {
           Search reach =
@@ -168,8 +164,15 @@ public final class Reachability {
           }
         }
       }
-      refuse(hop, required.get(hop.edge()));
-      hops.add(hop);
+      if (required.containsKey(hop.edge())) {
+        StepTests steps = new StepTests(hop, match.hops());
+        conditions = steps.takeFrom(byRank(conditions, barrier), barrier);
+        barrier = barrier.withFirst(steps.firstOfStart);
+        avoidOthers(hop, match.hops(), steps);
+        hops.add(hop.with(steps.search(Search.Goal.EVERY, null, null)));
+      } else {
+        hops.add(hop);
+      }
     }
     return tested.with(barrier).with(match.nodes(), List.copyOf(hops), List.copyOf(conditions));
   }
@@ -177,7 +180,7 @@ public final class Reachability {
   /** A match uses no edge twice. That can be tested only against hops that list all their edges. */
   private boolean avoidOthers(Hop hop, List<Hop> hops, StepTests steps) {
     for (Hop other : hops) {
-      boolean isChosen = other.search() != null && other.search().goal() != Search.Goal.REACH;
+      boolean isChosen = other.search() != null && other.search().goal().chooses();
       if (other.equals(hop)
           || isChosen
           || !(hop.types().isEmpty()
@@ -188,33 +191,25 @@ public final class Reachability {
       if (!required.containsKey(hop.edge())) {
         return false;
       }
-      Position position = required.get(other.edge());
-      if (position != null) {
-        throw position.unsupported(
-            "two unbounded paths of one MATCH must have different types, since they may share no"
-                + " edge; give each a MATCH of its own");
+      Patterns.LongChain second = required.get(other.edge());
+      if (second != null) {
+        throw second
+            .position()
+            .unsupported(
+                "two unbounded paths of one MATCH must have different types, since they may share no"
+                    + " edge; give each a MATCH of its own");
       }
-      // The hop's own list is never bound while its steps are tested, so its name is free.
-      steps.roles.put(hop.edge(), Search.Role.EDGE);
+      Variable step = required.get(hop.edge()).step();
+      steps.roles.put(step, Search.Role.EDGE);
       BinaryOperator among = other.length() == null ? BinaryOperator.EQUAL : BinaryOperator.IN;
       steps.tests.add(
-          new Expr.Unary(UnaryOperator.NOT, new Expr.Binary(among, hop.edge(), other.edge())));
+          new Expr.Unary(UnaryOperator.NOT, new Expr.Binary(among, step, other.edge())));
     }
     return true;
   }
 
-  private static void refuse(Hop hop, @Nullable Position position) {
-    if (position != null) {
-      boolean isUnbounded = hop.length() != null && hop.length().isUnbounded();
-      throw position.unsupported(
-          (isUnbounded
-                  ? "unbounded paths"
-                  : "paths of more than " + QueryLimits.PATH_LENGTH + " edges")
-              + " cannot be listed or counted; ask only where they lead, with DISTINCT or EXISTS,"
-              + " use shortestPath(), or give an upper bound of at most "
-              + QueryLimits.PATH_LENGTH
-              + ", as in [*1..5]");
-    }
+  private static List<Expr> byRank(List<Expr> conditions, Barrier barrier) {
+    return conditions.stream().sorted(Comparator.comparingInt(barrier::rank)).toList();
   }
 
   private List<Expr> all(List<Expr> expressions) {

@@ -57,7 +57,7 @@ final class StepTests {
         Expr step = quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test);
         boolean isPermission = barrier.permissions().contains(condition);
         tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
-        if (role == Search.Role.RIGHT) {
+        if (list.equals(vertices())) {
           Expr start =
               new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test);
           rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);
@@ -85,6 +85,13 @@ final class StepTests {
     if (list.equals(hop.edge()) || list.equals(new Expr.Call(ScalarFunction.RELATIONSHIPS, path))) {
       return Search.Role.EDGE;
     }
-    return list.equals(new Expr.Call(ScalarFunction.NODES, path)) ? Search.Role.RIGHT : null;
+    if (list.equals(vertices()) || list.equals(RepeatedStep.listOf(Search.Role.RIGHT, hop))) {
+      return Search.Role.RIGHT;
+    }
+    return list.equals(RepeatedStep.listOf(Search.Role.LEFT, hop)) ? Search.Role.LEFT : null;
+  }
+
+  private Expr vertices() {
+    return new Expr.Call(ScalarFunction.NODES, List.of(pathOf(hop)));
   }
 }

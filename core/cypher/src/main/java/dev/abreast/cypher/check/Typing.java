@@ -43,6 +43,11 @@ final class Typing {
     barePatterns.put(exists, position);
   }
 
+  /** Says whether an expression was written as a pattern alone, which may then be a value. */
+  boolean takeBarePattern(Expr exists) {
+    return barePatterns.remove(exists) != null;
+  }
+
   void checkPatternsAreConditions() {
     if (!barePatterns.isEmpty()) {
       throw barePatterns

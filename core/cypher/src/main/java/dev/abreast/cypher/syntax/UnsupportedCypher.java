@@ -29,7 +29,7 @@ public final class UnsupportedCypher {
   /** The refusal of a path pattern in parentheses, other than the one step of a search. */
   public static AbreastException quantifiedPattern(Position position) {
     return position.unsupported(
-        "parenthesized and quantified path patterns are supported only as the one repeated step of a SHORTEST or CHEAPEST path; repeat one edge, as in (a)-[:T*1..3]->(b)");
+        "quantified path patterns repeat one edge and have a vertex on each side, as in (a) ((x)-[:T]->(y) WHERE y.open){1,3} (b); for several edges, join the lengths with UNION");
   }
 
   /** The refusal of a type after {@code IS ::} that is not one of the plain ones. */

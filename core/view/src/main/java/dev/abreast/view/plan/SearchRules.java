@@ -91,7 +91,8 @@ public final class SearchRules {
         rules,
         new SearchStep.Wanted(
             requireNonNull(move.hop().length()),
-            Clauses.argument(search.count(), 1),
+            Clauses.argument(
+                search.count(), search.goal() == Search.Goal.EVERY ? SearchStep.Wanted.ALL : 1),
             search.goal() == Search.Goal.ALL_BEST,
             move.fromLeft()),
         new SearchStep.Slots(flow.newSlot(), flow.newSlot(), flow.newSlot()));

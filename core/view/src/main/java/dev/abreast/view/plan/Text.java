@@ -83,6 +83,7 @@ final class Text {
     String best = search.cost() == null ? "shortest" : "cheapest";
     return switch (search.goal()) {
       case REACH -> "reach";
+      case EVERY -> "every path";
       case ALL_BEST -> "all " + best;
       case BEST -> best + (search.count() == null ? "" : " " + of(search.count()));
     };

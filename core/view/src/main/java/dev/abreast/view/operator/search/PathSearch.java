@@ -97,7 +97,9 @@ final class PathSearch {
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
     SearchStep.Cost cost = step.rules.cost();
     this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer, oldCosts);
-    if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
+    if (count == SearchStep.Wanted.ALL) {
+      jobs.push(() -> listFrom(root));
+    } else if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
       jobs.push(this::takeNext);
       jobs.push(
           hasCorridor()
@@ -192,6 +194,19 @@ final class PathSearch {
 
   private boolean needsOnlyEnds() {
     return count == 1 && !step.wanted.allBest() && !step.tellsPathsApart();
+  }
+
+  /** Adds every path that begins with a trail. */
+  private void listFrom(Trail trail) {
+    if (trail.hops >= step.wanted.length().min()
+        && (target == Snapshot.NONE || target == trail.vertex)) {
+      spell(trail, null);
+    }
+    if (trail.hops < step.wanted.length().max()) {
+      hold(END_BYTES + Trail.BYTES);
+      jobs.push(() -> hold(-END_BYTES - Trail.BYTES));
+      branch(trail, explorer.from(trail), Walk.NO_EDGE, this::listFrom);
+    }
   }
 
   /** Offers the best trails that begin with this one and are long enough. */

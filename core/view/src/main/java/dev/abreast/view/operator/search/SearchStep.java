@@ -60,7 +60,10 @@ public final class SearchStep extends ResidentStep {
    * @param fromLeft whether the search runs the way that the path is written
    */
   public record Wanted(
-      Length length, ToLongFunction<Frame> count, boolean allBest, boolean fromLeft) {}
+      Length length, ToLongFunction<Frame> count, boolean allBest, boolean fromLeft) {
+    /** The count that no paths reach, so they need not be ranked. */
+    public static final long ALL = Long.MAX_VALUE;
+  }
 
   /** Where each path goes: the handle of its far end, its edges, and its error if it has one. */
   public record Slots(int end, int path, int error) {}

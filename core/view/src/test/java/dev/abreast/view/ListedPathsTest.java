@@ -1,0 +1,98 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Roads.depot;
+import static dev.abreast.view.Roads.road;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Member;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Paths with no bound, repeated steps and sizes of patterns, each against a plainer spelling. */
+class ListedPathsTest {
+  private static final int DEPOTS = 4;
+
+  /** No path is longer than this, since it uses no edge twice. */
+  private static final int ROADS = 6;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          (:Depot {id: 0})-[:ROAD*0..#]->(b) RETURN b.id @
+          p = (a)<-[:ROAD*2..#]-(:Depot {id: 1}) RETURN p @
+          p = (a {id: 0})-[*1..#]-(a) RETURN p @
+          (a {id: 0})-[r*1..# WHERE r.km > 0]-(b {id: 2}) RETURN size(r), count(*) @
+          (a)-[e:ROAD]->()-[r:ROAD*0..#]->(b) WHERE e.km > 1 RETURN e, r @
+          (a {id: 0})-[r*1..#]->()-[s*1..2]-(b) RETURN r, s @
+          (a {id: 0})-[r*1..#]->()-[*1..6]->(b) RETURN DISTINCT r, b.id @
+          p = (a)-[*1..#]->() WHERE none(d IN nodes(p) WHERE d.closed) AND length(p) % 2 = 0 RETURN p @
+          (a:Depot) OPTIONAL MATCH (a)-[r*1..#]->() RETURN a.id, max(reduce(s = 0, e IN r | s + e.km)) @
+          (a:Depot) RETURN a.id, COUNT { (a)-[*1..#]->({closed: true}) } @
+          (a {id: 0})-[r*1..#]->(b) WITH b, r ORDER BY size(r) DESC LIMIT 2 RETURN b.id @
+          (a:Depot) RETURN a.id, size((a)-->()<--()) @ (a:Depot) RETURN a.id, COUNT { (a)-->()<--() }
+          (a) (()-[r]->() WHERE r.km > 0){1,3} (b) RETURN r @ (a)-[r*1..3 WHERE r.km > 0]->(b) RETURN r
+          (a) ((x {closed: false})--(y:Depot))* (b) RETURN x, y @ p = (a)-[*0..#]-(b) \
+            WHERE all(x IN nodes(p)[..-1] WHERE NOT x.closed) RETURN nodes(p)[..-1], nodes(p)[1..]
+          (a {id: 0}) (()-->(y) WHERE NOT y.closed)+ (b) RETURN DISTINCT b.id @ p = (a {id: 0})-[*1..#]->(b) \
+            WHERE none(y IN nodes(p)[1..] WHERE y.closed) RETURN DISTINCT b.id
+          (a) ((x)-->() WHERE NOT x.closed){1,6} (b {id: 1}) RETURN DISTINCT a.id @ p = (a)-[*1..#]->(b {id: 1}) \
+            WHERE none(x IN nodes(p)[..-1] WHERE x.closed) RETURN DISTINCT a.id
+          (a) ((x)<-[r]-(y) WHERE x.id < y.id OR (x.closed AND r.km > 0))+ (b) RETURN r @ (a)<-[r*1..#]-(b) \
+            WHERE all(e IN r WHERE endNode(e).id < startNode(e).id OR (endNode(e).closed AND e.km > 0)) RETURN r
+          (a) ((x)-[r]->(y) WHERE x.closed = y.closed){1,2} (b) RETURN r @ (a)-[r*1..2]->(b) \
+            WHERE all(e IN r WHERE startNode(e).closed = endNode(e).closed) RETURN r
+          """)
+  void aWatchedFormHasTheRowsOfItsPlainSpelling(String form, String plain) {
+    Member watchedForm = new Member("MATCH " + form.replace("#", ""));
+    Member spelling =
+        new Member("MATCH " + (plain == null ? form : plain).replace("#", "" + ROADS));
+    try (Roads roads = new Roads(1, 3)) {
+      for (int id = 0; id < DEPOTS; id++) {
+        roads.commit(Roads.setClosed(id, false));
+      }
+      Watched watched = roads.watch(watchedForm);
+      Deque<int[]> laid = new ArrayDeque<>();
+      Set<Object> seen = new HashSet<>();
+      for (int i = 0; i < 300; i++) {
+        if (laid.size() == ROADS) {
+          int[] ends = laid.removeFirst();
+          roads.commit(Warehouse.unlink(depot(ends[0]), "ROAD", depot(ends[1])));
+        } else if (roads.random.nextBoolean()) {
+          roads.commit(Roads.setClosed(roads.random.nextInt(DEPOTS), roads.random.nextInt(3) == 0));
+        } else {
+          laid.add(new int[] {roads.random.nextInt(DEPOTS), roads.random.nextInt(DEPOTS)});
+          roads.commit(road(laid.getLast()[0], laid.getLast()[1], roads.anyKm()));
+        }
+        var rows = watched.catchUp().rows();
+        assertThat(rows).as("after change %d", i).isEqualTo(roads.read(spelling).rows());
+        seen.add(rows.toString());
+      }
+      assertThat(seen).hasSizeGreaterThan(4);
+      watched.close();
+    }
+  }
+
+  @Test
+  void aTreeCostsAboutItsSizeTimesItsDepth() {
+    try (Roads roads = new Roads(1, 3)) {
+      for (int id = 1; id < 4000; id++) {
+        roads.commit(Roads.setClosed(id, false), road(id, (id - 1) / 2, 1L));
+      }
+      Watched up = roads.watch(new Member("MATCH (:Depot {id: 3999})-[*0..]->(b) RETURN count(b)"));
+      Watched down = roads.watch(new Member("MATCH (:Depot {id: 0})<-[*0..]-(b) RETURN count(b)"));
+
+      assertThat(up.catchUp().rows()).containsExactly(List.of(12L));
+      assertThat(up.view.work()).isLessThan(500);
+      assertThat(down.catchUp().rows()).containsExactly(List.of(4000L));
+      assertThat(down.view.work()).isLessThan(4000 * 12 * 4);
+    }
+  }
+}
