@@ -55,11 +55,11 @@ We laid the samples of every thread of both processes on one clock, in steps of 
 | 105 to 155 | only the generator, which is still reading |
 
 So a third of that figure was the generator's. Pushes to untouched groups wait in the same backlog, whatever a node does to let them pass.
-Only a quarter of a read was the kernel's. The generator's sockets therefore now sit on Netty's event loop with no channel or pipeline, and do their own framing.
-A message is still stamped once it is whole and decrypted, and slow consoles and silences keep their rules. In a hot commit of plain freight the reader was then at most 60% busy.
+Only a quarter of a read was the kernel's. We therefore put the generator's sockets on Netty's event loop with no channel or pipeline, and with their own framing (`18de8459`).
+A message was still stamped once it was whole and decrypted. In a hot commit of plain freight the reader was then at most 60% busy.
 
 **Any such gain is the instrument's, and no user sees it.** Compare builds with one generator. The two generators were never timed in turn, and at full size we can show no gain:
-the old nodes' hot commits below are no faster than the 250 ms of an earlier run with the old generator.
+the old nodes' hot commits below are no faster than the 250 ms of an earlier run with the old generator. So we took those 470 lines out again.
 
 ## At full size
 

@@ -1,6 +1,6 @@
 package dev.abreast.bench.net;
 
-import io.netty.channel.IoEventLoop;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -18,10 +18,10 @@ public record LinkOwner(
     EventExecutor thread,
     Executor inbox,
     Executor urgentInbox,
-    Supplier<IoEventLoop> loops) {
+    Supplier<EventLoop> loops) {
   /** An owner whose links are owned by the thread that reads their sockets. */
   public static LinkOwner onSocketThread(Dialer dialer) {
-    IoEventLoop loop = dialer.nextLoop();
+    EventLoop loop = dialer.nextLoop();
     return new LinkOwner(dialer, loop, Runnable::run, Runnable::run, () -> loop);
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.bench.net;
 
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -42,7 +41,7 @@ public record Target(List<URI> urls, @Nullable String token, @Nullable Path trus
 
   /** BoringSSL, where it is on the class path. Each console then makes a whole handshake. */
   SslContext socketTls() throws SSLException {
-    SslContext tls = trusting().option(OpenSslContextOption.USE_TASKS, false).build();
+    SslContext tls = trusting().build();
     if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);
     }
