@@ -1,5 +1,7 @@
 # The permission comes first
 
+[Policies and one barrier](policies.md) have replaced this design, except in the replay of old logs.
+
 The aim is that the values in rows which a query's permission rejects decide nothing that a console gets.
 
 ## Why not put `too_expensive` off like an error
@@ -55,7 +57,7 @@ too, and that limit tells the same. A query whose permission alone is too expens
   It checks [fixed conditions too](bugs/named-vertex-flag-tells-a-price.md). Conditions with a parameter or a loop are left out, since each half would otherwise run its filters on the other's hidden rows.
   Where both sides have only fixed conditions, nothing in the text says which is the permission.
 - **A plain filter on a row that a key accepts** goes before a probe. A probe for each of a carrier's loads would cost a subquery's memory for each. By the argument above, the choice is between this leak and
-  refusing the commonest queries. `testing/known-issues/tenants/comparison-beside-key-tells-a-price.js` shows it. One edge from the user [no longer counts](bugs/comparison-on-watched-row-tells-a-price.md).
+  refusing the commonest queries. One edge from the user [no longer counts](bugs/comparison-on-watched-row-tells-a-price.md).
 - **A second permission in a subquery** that doesn't read a claim itself can't be told from a costly filter, and running those first made [ordinary queries fail](bugs/auth-subquery-runs-before-filter.md).
   For the same reason, a flag is tested before a subquery that is the only permission, and before a probe.
 - **Values that mix claims with parameters, and rows that an earlier clause has compared with the user,** are [handled only in their common forms](bugs/trusted-too-early-tells-values.md).

@@ -14,12 +14,12 @@ Such a row counts as the user's own, so the comparison comes before the rest of 
 
 ## Fix
 
-**None; it is still a known issue.** Probing the permission first would make ordinary groups that use a tenant's key keep all their rows. See [the order of permissions](../permission-first.md).
+A caller's filter now waits for every condition on the claims in its pattern. See [policies](../policies.md).
 
 ## Test
 
-`testing/known-issues/tenants/comparison-beside-key-tells-a-price.js` shows it.
+The view module's `TenantsTest.aRowThatAClaimFindsWaitsForTheRestOfItsPermission`.
 
 ## Cost
 
-None.
+Such a query follows the rest of its permission for every row that the key finds.

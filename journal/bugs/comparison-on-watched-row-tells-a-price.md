@@ -16,7 +16,7 @@ With `(u)-[:WATCHES]->(l)<-[:OWNS]-(c {active: true})<-[:WORKS_FOR]-(u) WHERE l.
 
 From feature level 5 such a row is probed as one that is two edges away is.
 
-**A row that an `=` joins to a claim keeps the exception**, and `testing/known-issues/tenants/comparison-beside-key-tells-a-price.js` shows that it leaks in the same way. Many schemas repeat the tenant's key on every vertex of a pattern.
+**A row that an `=` joins to a claim kept the exception**, and [leaked in the same way](comparison-beside-key-tells-a-price.md). Many schemas repeat the tenant's key on every vertex of a pattern.
 There the key is the whole permission, and a probe would make each group keep all of the tenant's rows to hide nothing. The text can't tell the two apart.
 
 ## Test

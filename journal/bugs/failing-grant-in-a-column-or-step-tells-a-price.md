@@ -15,11 +15,11 @@ That held in a list comprehension and an `any()` that were columns, and in a ste
 
 ## Fix
 
-**None; it is still a known issue.**
+A step's permission goes first, and forbids the step if it fails. `define` refuses the column's form, which [a policy](../policies.md) or a `CASE` mends.
 
 ## Test
 
-`testing/known-issues/tenants/failing-grant-in-a-column-or-step-tells-a-price.js` shows it.
+`FailingPermissionTest.aPermissionThatFailsForbidsItsStep` and `ObjectionTest`.
 
 ## Cost
 

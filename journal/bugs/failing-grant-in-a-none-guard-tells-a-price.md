@@ -15,11 +15,11 @@ Such a guard [must not hold when its permission fails](none-guard-holds-on-a-fai
 
 ## Fix
 
-**None; it is still a known issue.**
+The whole permission goes before the filter, and the view of a long guard fails there at once. `define` refuses a filter inside the loop. See [policies](../policies.md).
 
 ## Test
 
-`testing/known-issues/tenants/failing-grant-in-a-none-guard-tells-a-price.js` shows it for a short guard.
+`FailingPermissionTest.aGuardThatWantsNoRowRefusesWhateverTheBound`, for short and long guards.
 
 ## Cost
 

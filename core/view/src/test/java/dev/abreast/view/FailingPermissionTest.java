@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
@@ -83,6 +84,7 @@ final class FailingPermissionTest {
   @ValueSource(
       strings = {
         "MATCH (l:Load) WHERE l.price > $least AND l.carrier IN $auth.sub",
+        "MATCH (l:Load) WHERE l.price > $least AND any(g IN $auth.grants WHERE " + GRANT + ")",
         "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub"
       })
   void aGuardThatWantsNoRowRefusesWhateverTheBound(String clauses) {
@@ -93,7 +95,30 @@ final class FailingPermissionTest {
         Guard guard = new Guard.None(member(clauses + " RETURN l", least));
         assertThat(summary(graph.apply(2000, new Commit(List.of(guard), List.of()))))
             .isEqualTo(ErrorCode.GUARD_FAILED);
+        Member ofLongGuard = member(Cypher.strictly(clauses + " RETURN l"), least);
+        assertThat(answers(FeatureLevel.SEVEN, ofLongGuard).getFirst())
+            .isEqualTo(ErrorCode.QUERY_FAILED);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 9})
+  void aPermissionThatFailsForbidsItsStep(long least) {
+    Member query =
+        member(
+            "MATCH ANY SHORTEST (:Carrier) (()-[:OWNS]->(l) WHERE l.price > $least"
+                + " AND any(g IN $auth.grants WHERE "
+                + GRANT
+                + "))+ (z) RETURN z",
+            least);
+    try (Graph graph = new Graph()) {
+      graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE))));
+      var planner = new Planner(ViewLimits.DEFAULT);
+      assertThat(
+              summary(
+                  Watched.read(planner, planner.key(query), graph.pinNewest()).toMemberResult()))
+          .isEqualTo(0);
     }
   }
 

@@ -110,6 +110,33 @@ final class TenantsTest {
     }
   }
 
+  /** No policy is about the labels that these name, but a plan could come to loads on its way. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (d:Part) WHERE EXISTS { (d:Load {id: 'acme-1'}) WHERE size(d.tags + d.tags) > $least }",
+        "MATCH (:Yard {id: 1})<--(v:Vip) WHERE size(v.tags + v.tags) > $least",
+        "MATCH (:Yard {id: 1})<-[e:IN*0..1]-(:Depot) WHERE all(x IN e WHERE x.bay > $least)",
+        "MATCH (q:Part)<-[:HAS]-(l:Load)"
+            + " WHERE q.n > 0 AND q.n < 9 AND q.n < size(l.tags + l.tags)"
+      })
+  void aPublicLabelIsNoWayToHiddenValues(String match) {
+    var policies =
+        new Policies(Map.of("Load", "NOT (this)<-[:OWNS]-(:Carrier {id: 'acme'})"), Map.of());
+    Member query =
+        policies
+            .whereMixed(Set.of("Vip", "User"))
+            .applyTo(
+                new Member(match + " RETURN count(*)", Map.of("least", 50L)), Policies.Use.NAMED);
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      var vip =
+          new Change.Put(new VertexId("User", "bolt"), Update.NONE.addingLabels(List.of("Vip")));
+      List.of(one, other).forEach(world -> world.write(List.of(vip)));
+      same(query, one, other, world -> world.read(query));
+    }
+  }
+
   @Test
   void aLoopWaitsForThePermissionOfARowThatWasOnlyComparedWithTheUser() {
     var query =
@@ -121,6 +148,19 @@ final class TenantsTest {
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
+  @Test
+  void aRowThatAClaimFindsWaitsForTheRestOfItsPermission() {
+    var query =
+        new Member(
+            "MATCH (l:Load {fragile: $auth.fragile})<-[:OWNS]-(c:Carrier {name: $auth.sub})"
+                + " WHERE l.price >= $least RETURN c.id",
+            Map.of("auth.sub", "bolt", "auth.fragile", true, "least", 50L));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }

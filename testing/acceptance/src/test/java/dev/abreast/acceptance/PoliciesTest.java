@@ -46,6 +46,20 @@ final class PoliciesTest extends WithTenants {
   }
 
   @Test
+  void anOwnQueryEndsWithTheClaimThatAllowsIt() throws Exception {
+    start(0);
+    define("{" + LOADS + "}");
+    try (Wire wire =
+        connect(port, token("console", "ann", "carrier=bolt", "abreast_queries=true"))) {
+      send(wire, "{'op':'subscribe','id':1,'members':{'m':{'query':'MATCH (n) RETURN n.id'}}}");
+      wire.expect("subscribed");
+      assertThat(rows(wire.expect("snapshot"))).isEqualTo("[[1]]");
+      send(wire, "{'op':'auth','token':'" + token("console", "ann", "carrier=bolt") + "'}");
+      assertThat(code(wire.next(message -> message.has("code")))).isEqualTo("forbidden");
+    }
+  }
+
+  @Test
   void aHiddenRowIsNeitherChangedNorBookedOver() throws Exception {
     start(0);
     commit("{'put':['Bay',1]}, {'link':[['Load',2],'AT',['Bay',1]]}");

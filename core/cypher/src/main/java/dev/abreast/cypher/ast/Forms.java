@@ -31,6 +31,18 @@ public final class Forms {
     return Parts.of(condition).anyMatch(Forms::loops);
   }
 
+  /** Whether this very expression goes through a property's value, however long that is. */
+  public static boolean loopsOverData(Expr part) {
+    Expr list =
+        switch (part) {
+          case Expr.Comprehension _, Expr.Quantified _ -> part.children().getFirst();
+          case Expr.Reduce loop -> loop.list();
+          case Expr.Binary _, Expr.Call _ when loops(part) -> part;
+          default -> null;
+        };
+    return list != null && Parts.of(list).anyMatch(Expr.Property.class::isInstance);
+  }
+
   private static boolean loops(Expr part) {
     return switch (part) {
       case Expr.Subquery _, Expr.Comprehension _, Expr.Quantified _, Expr.Reduce _ -> true;

@@ -124,7 +124,8 @@ public final class Checker {
       }
       if (policies != null) {
         addsPolicies = true;
-        shape = new Sealing(this, applied, syntax, !writes.isEmpty()).statement(shape, writes);
+        shape =
+            new Sealing(this, applied, syntax, shape, !writes.isEmpty()).statement(shape, writes);
       }
     }
     return new CheckedQuery(

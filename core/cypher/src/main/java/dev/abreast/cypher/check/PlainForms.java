@@ -14,7 +14,6 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
-import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -283,7 +282,7 @@ final class PlainForms extends Traversal {
     // So the error is left to that condition, unless it would tell what a filter has found.
     Predicate<Expr> rejects =
         each -> !isStrict && (depth == 0 || !filters.isEmpty()) && checker.typing.mayFail(each);
-    if (!hasParameters && others.stream().flatMap(Parts::of).noneMatch(PlainForms::loopsOverData)) {
+    if (!hasParameters && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
       return Barrier.rejecting(filter(permissions, rejects));
     }
     Set<Variable> filtered = new HashSet<>();
@@ -310,6 +309,8 @@ final class PlainForms extends Traversal {
     Set<Variable> searched = new HashSet<>();
     filter(filters, each -> Origins.namedBy(each) == null)
         .forEach(each -> searched.addAll(origins.storedIn(each)));
+    // That error must not depend on what a filter or an index leaves.
+    boolean failsAtOnce = isStrict && permissions.stream().anyMatch(checker.typing::mayFail);
     return new Barrier(
         filter(
             concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses))),
@@ -317,19 +318,8 @@ final class PlainForms extends Traversal {
         first,
         filter(concat(permissions, onTheWay), each -> !first.contains(each)),
         witnesses,
-        Set.of(),
-        isStrict);
-  }
-
-  private static boolean loopsOverData(Expr part) {
-    Expr list =
-        switch (part) {
-          case Expr.Comprehension _, Expr.Quantified _ -> part.children().getFirst();
-          case Expr.Reduce loop -> loop.list();
-          case Expr.Binary binary when binary.operator() == BinaryOperator.MATCHES -> part;
-          default -> null;
-        };
-    return list != null && Parts.of(list).anyMatch(Expr.Property.class::isInstance);
+        failsAtOnce ? hidden : Set.of(),
+        failsAtOnce);
   }
 
   /**

@@ -62,6 +62,10 @@ final class PolicyTests {
         more = List.of(new Expr.Or(List.of(hasOne, Expressions.and(more))));
       }
       tests.addAll(more);
+      if (tests.isEmpty() && hidesVertices()) {
+        // A plan finds any vertex first, and tests such a label as it does a condition.
+        tests.add(new Expr.HasLabel(vertex, label));
+      }
     }
     return tests;
   }
@@ -98,6 +102,10 @@ final class PolicyTests {
       tests.addFirst(Expressions.or(declared));
     }
     return tests;
+  }
+
+  boolean hidesVertices() {
+    return hidesUndeclared || restrictedLabel(null) != null;
   }
 
   /** A label whose policy may hide a vertex with this one, or with any if it is null. */

@@ -14,6 +14,7 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the declared policies. Only a pattern can bring a vertex or an edge into a query, so each
  * pattern gets the policies of all that it finds, as conditions in front of a {@link Barrier}.
+ *
+ * <p>A barrier costs a view memory for each row that waits at it. So it is left out where a pattern
+ * starts from given vertices, in a named read whose work no caller can steer.
  */
 final class Sealing extends Traversal {
   private static final int MOST_KNOWN_PATTERNS = 32;
@@ -41,6 +45,7 @@ final class Sealing extends Traversal {
   private final PolicyTests policies;
   private final boolean isGuard;
   private final boolean writes;
+  private final boolean isFixed;
 
   /** The patterns that are known to match wherever a variable is not null. */
   private final Map<Variable, List<Clause.Match>> known = new HashMap<>();
@@ -48,12 +53,29 @@ final class Sealing extends Traversal {
   /** Whether the current clause could make a guard hold by finding less. */
   private boolean gainsByHiding;
 
-  Sealing(Checker checker, Policies.Applied applied, ParserRuleContext query, boolean writes) {
+  Sealing(
+      Checker checker,
+      Policies.Applied applied,
+      ParserRuleContext query,
+      Block shape,
+      boolean writes) {
     this.checker = checker;
     this.policies = new PolicyTests(checker, applied, query);
     this.writes = writes;
+    // The queries of a commit share their limit on work, so any of them could be used to fill it.
+    boolean isRead = applied.use() == Policies.Use.NAMED && applied.policies().mixed() != null;
+    isFixed = isRead && Parts.of(shape).noneMatch(part -> maySteer(part, checker));
     gainsByHiding = applied.use() == Policies.Use.OTHER_GUARD;
     isGuard = gainsByHiding || applied.use() == Policies.Use.SOME_GUARD;
+  }
+
+  /** A caller may store a value too, for a query to loop over or to compare with a hidden one. */
+  private static boolean maySteer(Expr part, Checker checker) {
+    return checker.parameters.isGiven(part)
+        || Forms.loopsOverData(part)
+        || (part instanceof Expr.Binary test
+            && test.operator().compareTo(BinaryOperator.IN) <= 0
+            && Parts.freeVariables(test).size() > 1);
   }
 
   @Override
@@ -136,20 +158,36 @@ final class Sealing extends Traversal {
       List<Expr> own = hop.search() != null || hop.bound() ? List.of() : testsOf(hop);
       add(hop.edge(), own, tests);
       hops.add(hop.search() == null ? hop : hop.with(sealed(hop.search(), hop.types())));
-      if (!own.isEmpty() || !hops.getLast().equals(hop)) {
+      if (!own.isEmpty()
+          || !hops.getLast().equals(hop)
+          || (policies.hidesVertices() && isRead(hop, match))) {
         witnesses.put(hop.edge(), new HashSet<>(hop.variables()));
       }
     }
     tests.forEach(test -> witnesses.putIfAbsent(test.element, new HashSet<>()));
     List<Expr> proving = dropImplied(tests, match, witnesses);
-    remember(match, tests, !witnesses.isEmpty());
+    remember(match, tests, isFixed || !witnesses.isEmpty());
     if (witnesses.isEmpty()) {
       return match;
     }
     List<Expr> added = tests.stream().map(Test::condition).toList();
+    Barrier barrier = merged(match.barrier(), added, proving, witnesses);
     return match
         .with(match.nodes(), List.copyOf(hops), concat(added, match.conditions()))
-        .with(merged(match.barrier(), added, proving, witnesses));
+        .with(needsBarrier(match) ? barrier : Barrier.rejecting(barrier.permissions()));
+  }
+
+  private boolean needsBarrier(Clause.Match match) {
+    return !isFixed
+        || (match.nodes().stream().noneMatch(PatternVertex::bound)
+            && match.conditions().stream().allMatch(each -> Origins.namedBy(each) == null));
+  }
+
+  /** A plan may come to an edge before it knows the labels of its ends, which may hide it. */
+  private static boolean isRead(Hop hop, Clause.Match match) {
+    return !hop.bound()
+        && (!hop.edge().isUnnamed()
+            || match.conditions().stream().flatMap(Parts::of).anyMatch(hop.edge()::equals));
   }
 
   private static void add(Variable element, List<Expr> conditions, List<Test> tests) {
@@ -220,6 +258,9 @@ final class Sealing extends Traversal {
   private List<Clause.Match> knownWith(Clause.Match match, List<Test> tests) {
     return Stream.of(
             Stream.of(match),
+            match.conditions().stream()
+                .filter(_ -> !needsBarrier(match))
+                .flatMap(each -> Stream.ofNullable(Implication.patternOf(each))),
             tests.stream()
                 .flatMap(test -> Stream.ofNullable(Implication.patternOf(test.condition))),
             match.nodes().stream()

@@ -1,5 +1,6 @@
 package dev.abreast.live.console;
 
+import dev.abreast.graph.Definitions;
 import dev.abreast.live.budget.Room;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.cut.Post;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The consoles of one socket thread. The coordinator wakes a lane once for many cuts, and the lane
@@ -48,7 +50,7 @@ public final class Lane {
   private final AtomicBoolean turnAsked = new AtomicBoolean();
   private volatile boolean hasGroups;
   private long groupsAdded;
-  private long definitionsRevision;
+  private @Nullable Definitions definitions;
   private int sweeps;
   private double owedGroups;
   private int deliveries;
@@ -182,9 +184,11 @@ public final class Lane {
       all.forEach(group -> group.fail(Refusals.unavailable()));
       return;
     }
-    long defined = services.context.graph.definitions().revision();
-    if (defined != definitionsRevision) {
-      definitionsRevision = defined;
+    Definitions defined = services.context.graph.definitions();
+    @SuppressWarnings("ReferenceEquality") // They are made anew only when they change.
+    boolean areNew = defined != definitions;
+    if (areNew) {
+      definitions = defined;
       groups.stream().flatMap(Set::stream).toList().forEach(Subscription::checkBinding);
     }
     if (holds.isAnyOver(taskMillis)) {

@@ -55,9 +55,17 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "a console's own queries need policies, and the cluster has none");
     }
-    Member text = name == null ? asked : find(name, Definition.Query.class, definitions).member();
+    Member text =
+        name == null ? withRight(asked) : find(name, Definition.Query.class, definitions).member();
     Member confined = confine(text, definitions.policies(), useOf(asked));
     return bind(confined, parser.apply(confined), asked.params());
+  }
+
+  /** An own query depends on that claim, so its group ends when a token comes without it. */
+  private static Member withRight(Member own) {
+    Map<String, @Nullable Object> params = new LinkedHashMap<>(own.params());
+    params.put(CLAIM_PREFIX + OWN_QUERIES, true);
+    return own.withParams(params);
   }
 
   static Policies.Use useOf(Member asked) {

@@ -1,5 +1,6 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
@@ -69,7 +70,13 @@ final class Runner implements Watches {
   View view(Snapshot snapshot) {
     View known = view;
     if (known == null) {
-      memberBytes = key.columns().isEmpty() ? 0 : RequestMemory.weigh(List.of(member));
+      // All members share one copy of the policies.
+      long sharedBytes =
+          member.params().containsKey(Policies.PARAMETER)
+              ? RequestMemory.weighValue(Policies.parameterOf(member))
+              : 0;
+      memberBytes =
+          key.columns().isEmpty() ? 0 : RequestMemory.weigh(List.of(member)) - sharedBytes;
       known = context.planner.watch(key, snapshot, this);
       view = known;
     }

@@ -205,10 +205,15 @@ record Candidates(
     private boolean addPattern(Clause.Match inner, List<Expr> conditions) {
 
       List<PatternVertex> nodes = new ArrayList<>(inner.nodes());
+
       PatternVertex own = node;
       for (PatternVertex each : inner.nodes()) {
         if (each.variable().equals(node.variable())) {
           nodes.remove(each);
+          if (each.label() != null && node.label() != null && !each.label().equals(node.label())) {
+            // The clause has the policies of its own label alone.
+            return false;
+          }
           if (each.label() != null) {
             own = new PatternVertex(each.variable(), false, each.label(), each.isFirstLabel());
           }

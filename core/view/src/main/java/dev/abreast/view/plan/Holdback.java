@@ -133,7 +133,8 @@ final class Holdback {
     rest.removeAll(found);
     boolean isClear =
         !isNeeded()
-            || (!awaitsAny(rest)
+            || (!barrier.sealed().contains(chain.hop().edge())
+                && !awaitsAny(rest)
                 && !awaitsAny(pending)
                 && untested.stream()
                     .allMatch(each ->
@@ -151,6 +152,9 @@ final class Holdback {
     if (!isNeeded() || barrier.sealed().contains(sought.subject())) {
       return;
     }
+    Set<Expr> unknown = new HashSet<>(pending);
+    unknown.addAll(doubtful);
+    unknown.remove(sought.subject());
     conditions.stream()
         .flatMap(flow.draft::within)
         .filter(
@@ -158,7 +162,10 @@ final class Holdback {
         .distinct()
         .forEach(property -> {
           List<Expr> bounds =
-              conditions.stream().filter(each -> isBound(each, (Expr.Property) property)).toList();
+              conditions.stream()
+                  .filter(each -> isBound(each, (Expr.Property) property))
+                  .filter(each -> Collections.disjoint(Parts.freeVariables(each), unknown))
+                  .toList();
           if (property.equals(sought) || bounds.size() > 1) {
             letThrough.addAll(bounds);
           }

@@ -1,0 +1,71 @@
+package dev.abreast.cypher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.cypher.value.Edition;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Definition;
+import dev.abreast.model.Member;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which texts are fit for consoles. */
+final class ObjectionTest {
+  private static final Policies LOADS = new Policies(Map.of("Load", "this.c = $auth.c"), Map.of());
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load {c: $auth.c}) WHERE l.due < $x RETURN l",
+        "MATCH (:User {id: $auth.sub})-->()<--(l:Load) WHERE l.due < $x RETURN l",
+        "MATCH (l:Load) WHERE l.open OR l.c IN $auth.cs WITH l WHERE l.due < $x RETURN l",
+        "MATCH (l:Load {id: $auth.sub + $id}) WHERE l.due < $x RETURN l",
+        "MATCH (l:Load) WHERE l.due < $x RETURN l.price * $rate + $auth.fee",
+        "MATCH (l:Load) WHERE l.due < $x OPTIONAL MATCH (l)<-[k]-(:User {id: $auth.sub}) RETURN k",
+        "MATCH (l:Load) WHERE l.due < $x MATCH (u:User {id: $auth.sub}) MERGE (u)-[:SAW]->(l)"
+      })
+  void plainFormsAndClaimsAsValuesAreFit(String text) {
+    assertThat(Cypher.parseWriting(text).reads().objection()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load) WHERE (l.due < $x AND l.c = $auth.c) OR $auth.admin RETURN l",
+        "MATCH (l:Load) WHERE NOT (l.due < $x OR l.c <> $auth.c) RETURN l;",
+        "MATCH (l:Load) WHERE any(c IN $auth.cs WHERE l.note = '🚚' + $x AND c = l.c) RETURN l",
+        "MATCH (k:Load) WITH collect(k) AS ks RETURN [l IN ks WHERE l.due < $x AND l.c = $auth.c] AS ls"
+      })
+  void aMixedFormHasARewriteThatTheLastReleaseTakesToo(String text) {
+    String rewrite = Cypher.parse(text).objection().rewrite();
+
+    assertThat(Cypher.parse(rewrite).objection()).isNull();
+    assertThat(Cypher.parse(rewrite, Edition.FIFTH).columns())
+        .isEqualTo(Cypher.parse(text).columns());
+    assertThat(underPolicy(text)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load) WHERE l.due < $x MATCH (l)<--(:User {id: $auth.sub}) RETURN l",
+        "MATCH (l:Load)-->(d) WITH d, l.price / $x AS n WHERE d.c = $auth.c RETURN n"
+      })
+  void aPermissionThatComesTooLateNeedsAPolicy(String text) {
+    assertThat(Cypher.parse(text).objection().message()).contains("before the clause");
+    assertThat(underPolicy(text)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "this.c = $c", "l.c = 1", "1 + 1", "(this)-[*]->()", "true RETURN 1"})
+  void aFaultyPolicyIsRefused(String visible) {
+    assertThatThrownBy(() -> Policies.check(new Definition.Policy(false, "Load", visible)))
+        .isInstanceOf(AbreastException.class);
+  }
+
+  private static Objection underPolicy(String text) {
+    return Cypher.parse(LOADS.applyTo(new Member(text), Policies.Use.NAMED)).objection();
+  }
+}
