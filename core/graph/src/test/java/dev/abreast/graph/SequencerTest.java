@@ -362,6 +362,19 @@ final class SequencerTest {
   }
 
   @Test
+  void aLongStatementThatConflictsIsNotHeldBackByItsOwnFirstRun() {
+    Commit slow = cypher("UNWIND range(1, 60000) AS a WITH count(a) AS n " + COUNT);
+    leader.submit(slow, 1);
+    leader.finish();
+    List<Outcome> second = leader.submit(slow, 1);
+    leader.tasks.removeFirst().run();
+    leader.submit(Commit.of(Graphs.add(truck(1), "km", 10L)), 2);
+    leader.finish();
+
+    assertThat(returned(second)).isEqualTo(12L);
+  }
+
+  @Test
   void nothingPassesALongStatementWhoseGuardsTheViewsHaveDecided() {
     Guard isFree =
         new Guard.None(new Member("UNWIND range(1, 30000) AS a WITH a WHERE a < 0 RETURN a"));

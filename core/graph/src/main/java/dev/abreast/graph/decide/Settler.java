@@ -6,6 +6,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.apply.CommitParts;
+import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -186,8 +187,13 @@ final class Settler {
 
   /** Each may take a good part of the heap, so they take turns, and keep no buffers. */
   private @Nullable Ruling decideLong(Attempt attempt, Footing footing) {
+    // Its own first run may have used up the share, and would at every attempt.
+    boolean hasPaid =
+        attempt.wasAside && attempt.ruling != null && !attempt.ruling.content().isRefused();
+    var payer =
+        hasPaid ? new Decider.Shared(shared.indexes(), new QueryShare(), shared.newStem()) : shared;
     synchronized (shared) {
-      return new Decider(shared).decide(attempt.sent, footing, attempt.timeMillis, false);
+      return new Decider(payer).decide(attempt.sent, footing, attempt.timeMillis, false);
     }
   }
 
