@@ -20,14 +20,9 @@ public record CommitRoom(long heapBytes) {
     return Math.clamp(heapBytes / 32, LEAST_PENDING_BYTES, MOST_PENDING_BYTES);
   }
 
-  /** For the commits that wait at the leader for a place in the log. */
-  public long unloggedBytes() {
-    return Math.min(backlogBytes(), heapBytes / 16);
-  }
-
   /**
-   * For the entries that wait to be flushed or applied. The pending commits alone do not fill it,
-   * so Raft's own entries find room.
+   * For the commits that wait for a place in the log, and again for the entries that wait to be
+   * flushed or applied. The pending commits alone do not fill it, so Raft's own entries find room.
    */
   public long backlogBytes() {
     return pendingBytes() + 2L * Limits.REQUEST_BYTES;
