@@ -83,6 +83,8 @@ These were reasoned, and not built.
 - **The share.** Steps within the free 2,000 now earn as many for statements of up to 25,000. In the replay above, that alone took the refusals from 7,334 to none.
 - **Overload.** Workers lead the log by at most 2,048 commits, and the settling thread by 192. When as many again have waited 400 ms, more are refused, and so are those that follow a refused one, before they cost a run.
 
+[Later work](cypher-at-the-full-rate.md) changed these limits, the forecast, and the second runs of long statements.
+
 ## Measured
 
 These are single runs of three voters on a host that other work kept overloaded. The last two rows ran on 8 cores that were shared with the generator and with that work.
