@@ -57,7 +57,19 @@ Three real voters on four shared cores then got 2,000 writes of 250 rows a secon
 | a window | 21 | 5,938 | 25,257 | 45 s |
 
 Recovery is no quicker, because the backlog still waits out its 30 s, and commits then reach the window just as their time ends.
-Even before that there were about 10 `out_of_order` for each acknowledgement, with no other refusal seen, which is not explained.
+Even before that there were about 10 `out_of_order` for each acknowledgement, with no other refusal seen.
+
+The nodes' counters explained those: the log answered `overloaded` about twice for each acknowledgement, and the node sent such a commit again by itself. So the client saw only that the rest of
+its window was early, and the waste goes with the window's size. Each row is one run, of the spike's first 10 s:
+
+| window after a refusal | `out_of_order` for each acknowledgement | acknowledged |
+| ---: | ---: | ---: |
+| 16 | 10.3 | 1,359 |
+| **4** | 3.1 | 1,771 |
+| 3 | 2.3 | 1,796 |
+| 2 | 2.1 | 1,820 |
+
+The machine was more crowded for the first. The window doubles with each round trip, so a healthy writer pays two more of those after a refusal.
 
 ## Quick changes of parameters
 

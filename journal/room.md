@@ -24,6 +24,10 @@ We got these wrong first:
 
 The simulation also showed views that came back from a burst keeping its rank for ever, so that in an overload most groups got no push in 30 s. That was mended with the routing.
 
+One real node on two cores got 1,200 JavaScript consoles with costly views, over four times what it could serve. Being cold, it began to shed after 18 s. After 50 s it had 264, and 259 were live, with 78 of the
+first 80 among them. All 1,200 were live within 6 s of the load dropping. **So a sudden overload leaves those already served stale for tens of seconds.** Where the lag was in the commits instead, with
+4,000 of retail's consoles on two cores and pushes 1 s late at the median, it shed nobody.
+
 Three rules keep moves from feeding an overload. A node that is short of cores tells a tenth of its clients a second that it lags. A scout doesn't follow to a full node. A client
 that no node has room for asks again on the connection that it has.
 

@@ -1,7 +1,7 @@
 /** @import { Operation } from "./messages.js" */
 
 /** How many commits are sent after a refusal, until one of them is answered. */
-const FIRST_WINDOW = 16;
+const FIRST_WINDOW = 4;
 
 /**
  * One commit's place in the line of a client's open commits, which apply in that order.

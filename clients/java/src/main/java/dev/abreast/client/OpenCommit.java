@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenCommit {
   /** How many commits are sent after a refusal, until one of them is answered. */
-  private static final long FIRST_WINDOW = 16;
+  private static final long FIRST_WINDOW = 4;
 
   private static final long NO_WINDOW = Integer.MAX_VALUE;
 
