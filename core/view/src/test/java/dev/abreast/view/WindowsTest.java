@@ -71,6 +71,22 @@ final class WindowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(me)-[:WROTE]->(p:Post)", "(p:Post)"})
+  void aBoundThatMovesCostsOnlyWhatItPasses(String pattern) {
+    try (Graph graph = posts()) {
+      Watched view = watch("MATCH (me:User {id: 0}) MATCH " + pattern + " WHERE p.at >= me.seen RETURN count(p)", graph);
+      view.buildIndexes();
+      long work = 0;
+      for (long seen = 0; seen < 5; seen++) {
+        work = view.workWithParts();
+        graph.apply(POSTS, Commit.of(put(ME, Map.of("seen", seen))));
+        assertThat(view.catchUp().rows()).containsExactly(List.of(POSTS - seen));
+      }
+      assertThat(view.workWithParts() - work).isLessThan(200);
+    }
+  }
+
   private Watched watch(String query, Graph graph) {
     return new Watched(planner, planner.key(new Member(query)), graph);
   }

@@ -79,7 +79,10 @@ final class Hub {
 
   long usedMillis;
 
-  private @Nullable Cursor unlisted;
+  /** The measure of its one column, while that is sorted and no other has been begun. */
+ volatile @Nullable Measure onlyColumn;
+
+ private @Nullable Cursor unlisted;
 
   /** The positions whose far ends have each property, or {@link #dense} for a common one. */
   private final Map<Name, IntArrayList> holders = new HashMap<>();
@@ -122,7 +125,9 @@ final class Hub {
   synchronized Column column(Measure measure) {
     Column column = columns.computeIfAbsent(measure, Column::new);
     if (!column.isSorted()) {
-      fill(column, measure.load());
+      onlyColumn = null;
+ fill(column, measure.load());
+ onlyColumn = column.isSorted() && columns.size() == 1 ? measure : null;
       throw new Unfinished(number);
     }
     return column;

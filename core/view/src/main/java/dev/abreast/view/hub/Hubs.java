@@ -34,6 +34,9 @@ public final class Hubs {
   /** A copy that is more revisions than this from an asker's is of no use to it. */
   private static final long FAR = 100_000;
 
+  /** So few revisions take next to no time to follow. */
+ private static final long NEAR = 256;
+
   /** A copy is dropped once more than one in this many of its edges have changed. */
   private static final int WORN = 8;
 
@@ -95,7 +98,7 @@ public final class Hubs {
   private final Set<Key> asked = new HashSet<>();
 
   /** Every hub has its changes up to this revision. */
-  private @Nullable Snapshot followed;
+  private volatile @Nullable Snapshot followed;
 
   private long nowMillis;
   private long copiesMade;
@@ -111,13 +114,7 @@ public final class Hubs {
 
   /** At least those edges that are asked for, at a snapshot's revision. */
   public Answer select(Snapshot graph, Ask ask) {
-    List<Load> loads = new ArrayList<>();
-    collectLoads(ask.region, loads);
-    if (ask.order != null) {
-      loads.add(ask.order);
-    }
-    boolean ofVertices = loads.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
-    var key = new Key(new Hub.Family(ask.type, ask.direction, ask.label, ofVertices), ask.vertex);
+    List<Load> loads = loadsOf(ask); Key key = keyOf(ask, loads);
     try {
       Hub hub = find(key, graph);
       if (hub == null) {
@@ -139,6 +136,31 @@ public final class Hubs {
       clear();
       return Other.NO_COPY;
     }
+  }
+
+  /** Whether an answer is likely to need no building, no wait for any, and little catching up. */
+  public boolean isReady(Snapshot graph, Ask ask) {
+    Snapshot last = followed;
+    if (last == null || Math.abs(graph.revision() - last.revision()) > NEAR) {
+      return false;
+    }
+    Hub hub;
+    synchronized (this) {
+      hub = hubs.get(keyOf(ask, loadsOf(ask)));
+    }
+    return hub != null && ask.order == null && ask.region instanceof Region.Span span && span.measure().equals(hub.onlyColumn);
+  }
+
+  private static List<Load> loadsOf(Ask ask) {
+    List<Load> loads = new ArrayList<>();
+    collectLoads(ask.region, loads);
+    if (ask.order != null) { loads.add(ask.order); }
+    return loads;
+  }
+
+  private static Key keyOf(Ask ask, List<Load> loads) {
+    boolean ofVertices = loads.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    return new Key(new Hub.Family(ask.type, ask.direction, ask.label, ofVertices), ask.vertex);
   }
 
   /** Follows the graph, so that no asker has to, and drops the copies that nobody uses. */

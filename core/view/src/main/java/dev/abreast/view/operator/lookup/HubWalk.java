@@ -28,18 +28,13 @@ final class HubWalk {
         || step.edges.estimateDegree(vertex, run.graph()) < setting.tuning().hubEdges()) {
       return true;
     }
-    Region region = step.sifterOfOneRow().region(run, best == null ? hop.bound(run) : best.bound());
+    Region region = step.regionOf(walk, run, best == null ? hop.bound(run) : best.bound());
     Screen screen = step.screen;
     Load order = best == null || screen == null ? null : screen.order(run);
     if (order == null && region.equals(Region.All.EVERYWHERE)) {
       return true;
     }
-    // Another thread may be sorting the hub, and the coordinator must not wait for that.
-    if (!run.fromScratch && !walk.hasPaused) {
-      walk.hasPaused = true;
-      run.charge(SLICE_WORK);
-      return false;
-    }
+    
     var ask =
         new Hubs.Ask(
             vertex,
@@ -50,7 +45,9 @@ final class HubWalk {
             order,
             screen != null && screen.descends(),
             best == null ? 0 : best.wanted());
-    Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
+    // Another thread may be sorting the hub, and the coordinator must not wait for that.
+    if (!run.fromScratch && !walk.hasPaused && !setting.hubs().isReady(run.graph(), ask)) { walk.hasPaused = true; run.charge(SLICE_WORK); return false; }
+ Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
     if (answer instanceof Hubs.Selected(Selection selection)) {
       selection.prefetchesEdges = step.readsEdgeProperty();
       walk.listed =

@@ -37,7 +37,7 @@ final class IndexSearch {
     this.walk = walk;
     this.step = step;
     graph = run.graph();
-    region = step.sifterOfOneRow().region(run, bound);
+    region = step.regionOf(walk, run, bound);
   }
 
   /** Whether an index is there. If it is not, the node hears that it was missed. */

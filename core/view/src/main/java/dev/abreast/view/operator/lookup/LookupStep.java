@@ -1,5 +1,7 @@
 package dev.abreast.view.operator.lookup;
 
+import dev.abreast.view.operator.walk.Walk;
+import dev.abreast.view.watch.Region;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -324,7 +326,10 @@ public abstract class LookupStep extends StatefulStep {
     return sifter(0, Sifter.Sees.ELEMENT, true);
   }
 
-  final Sifter sifterOfFound() {
+  /** What a walk has to cover for the frame's row. */
+ final Region regionOf(Walk walk, Run run, long bound) { return walk.region != null ? walk.region : sifterOfOneRow().region(run, bound); }
+
+ final Sifter sifterOfFound() {
     return sifter(1, Sifter.Sees.VERTEX, false);
   }
 

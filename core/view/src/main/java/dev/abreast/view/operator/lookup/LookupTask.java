@@ -210,7 +210,7 @@ final class LookupTask extends Task {
     if (own == null) {
       fetchSources(run, waiting, 0);
       own = beginWalk(run);
-      keep(run, waiting);
+      keep(run, waiting, own);
       // A vertex that needs a watch of its own needs it beyond the bound too.
       if (shortlist != null && shortlist.isWhole() && !lookup.countsFound(run, own)) {
         own.listed = shortlist.of(done);
@@ -225,8 +225,13 @@ final class LookupTask extends Task {
   }
 
   /** Keeps the first row, which is in the frame, and one that pairs with it. */
-  private void keep(Run run, RowQueue waiting) {
-    walkers = isPair(waiting) ? 2 : 1;
+  private void keep(Run run, RowQueue waiting, Walk own) {
+    boolean isPair = isPair(waiting);
+    if (isPair && !step.walksAlikeForAllRows()) {
+      own.region = MovedBound.between(run, waiting, lookup.chain);
+      isPair = own.region != null;
+    }
+    walkers = isPair ? 2 : 1;
     sourceChange = 0;
     // The row that goes is first, so that the other can take its place.
     for (int i = 0, row = walkers == 2 && waiting.weight(0) > 0 ? 1 : 0;
@@ -242,11 +247,10 @@ final class LookupTask extends Task {
     }
   }
 
-  /** Whether the first two rows are one that has changed, and are sure to want the same walk. */
+  /** Whether the first two rows are one that has changed, and has kept its source. */
   private boolean isPair(RowQueue waiting) {
     return waiting.size() > 1
         && waiting.weight(0) == -waiting.weight(1)
-        && step.walksAlikeForAllRows()
         && waiting.cells().identical(waiting.start(0), waiting.cells(), waiting.start(1));
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.walk;
 
+import dev.abreast.view.watch.Region;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Cursor;
@@ -50,6 +51,9 @@ public final class Walk implements Element {
 
   public @Nullable Object sought;
 
+  /** All that it has to cover, if that is less than its row may match. */
+  public @Nullable Region region;
+
   /** For a seek: whether it comes to vertices that it must test, for lack of an index. */
   public boolean scans;
 
@@ -74,7 +78,7 @@ public final class Walk implements Element {
   public Walk reset() {
     segments = 0;
     listed = null;
-    sought = null;
+    sought = null; region = null;
     scans = false;
     hasPaused = false;
     awaitedCopy = 0;
