@@ -68,7 +68,8 @@ final class RulesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "MEETINGS, joined on", "MOVED_BOUNDS, where",
+    "MEETINGS, joined on",
+    "MOVED_BOUNDS, where",
     "SCREENS, only what can reach the ranking",
     "WINDOWS, look ahead on the clock",
     "SHARED_SUBQUERIES, from the shared part"

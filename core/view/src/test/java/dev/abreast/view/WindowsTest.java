@@ -72,10 +72,18 @@ final class WindowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"(me)-[:WROTE]->(p:Post)", "(p:Post)"})
+  @ValueSource(
+      strings = {
+        "MATCH (me)-[:WROTE]->(p:Post)",
+        "MATCH (p:Post)",
+        "OPTIONAL MATCH (me)-[:WROTE]->(p:Post)"
+      })
   void aBoundThatMovesCostsOnlyWhatItPasses(String pattern) {
     try (Graph graph = posts()) {
-      Watched view = watch("MATCH (me:User {id: 0}) MATCH " + pattern + " WHERE p.at >= me.seen RETURN count(p)", graph);
+      Watched view =
+          watch(
+              "MATCH (me:User {id: 0}) " + pattern + " WHERE p.at >= me.seen RETURN count(p)",
+              graph);
       view.buildIndexes();
       long work = 0;
       for (long seen = 0; seen < 5; seen++) {

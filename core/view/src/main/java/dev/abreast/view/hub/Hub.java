@@ -80,9 +80,9 @@ final class Hub {
   long usedMillis;
 
   /** The measure of its one column, while that is sorted and no other has been begun. */
- volatile @Nullable Measure onlyColumn;
+  volatile @Nullable Measure onlyColumn;
 
- private @Nullable Cursor unlisted;
+  private @Nullable Cursor unlisted;
 
   /** The positions whose far ends have each property, or {@link #dense} for a common one. */
   private final Map<Name, IntArrayList> holders = new HashMap<>();
@@ -126,8 +126,8 @@ final class Hub {
     Column column = columns.computeIfAbsent(measure, Column::new);
     if (!column.isSorted()) {
       onlyColumn = null;
- fill(column, measure.load());
- onlyColumn = column.isSorted() && columns.size() == 1 ? measure : null;
+      fill(column, measure.load());
+      onlyColumn = column.isSorted() && columns.size() == 1 ? measure : null;
       throw new Unfinished(number);
     }
     return column;

@@ -35,7 +35,7 @@ public final class Hubs {
   private static final long FAR = 100_000;
 
   /** So few revisions take next to no time to follow. */
- private static final long NEAR = 256;
+  private static final long NEAR = 256;
 
   /** A copy is dropped once more than one in this many of its edges have changed. */
   private static final int WORN = 8;
@@ -114,7 +114,8 @@ public final class Hubs {
 
   /** At least those edges that are asked for, at a snapshot's revision. */
   public Answer select(Snapshot graph, Ask ask) {
-    List<Load> loads = loadsOf(ask); Key key = keyOf(ask, loads);
+    List<Load> loads = loadsOf(ask);
+    Key key = keyOf(ask, loads);
     try {
       Hub hub = find(key, graph);
       if (hub == null) {
@@ -148,13 +149,18 @@ public final class Hubs {
     synchronized (this) {
       hub = hubs.get(keyOf(ask, loadsOf(ask)));
     }
-    return hub != null && ask.order == null && ask.region instanceof Region.Span span && span.measure().equals(hub.onlyColumn);
+    return hub != null
+        && ask.order == null
+        && ask.region instanceof Region.Span span
+        && span.measure().equals(hub.onlyColumn);
   }
 
   private static List<Load> loadsOf(Ask ask) {
     List<Load> loads = new ArrayList<>();
     collectLoads(ask.region, loads);
-    if (ask.order != null) { loads.add(ask.order); }
+    if (ask.order != null) {
+      loads.add(ask.order);
+    }
     return loads;
   }
 

@@ -27,10 +27,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>An EXISTS is {@linkplain Nesting cut in two}, and the far half has the same choices.
  * </ul>
  *
- * @param meeting the vertex at which they meet, which is not bound in the body's pattern
+ * @param meeting null unless the join is by hash. Then the vertex at which they meet, which is not
+ *     bound in the body's pattern, or none if the join is only to {@linkplain #hasMovingBound keep
+ *     its scopes}
  * @param cost a guess for the whole view, in visits
  */
-record Approach(Block body, @Nullable Variable meeting, double cost) {
+record Approach(Block body, @Nullable List<Variable> meeting, double cost) {
   /** The ways to cut a longer pattern are too many to try. */
   private static final int MOST_HOPS = 6;
 
@@ -41,7 +43,7 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
 
   private static final double LOOKUP = 3;
 
-  private static final double SEARCH = 12;
+  private static final double SEARCH = 30;
 
   /** The guesses are rough, so the plain way stays unless it looks this many times dearer. */
   private static final double MARGIN = 1.5;
@@ -84,9 +86,19 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
     return MARGIN * best.cost < all.getFirst().cost ? best : all.getFirst();
   }
 
-  /** Names the meeting alike in every plan of its query. */
-  static Object siteOf(Variable meeting) {
-    return List.of(meeting);
+  /**
+   * Whether many elements are compared with a property of the outer row, as in {@code p.at >
+   * m.seen}. A plain scope goes by that value, and would be run anew. One that goes by the row's
+   * vertices and edges stays, so its lookup walks only what the bound has passed.
+   */
+  private static boolean hasMovingBound(Block body, Draft draft) {
+    var match = (Clause.Match) body.clauses().getFirst();
+    return match.conditions().stream()
+            .filter(each -> each instanceof Expr.Binary test && Syntax.isOrder(test.operator()))
+            .flatMap(Syntax::within)
+            .anyMatch(part ->
+                part instanceof Expr.Property(Variable owner, _) && body.imports().contains(owner))
+        && MoveOrder.of(match, draft).visits() >= draft.statistics.tuning.sharedEdges();
   }
 
   Clause.Match pattern() {
@@ -116,7 +128,11 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
     var match = (Clause.Match) body.clauses().getFirst();
     double scopes = spreads.of(body.imports());
     List<Approach> all = new ArrayList<>();
-    all.add(new Approach(body, null, scopes * (SCOPE + cost(MoveOrder.of(match, draft)))));
+    all.add(
+        new Approach(
+            body,
+            hasMovingBound(body, draft) ? List.of() : null,
+            scopes * (SCOPE + cost(MoveOrder.of(match, draft), draft))));
     for (PatternVertex node : match.nodes()) {
       Approach meeting = node.bound() ? meetingAt(node, body, spreads, draft) : null;
       if (meeting != null) {
@@ -125,7 +141,7 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
     }
     for (Nesting cut : use == Use.EXISTENCE ? Nesting.allOf(match) : List.<Nesting>of()) {
       MoveOrder.Chosen near = MoveOrder.of(cut.near(), draft);
-      double cost = scopes * (SCOPE + cost(near));
+      double cost = scopes * (SCOPE + cost(near, draft));
       if (cost < cheapest(all).cost && draft.hasWorkToSpare()) {
         Spreads further = spreads.copy();
         further.follow(near, draft);
@@ -148,16 +164,16 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
             match.hops(),
             match.conditions());
     MoveOrder.Chosen order = MoveOrder.of(side, draft);
-    if (draft.statistics.hasSurprised(siteOf(vertex))
+    if (draft.statistics.hasSurprised(List.of(vertex))
         || !order.moves().stream().allMatch(move -> staysNear(move, draft))) {
       return null;
     }
     List<Variable> others = body.imports().stream().filter(each -> !each.equals(vertex)).toList();
     double cost =
-        CAUTION * spreads.of(others) * (cost(order) + SCOPE * order.rows())
+        CAUTION * spreads.of(others) * (cost(order, draft) + SCOPE * order.rows())
             + SCOPE * spreads.of(body.imports());
     return new Approach(
-        new Block(others, List.of(side), body.columns(), body.order()), vertex, cost);
+        new Block(others, List.of(side), body.columns(), body.order()), List.of(vertex), cost);
   }
 
   /** Whether what it finds is one view's own, and is not known only to be much. */
@@ -173,19 +189,21 @@ record Approach(Block body, @Nullable Variable meeting, double cost) {
   }
 
   /** Each lookup keeps its input rows and watches them, even if it finds nothing. */
-  private static double cost(MoveOrder.Chosen order) {
+  private static double cost(MoveOrder.Chosen order, Draft draft) {
     double cost = order.visits();
     double rows = 1;
     for (int i = 0; i < order.moves().size(); i++) {
-      cost += rows * upkeepOf(order.moves().get(i));
+      cost += rows * upkeepOf(order.moves().get(i), draft);
       rows *= order.kept().get(i);
     }
     return cost;
   }
 
-  private static double upkeepOf(Move move) {
+  private static double upkeepOf(Move move, Draft draft) {
     if (move instanceof Move.Follow follow && follow.hop().length() != null) {
-      return follow.hop().search() != null ? SEARCH : LOOKUP * follow.hop().length().max();
+      return SearchRules.isSearched(follow, draft.statistics)
+          ? SEARCH
+          : LOOKUP * follow.hop().length().max();
     }
     return LOOKUP;
   }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the vertices at which a query can be cut in two: a few rows that are each view's own lead
@@ -43,12 +44,17 @@ final class CutVertices {
   /**
    * A query's clauses, cut at a vertex.
    *
-   * @param head binds the vertex, which is never null
+   * @param vertex the head binds it, and never to null. There is none if the tail begins with a
+   *     subquery that reads nothing of the head
    * @param rows about how many rows the head gives
    * @param isCommon whether many views are likely to come to the same vertex
    */
   record Cut(
-      List<Clause> head, Variable vertex, List<Clause> tail, double rows, boolean isCommon) {}
+      List<Clause> head,
+      @Nullable Variable vertex,
+      List<Clause> tail,
+      double rows,
+      boolean isCommon) {}
 
   /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
   private record Reach(double anchors, double rows, boolean isAnchor) {}
@@ -136,7 +142,7 @@ final class CutVertices {
       case Clause.Apply(_, Block body, _) when isWorthSharing(body) ->
           add(
               clauses.subList(0, index),
-              body.imports().getFirst(),
+              body.imports().isEmpty() ? null : body.imports().getFirst(),
               clauses.subList(index, clauses.size()));
       case Clause.Filter _ -> cutAtSubqueries(index);
       case Clause.Let let -> {
@@ -154,22 +160,22 @@ final class CutVertices {
 
   /** Cuts ahead of a clause, so that the tail begins with its subqueries of one vertex. */
   private void cutAtSubqueries(int index) {
-    Set<Variable> vertices = new LinkedHashSet<>();
+    Set<List<Variable>> choices = new LinkedHashSet<>();
     for (Expr part : Syntax.within(clauses.subList(index, index + 1)).toList()) {
       if (part instanceof Expr.Subquery subquery && isWorthSharing(subquery)) {
-        vertices.addAll(subquery.body().imports());
+        choices.add(subquery.body().imports());
       }
     }
-    for (Variable vertex : vertices) {
+    for (List<Variable> imports : choices) {
       Hoisting hoisted =
           Hoisting.of(
               query,
               clauses.get(index),
-              each -> each.body().imports().contains(vertex) && isWorthSharing(each));
+              each -> each.body().imports().equals(imports) && isWorthSharing(each));
       if (!hoisted.ahead().bindings().isEmpty()) {
         List<Clause> tail = new ArrayList<>(List.of(hoisted.ahead(), hoisted.rest()));
         tail.addAll(clauses.subList(index + 1, clauses.size()));
-        add(clauses.subList(0, index), vertex, tail);
+        add(clauses.subList(0, index), imports.isEmpty() ? null : imports.getFirst(), tail);
       }
     }
   }
@@ -178,6 +184,7 @@ final class CutVertices {
   private boolean isWorthSharing(Expr.Subquery subquery) {
     return isWorthSharing(subquery.body())
         && (subquery instanceof Expr.Collect
+            || subquery.body().imports().isEmpty()
             || !subquery.body().clauses().stream()
                 .allMatch(each ->
                     each instanceof Clause.Match match
@@ -186,9 +193,14 @@ final class CutVertices {
   }
 
   private boolean isWorthSharing(Block body) {
+    if (body.clauses().isEmpty() || !(body.clauses().getFirst() instanceof Clause.Match match)) {
+      return false;
+    }
+    if (body.imports().isEmpty()) {
+      return hasOtherAnchor(body.clauses())
+          && MoveOrder.of(match, new Draft(statistics)).visits() >= statistics.tuning.sharedEdges();
+    }
     return body.imports().size() == 1
-        && !body.clauses().isEmpty()
-        && body.clauses().getFirst() instanceof Clause.Match match
         && match.hops().stream()
             .anyMatch(hop -> isWorthSharing(body.imports().getFirst(), hop, match));
   }
@@ -311,16 +323,44 @@ final class CutVertices {
     return reach != null && reach.isAnchor;
   }
 
-  private void add(List<Clause> head, Variable vertex, List<Clause> tail) {
+  private void add(List<Clause> head, @Nullable Variable vertex, List<Clause> tail) {
+    if (vertex == null) {
+      cuts.add(new Cut(head, null, tail, 1, true));
+      return;
+    }
     // Views that differ in nothing but the vertex's id would share nothing.
     Reach reach = requireNonNull(reached.get(vertex));
     BitSet own = Syntax.parameters(Syntax.within(head));
     own.andNot(Syntax.parameters(Syntax.within(tail)));
     boolean isCommon =
         reach.isAnchor
-            ? own.cardinality() > 1
+            ? own.cardinality() > 1 || comesBackToItsOwn(head, tail)
             : !own.isEmpty() && (reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0);
     cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon));
+  }
+
+  /** Whether the query goes on from another id once it has reduced what lies behind the vertex. */
+  private boolean comesBackToItsOwn(List<Clause> head, List<Clause> tail) {
+    Stream<Clause> first =
+        tail.stream()
+            .takeWhile(each -> !(each instanceof Clause.Aggregate || each instanceof Clause.Slice));
+    return hasOtherAnchor(Stream.concat(head.stream(), first).toList());
+  }
+
+  /** Whether the query takes an id from an argument that some of its clauses don't read. */
+  private boolean hasOtherAnchor(List<Clause> some) {
+    BitSet ids =
+        Syntax.parameters(
+            Syntax.within(query)
+                .filter(each ->
+                    each.children().stream()
+                        .anyMatch(side ->
+                            side instanceof Expr.Property(_, String name)
+                                && name.equals(Entities.ID)
+                                && isAnchor(each, side)))
+                .flatMap(Syntax::within));
+    ids.andNot(Syntax.parameters(Syntax.within(some)));
+    return !ids.isEmpty();
   }
 
   private record Halves<T>(List<T> head, List<T> tail) {}

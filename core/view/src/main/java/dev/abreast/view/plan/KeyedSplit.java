@@ -1,5 +1,7 @@
 package dev.abreast.view.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up.
  *   <li>A query that only ranks does so for each vertex, and each view merges those rankings.
  *   <li>Failing those, the subqueries that read nothing but the vertex are shared, if they reduce.
+ *       So are those that read nothing of the row.
  * </ul>
  */
 public final class KeyedSplit {
@@ -44,13 +47,15 @@ public final class KeyedSplit {
 
   private final Block query;
   private final CutVertices.Cut cut;
+  private final Statistics statistics;
 
   /** The head's variables, which the part can't read. */
   private final Set<Variable> own;
 
   private int madeUp;
 
-  private KeyedSplit(Block query, CutVertices.Cut cut) {
+  private KeyedSplit(Block query, CutVertices.Cut cut, Statistics statistics) {
+    this.statistics = statistics;
     this.query = query;
     this.cut = cut;
     own = Syntax.variables(Syntax.within(cut.head()));
@@ -63,12 +68,17 @@ public final class KeyedSplit {
       return null;
     }
     for (CutVertices.Cut cut : CutVertices.of(query, statistics)) {
-      var split = new KeyedSplit(query, cut);
+      var split = new KeyedSplit(query, cut, statistics);
       List<Supplier<@Nullable Sharing>> ways =
-          cut.isCommon()
-              ? List.of(
-                  split::ofAllTheRest, split::ofAggregation, split::ofRanking, split::ofSubqueries)
-              : List.of(split::ofAggregation);
+          cut.vertex() == null
+              ? List.of(split::ofSubqueries)
+              : cut.isCommon()
+                  ? List.of(
+                      split::ofAllTheRest,
+                      split::ofAggregation,
+                      split::ofRanking,
+                      split::ofSubqueries)
+                  : List.of(split::ofAggregation);
       for (Supplier<@Nullable Sharing> way : ways) {
         Sharing sharing = way.get();
         if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
@@ -153,7 +163,7 @@ public final class KeyedSplit {
       if (clause instanceof Clause.Let let && shared.isEmpty()) {
         let.bindings().forEach(each -> columns.add(each.variable()));
       } else if (clause instanceof Clause.Apply(_, Block body, _)
-          && body.imports().equals(List.of(cut.vertex()))
+          && body.imports().equals(Stream.ofNullable(cut.vertex()).toList())
           && body.clauses().stream().anyMatch(KeyedSplit::reduces)) {
         columns.addAll(body.columns());
       } else {
@@ -164,10 +174,24 @@ public final class KeyedSplit {
     var rest =
         new Block(
             List.of(), tail.subList(shared.size(), tail.size()), query.columns(), query.order());
-    return columns.isEmpty()
+    return columns.isEmpty() || ranksManyRows()
         ? null
         : new Sharing(
             cut.head(), cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), false);
+  }
+
+  /** A ranking can drop no row ahead of a part, so the view would keep them all. */
+  private boolean ranksManyRows() {
+    double rows = 1;
+    for (Clause clause : cut.head()) {
+      rows = needsAllRows(clause) ? 1 : rows;
+      rows *=
+          clause instanceof Clause.Match match
+              ? MoveOrder.of(match, new Draft(statistics)).rows()
+              : 1;
+    }
+    return rows > Starts.RANKED_ROWS
+        && cut.tail().stream().anyMatch(each -> each instanceof Clause.Slice && reduces(each));
   }
 
   private static boolean needsAllRows(Clause clause) {
@@ -230,7 +254,7 @@ public final class KeyedSplit {
 
   /** The bindings that each view can compute from its own row, with no error. */
   private List<Clause.Binding> ownBindings(Clause.Let let) {
-    Set<Variable> entities = new HashSet<>(Set.of(cut.vertex()));
+    Set<Variable> entities = new HashSet<>(Set.of(requireNonNull(cut.vertex())));
     for (Clause clause : cut.head()) {
       entities.addAll(
           clause instanceof Clause.Match match ? CutVertices.entitiesOf(match) : Set.of());

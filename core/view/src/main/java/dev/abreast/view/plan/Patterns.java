@@ -96,8 +96,8 @@ final class Patterns {
         case Move.Range range -> seek(range);
         case Move.EndOf(PatternVertex node, Hop hop) -> endOf(node, hop);
         case Move.Follow follow when follow.hop().length() == null -> follow(follow);
-        case Move.Follow follow when follow.hop().search() != null ->
-            search(follow, follow.hop().search());
+        case Move.Follow follow when SearchRules.isSearched(follow, flow.draft.statistics) ->
+            search(follow, requireNonNull(follow.hop().search()));
         case Move.Follow follow -> walk(follow);
       }
     }

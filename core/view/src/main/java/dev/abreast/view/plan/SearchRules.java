@@ -35,6 +35,8 @@ public final class SearchRules {
    */
   private static final int LONG_CHAIN = 4;
 
+  private static final int SHORT_CLIMB = 12;
+
   private final Search search;
   private final Flow flow;
 
@@ -67,6 +69,22 @@ public final class SearchRules {
                           || (Syntax.isBoolean(test)
                               && CutVertices.isSafe(test, search.roles().keySet())));
         });
+  }
+
+  /**
+   * Whether a plan searches for a hop's paths. Up a tree there is one path to each end, and a few
+   * plain hops keep those in far less memory.
+   */
+  static boolean isSearched(Move.Follow move, Statistics statistics) {
+    Hop hop = move.hop();
+    Search search = hop.search();
+    return search != null
+        && !(search.goal() == Search.Goal.REACH
+            && search.tests().isEmpty()
+            && requireNonNull(hop.length()).max() <= SHORT_CLIMB
+            && hop.types().size() == 1
+            && move.directions().size() == 1
+            && statistics.neverBranches(hop.types().getFirst(), move.directions().getFirst()));
   }
 
   /** The variables of the row that a hop's search reads. */

@@ -206,6 +206,11 @@ public final class Statistics {
     return (double) tuning.relayedEdges() * LOPSIDED_EDGES;
   }
 
+  /** Whether the sample has no vertex from which a hop finds two edges, as on the way up a tree. */
+  boolean neverBranches(String type, Direction direction) {
+    return count(type, false) > 0 && samples.degree(graph, Name.of(type), direction).typical() == 1;
+  }
+
   /** Whether a hop fans out so little that a change may bind all its edges again. */
   boolean mostlyFindsOne(Relay.AlongEdges hop) {
     count(hop.type().text(), false);

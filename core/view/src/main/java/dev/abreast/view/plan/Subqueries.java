@@ -120,21 +120,25 @@ final class Subqueries {
    * that have the same imports, and its matches come to the join by the same keys.
    */
   private static Begun meet(
-      Approach approach, Variable vertex, String text, boolean isExpression, Flow flow) {
+      Approach approach, List<Variable> meeting, String text, boolean isExpression, Flow flow) {
     List<Variable> imports = approach.body().imports();
     int[] given = imports.stream().mapToInt(each -> keyOf(each, flow)).distinct().toArray();
-    int[] outerKeys = withHandleOf(vertex, given, flow);
+    int[] outerKeys = withHandles(meeting, given, flow);
     Flow inner = flow.subquery(isExpression);
     Flow side = inner.unscoped();
     var join = new JoinStep(inner.scope, inner.slots);
     join.setKeys(outerKeys);
     flow.append(
-        new ForkStep(join), text + forEach(imports) + ", joined on " + Text.of(vertex) + ":");
+        new ForkStep(join),
+        text
+            + forEach(imports)
+            + (meeting.isEmpty() ? "" : ", joined on " + Text.of(meeting, ", "))
+            + ":");
     side.append(new ReduceStep(0, Step.NO_SLOTS, List.of(), Step.NO_SCOPE), "");
     Clause.Match pattern = approach.pattern();
     int mark = Patterns.planLeniently(pattern, side);
-    int[] keys = withHandleOf(vertex, given, side);
-    side.append(new EntryStep(join, keys, mark, Approach.siteOf(vertex)), "");
+    int[] keys = withHandles(meeting, given, side);
+    side.append(new EntryStep(join, keys, mark, meeting), "");
     if (mark != Conditions.NO_MARK) {
       inner.noteFailure();
     }
@@ -152,13 +156,15 @@ final class Subqueries {
         : requireNonNullElseGet(expressions.handleSlot(variable), () -> expressions.slot(variable));
   }
 
-  private static int[] withHandleOf(Variable vertex, int[] slots, Flow flow) {
+  private static int[] withHandles(List<Variable> vertices, int[] slots, Flow flow) {
     var expressions = new Expressions(flow);
-    int handle =
-        requireNonNullElseGet(
-            expressions.handleSlot(vertex),
-            () -> flow.store(0, expressions.handle(vertex, Kind.VERTEX)));
-    return IntStream.concat(IntStream.of(slots), IntStream.of(handle)).toArray();
+    IntStream handles =
+        vertices.stream()
+            .mapToInt(each ->
+                requireNonNullElseGet(
+                    expressions.handleSlot(each),
+                    () -> flow.store(0, expressions.handle(each, Kind.VERTEX))));
+    return IntStream.concat(IntStream.of(slots), handles).toArray();
   }
 
   private static String forEach(List<Variable> imports) {

@@ -44,8 +44,8 @@ public record Hoisting(Clause.Let ahead, Clause rest) {
       return expr instanceof Expr.Case(var subject, var branches, _)
           && subject == null
           && branches.size() == 1
-          && branches.getFirst() instanceof Expr.When(Expr.Unary test, Expr.Literal _)
-          && test.equals(Trees.isNull(test.operand()))
+          && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
+          && test.equals(Trees.isNotNull(test.operand()))
           && context.facts().isPresent(test.operand());
     }
   }

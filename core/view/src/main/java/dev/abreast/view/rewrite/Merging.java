@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Merging {
   private static final int LEAST_GAIN = 2;
 
+  /** Sparing a step its rows pays with this many times fewer than "many rows". */
+  private static final int SHARE_OF_MANY = 8;
+
   private Merging() {}
 
   static Block apply(Block block, Context context) {
@@ -55,7 +58,8 @@ final class Merging {
         between.add(clause);
       } else if (fits(merged, match, between, context.facts())) {
         merged = merge(merged, match);
-        if (LEAST_GAIN * estimates.visits(merged) < estimates.visits(first)) {
+        if (LEAST_GAIN * estimates.visits(merged) < estimates.visits(first)
+            || isSameForAll(block, i, match, context)) {
           return Trees.replace(block, index, i + 1, Trees.concat(List.of(merged), between));
         }
       } else {
@@ -63,6 +67,18 @@ final class Merging {
       }
     }
     return null;
+  }
+
+  /** Whether a match finds the same one row for each of many, which it would have to keep. */
+  private static boolean isSameForAll(Block block, int index, Clause.Match match, Context context) {
+    var sizes = new Sizes(context);
+    return !match.hops().isEmpty()
+        && Dependence.before(block, index, context)
+            .decidedBy(List.of())
+            .containsAll(Trees.reads(match))
+        && sizes.rows(List.of(match), List.of()) < LEAST_GAIN
+        && sizes.rows(Trees.runBefore(block, index), List.of()) * SHARE_OF_MANY
+            >= context.estimates().manyRows();
   }
 
   /** One match uses no edge twice, and two may. */

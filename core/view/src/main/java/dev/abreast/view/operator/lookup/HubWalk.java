@@ -34,7 +34,7 @@ final class HubWalk {
     if (order == null && region.equals(Region.All.EVERYWHERE)) {
       return true;
     }
-    
+
     var ask =
         new Hubs.Ask(
             vertex,
@@ -46,8 +46,12 @@ final class HubWalk {
             screen != null && screen.descends(),
             best == null ? 0 : best.wanted());
     // Another thread may be sorting the hub, and the coordinator must not wait for that.
-    if (!run.fromScratch && !walk.hasPaused && !setting.hubs().isReady(run.graph(), ask)) { walk.hasPaused = true; run.charge(SLICE_WORK); return false; }
- Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
+    if (!run.fromScratch && !walk.hasPaused && !setting.hubs().isReady(run.graph(), ask)) {
+      walk.hasPaused = true;
+      run.charge(SLICE_WORK);
+      return false;
+    }
+    Hubs.Answer answer = setting.hubs().select(run.graph(), ask);
     if (answer instanceof Hubs.Selected(Selection selection)) {
       selection.prefetchesEdges = step.readsEdgeProperty();
       walk.listed =

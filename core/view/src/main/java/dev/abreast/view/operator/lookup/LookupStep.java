@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.view.operator.walk.Walk;
-import dev.abreast.view.watch.Region;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -17,9 +15,11 @@ import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.operator.nested.Join;
 import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.walk.Condition;
+import dev.abreast.view.operator.walk.Walk;
 import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Element;
 import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Region;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Sieve;
@@ -327,9 +327,11 @@ public abstract class LookupStep extends StatefulStep {
   }
 
   /** What a walk has to cover for the frame's row. */
- final Region regionOf(Walk walk, Run run, long bound) { return walk.region != null ? walk.region : sifterOfOneRow().region(run, bound); }
+  final Region regionOf(Walk walk, Run run, long bound) {
+    return walk.region != null ? walk.region : sifterOfOneRow().region(run, bound);
+  }
 
- final Sifter sifterOfFound() {
+  final Sifter sifterOfFound() {
     return sifter(1, Sifter.Sees.VERTEX, false);
   }
 

@@ -1,42 +1,22 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
-import dev.abreast.graph.Keys;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Ranks;
-import dev.abreast.model.TextRanks;
-import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Conditions;
-import dev.abreast.view.eval.Frame;
-import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
-import dev.abreast.view.operator.SparedTests;
-import dev.abreast.view.operator.Step;
-import dev.abreast.view.operator.Surprise;
-import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.walk.Condition;
 import dev.abreast.view.operator.walk.Constraint;
-import dev.abreast.view.operator.walk.Walk;
-import dev.abreast.view.watch.Element;
-import dev.abreast.view.watch.Event;
-import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
 import dev.abreast.view.watch.Region;
-import dev.abreast.view.watch.Sieve;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import static dev.abreast.view.row.FlatTable.NONE;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Narrows the walk for a row that has changed only in a bound, as the marker does in {@code p.at >
@@ -46,8 +26,8 @@ final class MovedBound {
   private MovedBound() {}
 
   /**
-   * Where those elements lie, or null if the first two rows of a queue may differ in others too. The
-   * rows must have the same source. It leaves the first in the frame.
+   * Where those elements lie, or null if the first two rows of a queue may differ in others too.
+   * The rows must have the same source. It leaves the first in the frame.
    */
   static @Nullable Region between(Run run, RowQueue rows, Chain chain) {
     LookupStep step = chain.head;
@@ -65,7 +45,8 @@ final class MovedBound {
         || changed.intersects(step.liveOut)
         || (step.earlierMark != Conditions.NO_MARK && changed.get(step.earlierMark))
         || readers.size() != 1
-        || !(readers.getFirst().constraint() instanceof Constraint.Compare bound && bound.isOrder())) {
+        || !(readers.getFirst().constraint() instanceof Constraint.Compare bound
+            && bound.isOrder())) {
       return null;
     }
     rows.load(1, run, step.sourceAndKept);
@@ -76,9 +57,12 @@ final class MovedBound {
       return null;
     }
     var ranks =
-        new Interval(Math.min(Ranks.of(one), Ranks.of(other)), Math.max(Ranks.of(one), Ranks.of(other)));
+        new Interval(
+            Math.min(Ranks.of(one), Ranks.of(other)), Math.max(Ranks.of(one), Ranks.of(other)));
     List<Region> parts = new ArrayList<>();
-    parts.add(new Region.Span(new Measure(bound.load(), Axis.RANK), ranks, Region.Width.BETWEEN_BOUNDS, 0));
+    parts.add(
+        new Region.Span(
+            new Measure(bound.load(), Axis.RANK), ranks, Region.Width.BETWEEN_BOUNDS, 0));
     for (Condition test : step.tests) {
       if (test.constraint() != null && !readers.contains(test)) {
         parts.add(test.constraint().region(run));

@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.walk;
 
-import dev.abreast.view.watch.Region;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Cursor;
@@ -8,6 +7,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.watch.Element;
 import dev.abreast.view.watch.Load;
+import dev.abreast.view.watch.Region;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,8 @@ public final class Walk implements Element {
   public Walk reset() {
     segments = 0;
     listed = null;
-    sought = null; region = null;
+    sought = null;
+    region = null;
     scans = false;
     hasPaused = false;
     awaitedCopy = 0;

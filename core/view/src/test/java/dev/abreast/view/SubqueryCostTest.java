@@ -1,0 +1,105 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.terms.ViewLimits;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subquery does once what is the same for many rows, or for many views. */
+final class SubqueryCostTest {
+  private static final int FOLDERS = 120;
+  private static final int DOCUMENTS = 2400;
+  private static final int USERS = 40;
+  private static final VertexId TEAM = new VertexId("Team", 0);
+
+  private final Planner planner = new Planner(ViewLimits.DEFAULT);
+
+  @ParameterizedTest
+  @CsvSource({"*0..6, 300", "*0.., 400"})
+  void inheritedRightsTakeLittleForEachRow(String length, int bytesARow) {
+    try (Graph graph = documents()) {
+      Watched view =
+          watch(
+              "MATCH (me:User {id: 0})-[:SAW]->(d:Document) WHERE NOT EXISTS { (d)-[:IN]->()-[:UNDER"
+                  + length
+                  + "]->()<-[:MAY_READ]-()<-[:MEMBER*0..2]-(me) } RETURN count(d)",
+              graph);
+      assertThat(view.catchUp().rows()).containsExactly(List.of(2000L));
+      assertThat(view.bytesWithParts()).isLessThan((long) bytesARow * DOCUMENTS);
+      graph.apply(0, Commit.of(link(TEAM, "MAY_READ", folder(0))));
+      assertThat(view.catchUp().rows()).containsExactly(List.of(0L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL (t) { MATCH (t)-[:OWNS]->(d) RETURN d.at AS v ORDER BY v DESC LIMIT 3 } RETURN me.id, collect(v)",
+        "RETURN me.id, COUNT { (d:Document) WHERE d.at > 5 }",
+        "RETURN me.id, COUNT { (t)-[:OWNS]->(d) WHERE d.at > 5 }",
+        "RETURN me.id, t {.id, last: COLLECT { MATCH (t)-[:OWNS]->(d) RETURN d.at ORDER BY d.at DESC LIMIT 3 }}"
+      })
+  void viewsShareASubqueryOfTheirHub(String end) {
+    try (Graph graph = documents()) {
+      Set<ViewKey> parts = new HashSet<>();
+      for (int user = 0; user < 3; user++) {
+        Watched view =
+            watch("MATCH (me:User {id: " + user + "})-[:MEMBER]->(t:Team) " + end, graph);
+        assertThat(view.catchUp().rows()).hasSize(1);
+        assertThat(view.view.work()).isLessThan(100);
+        parts.addAll(view.view.parts());
+      }
+      assertThat(parts).hasSize(1);
+    }
+  }
+
+  private Watched watch(String query, Graph graph) {
+    return new Watched(planner, planner.key(new Member(query)), graph);
+  }
+
+  /** The team may read the last 20 folders, which have none under them. */
+  private static Graph documents() {
+    List<Change> changes = new ArrayList<>(List.of(put(TEAM, Map.of())));
+    for (int i = 0; i < USERS; i++) {
+      changes.add(put(new VertexId("User", i), Map.of()));
+      changes.add(link(new VertexId("User", i), "MEMBER", TEAM));
+    }
+    for (int i = 0; i < FOLDERS; i++) {
+      changes.add(put(folder(i), Map.of()));
+      changes.addAll(i == 0 ? List.of() : List.of(link(folder(i), "UNDER", folder((i - 1) / 3))));
+      changes.addAll(i < FOLDERS - 20 ? List.of() : List.of(link(TEAM, "MAY_READ", folder(i))));
+    }
+    var graph = new Graph();
+    graph.apply(0, new Commit(List.of(), changes));
+    for (int i = 0; i < DOCUMENTS; i++) {
+      var document = new VertexId("Document", i);
+      graph.apply(
+          0,
+          Commit.of(
+              put(document, Map.of("at", (long) i)),
+              link(document, "IN", folder(i % FOLDERS)),
+              link(TEAM, "OWNS", document),
+              link(new VertexId("User", 0), "SAW", document)));
+    }
+    return graph;
+  }
+
+  private static VertexId folder(int id) {
+    return new VertexId("Folder", id);
+  }
+}
