@@ -1,5 +1,7 @@
 # Bursts, and why the engine has no shards
 
+[crew.md](crew.md) has since taken routing off the coordinator.
+
 In 0.7.0 the coordinator was 60 to 91% busy on unseen workloads, and took each burst whole. One turn lasted up to 156 ms, and groups that a hot commit
 left alone had a p99 of 157 ms meanwhile. The plan was to give each socket thread's consoles a coordinator of their own, with events made once and
 large shared views read from a common shard. We profiled first, and built something smaller.

@@ -119,15 +119,6 @@ public final class Interest {
     return byLabel.getOrDefault(label, ofAnyLabel);
   }
 
-  boolean isRelayed(Name label, long mask) {
-    for (Running running : relaysOf(label)) {
-      if ((running.mask & mask) != 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Those for changes to edges. */
   Running[] relaysOfType(Name type) {
     return byType.getOrDefault(type, NONE);

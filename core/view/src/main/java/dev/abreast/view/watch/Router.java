@@ -75,8 +75,6 @@ public final class Router {
   private int nextChange;
   private int endChange;
   private int nextEvent;
-  private int fetchedUpTo;
-  private final int[] toFetch = new int[RUN];
 
   /** A bit for each event of the present run that some watch may wait for. */
   private long watched;
@@ -107,7 +105,7 @@ public final class Router {
   public void begin(Batch piece, int from, int to) {
     batch = piece;
     nextChange = from;
-    fetchedUpTo = from;
+
     endChange = to;
     events.clear();
     nextEvent = 0;
@@ -186,9 +184,7 @@ public final class Router {
             relay(relays[nextRelay], piece.changes.get(nextChange - 1), piece.upTo) ? 1 : 0;
         continue;
       }
-      if (nextChange == fetchedUpTo) {
-        fetchRelayed(piece);
-      }
+
       Batch.Change change = piece.changes.get(nextChange++);
       before = piece.isMerged ? piece.after : change.revision - 1;
       after = piece.isMerged ? piece.upTo.revision() : change.revision;
@@ -204,7 +200,7 @@ public final class Router {
   private void probe(ThinnedIndex index, Snapshot newest, int mostViews) {
     for (long work = 0; !hasProbedAll() && work < SLICE_PROBES; nextEvent++) {
       if (nextEvent % RUN == 0) {
-        readAhead(index.whole, newest);
+        readAhead(index.whole);
       }
       if ((watched & (1L << (nextEvent % RUN))) == 0) {
         continue;
@@ -217,8 +213,8 @@ public final class Router {
     }
   }
 
-  /** Finds which events of a run anybody watches, and fetches the vertices of those. */
-  private void readAhead(WatchIndex index, Snapshot graph) {
+  /** Finds which events of a run anybody watches. */
+  private void readAhead(WatchIndex index) {
     int end = Math.min(nextEvent + RUN, events.size());
     long read = 0;
     for (int event = nextEvent; event < end; event++) {
@@ -226,28 +222,12 @@ public final class Router {
     }
     ReadAhead.keep(read);
     watched = 0;
-    int count = 0;
+
     for (int event = nextEvent; event < end; event++) {
       if (index.mayHave(events.key(event), events.mask(event))) {
         watched |= 1L << (event % RUN);
-        toFetch[count] = events.vertex(event);
-        count += count > 0 && toFetch[count] == toFetch[count - 1] ? 0 : 1;
       }
     }
-    graph.prefetch(count, i -> toFetch[i]);
-  }
-
-  /** Fetches the vertices from which relays will walk, for a run of changes. */
-  private void fetchRelayed(Batch piece) {
-    fetchedUpTo = Math.min(nextChange + RUN, endChange);
-    int count = 0;
-    for (int i = nextChange; i < fetchedUpTo; i++) {
-      Batch.Change change = piece.changes.get(i);
-      if (change.label != null && interest.isRelayed(change.label, change.mask)) {
-        toFetch[count++] = (int) change.subject;
-      }
-    }
-    piece.upTo.prefetch(count, i -> toFetch[i]);
   }
 
   /** Takes the views of the next event from the probe, and returns the work. */
