@@ -24,12 +24,11 @@ final class Crew {
   final Line workers;
 
   private final List<Line> byPriority;
-  private final int mostThreads;
+  private final int threads;
 
   /** The last to fall asleep comes first, since its caches are the warmest. */
   private final Deque<Hand> asleep = new ArrayDeque<>();
 
-  private int started;
   private boolean isClosed;
 
   /** The tasks of one kind. The crew's lock guards it. */
@@ -54,11 +53,19 @@ final class Crew {
 
   /** It has one thread more than it has workers, so long advances never hold up the coordinator. */
   Crew(int workerThreads) {
-    mostThreads = workerThreads + 1;
+    threads = workerThreads + 1;
     routers = new Line(workerThreads);
     workers = new Line(workerThreads);
 
     byPriority = List.of(coordinator, routers, workers);
+  }
+
+  /** Starts all threads now, since each would inherit the priority of whoever first needed it. */
+  Crew start() {
+    for (int number = 1; number <= threads; number++) {
+      new Hand(number).start();
+    }
+    return this;
   }
 
   /** Lets the threads end. Tasks that come later are dropped. */
@@ -77,7 +84,7 @@ final class Crew {
     line.tasks.add(task);
     boolean comesBackSoon =
         !line.equals(routers) && Thread.currentThread() instanceof Hand hand && hand.isOf(this);
-    return line.hasRoom() && (!comesBackSoon || isShortOfHands(0)) ? nextHand() : null;
+    return line.hasRoom() && (!comesBackSoon || isShortOfHands(0)) ? asleep.poll() : null;
   }
 
   /** Whether more tasks could start than there are threads awake, besides so many. */
@@ -86,19 +93,13 @@ final class Crew {
     for (Line line : byPriority) {
       ready += line.hasRoom() ? line.tasks.size() : 0;
     }
-    return ready > started - asleep.size() - besides;
-  }
-
-  private @Nullable Hand nextHand() {
-    return asleep.isEmpty() && started < mostThreads ? new Hand(++started) : asleep.poll();
+    return ready > threads - asleep.size() - besides;
   }
 
   private static void wake(@Nullable Hand hand) {
-    if (hand != null && hand.isAsleep) {
+    if (hand != null) {
       hand.isAsleep = false;
       LockSupport.unpark(hand);
-    } else if (hand != null) {
-      hand.start();
     }
   }
 
@@ -136,7 +137,7 @@ final class Crew {
           isAsleep = !isClosed && asleep.offerFirst(this);
           return isAsleep;
         }
-        helper = isShortOfHands(1) ? nextHand() : null;
+        helper = isShortOfHands(1) ? asleep.poll() : null;
       }
       wake(helper);
 

@@ -53,7 +53,7 @@ final class Threads {
 
       return host(coordinator, coordinator, pool("worker", 1), bulk, wallMillis);
     }
-    var crew = new Crew(workers());
+    var crew = new Crew(workers()).start();
     closers.add(crew::close);
 
     return host(crew.coordinator, crew.routers, crew.workers, bulk, wallMillis);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 final class CrewTest {
   private static final int WORKERS = 3;
 
-  @AutoClose private final Crew crew = new Crew(WORKERS);
+  @AutoClose private final Crew crew = new Crew(WORKERS).start();
 
   @Test
   void theCoordinatorsTasksRunOneAtATimeAndInOrder() throws InterruptedException {
@@ -60,6 +61,15 @@ final class CrewTest {
       leaves.acquire(1 << 4);
     }
     assertThat(leaves.availablePermits()).isZero();
+  }
+
+  /** A thread takes its priority from the one that starts it, as it does this mark. */
+  @Test
+  @SuppressWarnings("ThreadLocalUsage") // It serves one test.
+  void noThreadTakesAfterWhoeverGivesItATask() {
+    var mark = new InheritableThreadLocal<String>();
+    mark.set("giver");
+    assertThat(CompletableFuture.supplyAsync(mark::get, crew.coordinator).join()).isNull();
   }
 
   private static void branch(List<Executor> lines, int path, int depth, Semaphore leaves) {
