@@ -50,6 +50,7 @@ A planted fault that skipped the middle of two-edge paths failed the first, and 
 - Writing a policy once for all vertices broke the cut for shared parts, which took a variable in both halves for a column.
 - The wrong guess was that a pattern of public labels needs no barrier. A plan may come to a vertex before it tests the label: from a subquery's other label, by a label that is not a vertex's first, or along an edge.
   Reading found those three ways, and one more through the bounds of an index. Each leaked in a test before it was closed.
+- A plan that had looked up the caller's vertex was first made to walk from there to the user. From a zone to a service, that took 513 MiB for 200 consoles. Coming from either end, it takes 1.6, against 1.1 with no claims.
 - Two runs differed by the wait for a hub's copy, which looked like a leak in searches. Reading each step's properties late changed nothing, and was taken out again.
 
 ## What remains

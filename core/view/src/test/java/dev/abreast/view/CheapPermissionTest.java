@@ -55,6 +55,21 @@ final class CheapPermissionTest {
   }
 
   @Test
+  void aHubThatTheCallerNamesIsReachedFromTheUsersSide() {
+    var query =
+        new Member(
+            "MATCH (:Load {id: $auth.load})-[:AT]->(:Depot)<-[:AT]-(t:Truck)-[:FROM]->(d:Depot)"
+                + "<-[:USES]-(u:User {id: $id}) RETURN count([t, d, u])",
+            Map.of("auth.load", 1L, "id", "bolt"));
+    try (Graph graph = depots()) {
+      Planner planner = planner();
+      assertThat(planner.explain(planner.key(query), graph.pinNewest()))
+          .doesNotContain("expand (u)");
+      assertThat(workOf(query, graph, EACH / DEPOTS)).isLessThan(EACH / 2);
+    }
+  }
+
+  @Test
   void aFlagGoesBeforeAProbeOfEachRow() {
     String match =
         "MATCH (:User {id: $auth.sub})-[:USES]->()<-[:AT]-(l:Load)"

@@ -115,6 +115,8 @@ final class TenantsTest {
   @ValueSource(
       strings = {
         "MATCH (d:Part) WHERE EXISTS { (d:Load {id: 'acme-1'}) WHERE size(d.tags + d.tags) > $least }",
+        "MATCH (y:Yard {id: 1}), (d:Part) WITH y, d, $least AS n"
+            + " WHERE COUNT { (y)<-[:IN]-(d)-[:HAS]->(:Part) WHERE size(d.tags + d.tags) > n } > 0",
         "MATCH (:Yard {id: 1})<--(v:Vip) WHERE size(v.tags + v.tags) > $least",
         "MATCH (:Yard {id: 1})<-[e:IN*0..1]-(:Depot) WHERE all(x IN e WHERE x.bay > $least)",
         "MATCH (q:Part)<-[:HAS]-(l:Load)"

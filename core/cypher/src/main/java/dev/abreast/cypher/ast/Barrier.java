@@ -1,6 +1,7 @@
 package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.ast.Expr.Variable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,19 +63,26 @@ public record Barrier(
     return (!hidesAny() || first.contains(condition)) ? 0 : second.contains(condition) ? 1 : LAST;
   }
 
-  /** Those of the variables still to be bound that decide whether a bound one may be seen. */
+  /**
+   * Those of the variables still to be bound that decide whether a bound one may be seen, with all
+   * that they wait for in turn. A plan may come to them from either end.
+   */
   public Set<Variable> awaited(Set<Variable> pending) {
     if (!hidesAny()) {
       return Set.of();
     }
     Set<Set<Variable>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<Variable> awaited = new HashSet<>();
-    witnesses.forEach((variable, needed) -> {
-      if (!pending.contains(variable) && seen.add(needed)) {
-        awaited.addAll(needed);
+    List<Variable> waiting = new ArrayList<>(witnesses.keySet());
+    waiting.removeAll(pending);
+    while (!waiting.isEmpty()) {
+      Set<Variable> needed = witnesses.getOrDefault(waiting.removeLast(), Set.of());
+      if (seen.add(needed)) {
+        needed.stream()
+            .filter(each -> pending.contains(each) && awaited.add(each))
+            .forEach(waiting::add);
       }
-    });
-    awaited.retainAll(pending);
+    }
     return awaited;
   }
 

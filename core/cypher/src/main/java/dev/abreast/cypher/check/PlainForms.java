@@ -165,22 +165,21 @@ final class PlainForms extends Traversal {
     }
   }
 
+  /** Only a caller's value within a condition needs a barrier there. */
   @Override
   Expr condition(Expr condition) {
+    boolean outer = hasParameters;
+    hasParameters = origins.isSteered(condition);
     depth++;
     Expr next = withSubqueries(condition);
     depth--;
+    hasParameters = outer;
     return next;
   }
 
-  /** Only a caller's value within a permission needs a barrier there. */
   private Expr permission(Expr condition) {
     objections.checkPermission(condition, origins);
-    boolean outer = hasParameters;
-    hasParameters = origins.isSteered(condition);
-    Expr next = condition(condition);
-    hasParameters = outer;
-    return next;
+    return condition(condition);
   }
 
   @Override

@@ -165,6 +165,12 @@ final class Sealing extends Traversal {
       }
     }
     tests.forEach(test -> witnesses.putIfAbsent(test.element, new HashSet<>()));
+    if (policies.hidesVertices() && !hops.isEmpty()) {
+      // A plan may match a subquery without one of its given vertices, and so come to any other.
+      match.nodes().stream()
+          .filter(PatternVertex::bound)
+          .forEach(node -> witnesses.put(node.variable(), new HashSet<>()));
+    }
     List<Expr> proving = dropImplied(tests, match, witnesses);
     remember(match, tests, isFixed || !witnesses.isEmpty());
     if (witnesses.isEmpty()) {
