@@ -15,6 +15,7 @@ These are single runs of three voters and a replica, on a host that other work k
 | 1. back pressure, warm-up, guards apart | 20,064 | 45,238, or 12% | 5,500 refusals, and still nothing full |
 | 2. no waiting while settling, a longer line, more heap | 26,275 | 109,732, or 23% | settling takes 83% of the time, and 71% of that is second runs |
 | 3. counters, a deeper forecast | 14,156 | 5,920, or 3% | A whole test suite ran beside it, and the nodes got half their usual cores. Second runs are 16% of settling |
+| the same again, with later changes elsewhere | 29,033 | 12,566, or 2% | No profile. The host's load average was 85 on 32 cores. Acknowledgements were 3.5 s behind, with 25,000 refusals |
 
 Each row holds several changes, which we did not time one by one.
 
