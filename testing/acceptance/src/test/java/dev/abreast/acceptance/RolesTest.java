@@ -28,6 +28,7 @@ class RolesTest extends WithTenants {
       a      /v1/definitions
       a      /v1/definitions {}
       a      /v1/definitions/replace []
+      a      /v1/definitions/restore []
       a      /v1/voters/add {}
       a      /v1/voters/remove {}\
       """;
