@@ -103,20 +103,6 @@ final class PlannedView implements View {
   }
 
   @Override
-  public long fetch(int round) {
-    return switch (round) {
-      case 0 -> rowLimit + (result == null ? 0L : 1L);
-      case 1 ->
-          pipeline.work()
-              + pipeline.heldBytes()
-              + (pipeline.watches == null ? 0 : 1)
-              + (result == null || result.failure() == null ? 0 : 1);
-      case 2 -> pipeline.fetch() + pipeline.rows.size();
-      default -> (long) pipeline.fetchArrays() + pipeline.rows.fetch();
-    };
-  }
-
-  @Override
   public void touch(long touchedKey, long mask, long detail) {
     touches = touches == null ? new PendingChanges() : touches;
     touches.add(touchedKey, mask, detail);

@@ -42,15 +42,6 @@ public interface View {
    */
   boolean isRightFor(Snapshot graph);
 
-  /** How many rounds {@link #fetch} has. */
-  int FETCH_ROUNDS = 4;
-
-  /**
-   * Reads from the state that lies so many references deep, and returns a sum for {@code
-   * ReadAhead}. Doing each round for many views in turn makes their cache misses overlap.
-   */
-  long fetch(int round);
-
   /** Notes a change for the next advance. Repeated and needless touches do no harm. */
   void touch(long key, long mask, long detail);
 

@@ -14,7 +14,6 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.terms.ViewKey;
-import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -144,17 +143,6 @@ final class Advance extends Latecomer {
   /** At most how much of that result it has built anew. */
   long mostReplacedBytes() {
     return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
-  }
-
-  /** Fetches the state of views that this thread is about to advance. */
-  static void fetchAll(Iterable<Advance> advances) {
-    long sum = 0;
-    for (int round = 0; round < View.FETCH_ROUNDS; round++) {
-      for (Advance advance : advances) {
-        sum += advance.runner.fetch(round);
-      }
-    }
-    ReadAhead.keep(sum);
   }
 
   int touchCount() {

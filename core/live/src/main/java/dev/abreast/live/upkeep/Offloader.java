@@ -99,7 +99,6 @@ final class Offloader {
   private void runNext() {
     Chunk next = waiting.remove();
     Queue<Advance> advances = next.advances;
-    Advance.fetchAll(advances);
     var ended = new ArrayList<Advance>(advances.size());
     long work = 0;
     boolean isSlow = false;

@@ -119,12 +119,6 @@ final class Runner implements Watches {
     }
   }
 
-  /** As {@link View#fetch}. */
-  long fetch(int round) {
-    View known = view;
-    return known == null ? 0 : known.fetch(round);
-  }
-
   /** Any thread may ask. */
   boolean isOutdated() {
     View known = view;

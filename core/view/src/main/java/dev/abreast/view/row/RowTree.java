@@ -64,11 +64,6 @@ public abstract sealed class RowTree permits Leaf, Branch {
     return sum;
   }
 
-  /** Reads from the start of its rows or children, as {@link Shelf#fetch} does. */
-  public final int fetch() {
-    return this instanceof Leaf leaf ? leaf.data.length : items();
-  }
-
   public final PackedRow first() {
     return rowAt(0);
   }
