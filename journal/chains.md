@@ -58,6 +58,7 @@ Its largest member keeps the latest event of each load, at 500 bytes a load, mos
 
 An aggregate of the whole graph keeps no matches, but still a row and two watches for each vertex that it starts from.
 A chain ends at a subquery, so an `OPTIONAL MATCH` of one edge still keeps its rows three times. A hop with several types, no type or both directions joins no chain.
+Chains have since been [taken through subqueries and hubs](shelves.md).
 
 ## Not built
 

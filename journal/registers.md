@@ -77,6 +77,7 @@ give only 2.4 times. No method has over 4%, and those at the top are each the fi
 through 25 objects and arrays, which at 150 ns each would be most of its time. Going further takes fewer objects for each view, not faster operators.
 
 A group with an extreme or a first row still has three objects. A query that returns whole vertices keeps each as a map.
+[Shelves](shelves.md) took this further.
 
 ## Wrong guesses
 
