@@ -21,7 +21,8 @@ final class Scratch {
   final Entity vertex = new Entity();
   final EdgeLists lists = new EdgeLists(vertex);
   final Properties properties = new Properties();
-  final TreeWalk walk = new TreeWalk();
+  final TreeWalk edgeWalk = new TreeWalk();
+  final TreeWalk estimateWalk = new TreeWalk();
   final EdgeEnds ends = new EdgeEnds();
   final Bytes identity = new Bytes();
   final CacheWarmer warmer = new CacheWarmer();
@@ -32,7 +33,7 @@ final class Scratch {
   /** The cell that {@link #vertex} is a copy of, or {@link Snapshot#NONE}. */
   int cell = Snapshot.NONE;
 
-  /** The edge that {@link #walk} stands on as of a position, or a negative number. */
+  /** The edge that {@link #edgeWalk} stands on as of a position, or a negative number. */
   long edge = Snapshot.NONE;
 
   long edgePosition;

@@ -18,7 +18,9 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
     long key =
         known == null
             ? TreeWalk.END
-            : Scratch.ofThread().walk.sample(at.store.parts, known.members, at.position, seed);
+            : Scratch.ofThread()
+                .estimateWalk
+                .sample(at.store.parts, known.members, at.position, seed);
     return key == TreeWalk.END ? Snapshot.NONE : TreeNode.high(key);
   }
 
@@ -30,13 +32,12 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
     }
     Scratch scratch = Scratch.ofThread();
     long degree = 0;
-    scratch.edge = Snapshot.NONE;
     for (EdgeLists lists = scratch.lists.rewind(at.load(vertex, scratch)); lists.next(); ) {
       if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
         degree +=
             lists.root == 0
                 ? scratch.vertex.bytes.data[lists.treeAt] & TreeNode.MAX_COUNT
-                : scratch.walk.estimateSize(at.store.parts, lists.root, at.position);
+                : scratch.estimateWalk.estimateSize(at.store.parts, lists.root, at.position);
       }
     }
     return degree;

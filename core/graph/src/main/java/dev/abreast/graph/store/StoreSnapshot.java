@@ -574,7 +574,7 @@ public final class StoreSnapshot implements Snapshot {
   public Properties propertiesOfEdge(long edge) {
     Scratch scratch = Scratch.ofThread();
     return seekEdge(edge, scratch)
-        ? scratch.walk.properties(store.parts, position, scratch.properties)
+        ? scratch.edgeWalk.properties(store.parts, position, scratch.properties)
         : scratch.properties.clear();
   }
 
@@ -599,8 +599,8 @@ public final class StoreSnapshot implements Snapshot {
       return false;
     }
     long key = TreeNode.key(ends.to, ends.cell);
-    lists.open(scratch.walk, store.parts, position, key, key);
-    boolean isThere = scratch.walk.next();
+    lists.open(scratch.edgeWalk, store.parts, position, key, key);
+    boolean isThere = scratch.edgeWalk.next();
     if (isThere && position != Cells.NEWEST) {
       scratch.edge = edge;
       scratch.edgePosition = position;
