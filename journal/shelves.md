@@ -31,7 +31,9 @@ Time is the thread's CPU time inside views, by a profiler's share. Heap is what 
 | retail | 111 | 66 | 51 | 202 | 51 | 44 | 596 | 504 |
 | a control room | 111 | 73 | 63 | 302 | 120 | 92 | 1,529 | 838 |
 | a support desk | | 72 | 62 | | 172 | 135 | 2,572 | 1,633 |
-ROWS| portfolios, with sums over hubs | | 123 | 96 | | 395 | 267 | 3,053 | 1,994 |
+| a game | | 41 | 35 | | 86 | 74 | 1,309 | 1,001 |
+| freight | | 22 | 21 | | 54 | 46 | 915 | 719 |
+| portfolios, with sums over hubs | | 123 | 96 | | 395 | 267 | 3,053 | 1,994 |
 | alerts, with paths and windows | | 46 | 40 | | 181 | 132 | 2,568 | 1,403 |
 | courses, with rankings through hubs | | 215 | 192 | | 188 | 124 | 2,635 | 1,114 |
 
@@ -48,7 +50,12 @@ In the last three rows, "after" lacks some of the smaller things. In the others 
 A console's first evaluations took 1.07 ms on retail, against 1.30 before and 1.82 in 0.7.0. On the control room they took 1.55, 1.57 and 1.39.
 So they are not much cheaper. On the portfolios, 40% of them went into the index of watches.
 
-RIG## What didn't work
+The support desk's first hot commit took 342 ms against 279, and the game's 45 against 36. The portfolios' took 234 against 305, and the others stayed.
+
+One node's share of full size showed no gain beyond the noise, in single runs on a busy machine. Retail's workers took 1.30 cores against 1.27,
+and the game's engine threads 0.93 against 0.95. No run had a violation.
+
+## What didn't work
 
 | Option | Result |
 | --- | --- |
@@ -66,3 +73,5 @@ Under the parallel collector, with huge pages and short references, the same run
 - Two runs showed the shelf 20 to 30% slower. Their heap was still growing, and a profile of a later run had up to 12% in the kernel.
   With a fixed heap that is touched first, the difference turned round.
 - We forgot that a view with many hubs trades their watches for one on the label. The random tests found that at once.
+- A thread now remembers the last edge that it sought. We missed that the planner's samples moved the same walk, so a second read could give null.
+  One seed of the random schedules found that, beyond those that run by default. Estimates now have a walk of their own.
