@@ -41,7 +41,7 @@ public final class Cypher {
     /** Checks it, and caches nothing. It throws as {@link Cypher#parse(String)} does. */
     public WritingQuery check() {
       return mayWrite
-          ? Checker.check(Syntax.parseWriting(text), edition, policies)
+          ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
           : new WritingQuery(
               Checker.check(Syntax.parse(text), edition, policies, text.endsWith(STRICT_ENDING)),
               List.of());

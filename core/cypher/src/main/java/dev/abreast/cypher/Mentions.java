@@ -194,6 +194,10 @@ public final class Mentions {
       case Write.Merge merge ->
           List.of(merge.create(), merge.onCreate(), merge.onMatch()).forEach(this::write);
       case Write.Assign assign -> assign.assignments().forEach(this::assign);
+      case Write.ForEach(var loop, var body) -> {
+        clause(loop);
+        body.forEach(this::write);
+      }
       case Write.Delete delete -> delete.targets().forEach(this::expr);
     }
   }

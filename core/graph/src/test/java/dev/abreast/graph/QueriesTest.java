@@ -31,6 +31,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +52,21 @@ final class QueriesTest {
 
   @Test
   void aGuardSeesTheRowsOrTheErrorThatTheNaiveEvaluatorGives() {
+    compareGuards((queries, i) -> i % 10 == 0 ? queries.nextOfTimes() : queries.next(), 1);
+  }
+
+  @Test
+  void soDoesOneThatSearches() {
+    compareGuards(
+        (queries, _) ->
+            Stream.generate(queries::nextOfPaths)
+                .filter(query -> !query.query().contains("CHEAPEST"))
+                .findFirst()
+                .orElseThrow(),
+        5);
+  }
+
+  private void compareGuards(BiFunction<RandomQueries, Integer, Member> draw, int longPercent) {
     int withRows = 0;
     int tooExpensive = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -57,7 +74,7 @@ final class QueriesTest {
         NaiveStore model = populate(seed, graph);
         RandomQueries queries = new RandomQueries(seed);
         for (int i = 0; i < 100; i++) {
-          Member query = i % 10 == 0 ? queries.nextOfTimes() : queries.next();
+          Member query = draw.apply(queries, i);
           MemberResult expected =
               NaiveEvaluator.evaluate(query, model.newest().atTime(now += 1000));
           String digest = RowDigest.of(expected instanceof Rows rows ? rows.rows() : List.of());
@@ -77,7 +94,7 @@ final class QueriesTest {
       }
     }
     assertThat(withRows).isGreaterThan(SEEDS * 30);
-    assertThat(tooExpensive).isLessThan(SEEDS);
+    assertThat(tooExpensive).isLessThan(SEEDS * longPercent);
   }
 
   /** The twin has other handles, another order of edges, and indexes of its own. */

@@ -23,8 +23,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the expressions of one run, and charges for each. */
@@ -35,12 +37,15 @@ final class Expressions {
   private final Budget budget;
   private final List<@Nullable Object> arguments;
   private final LongSupplier clockMillis;
+  private final Supplier<UUID> newUuid;
   private final Set<String> regexesPaidFor = new HashSet<>();
 
   /** From the second edition. The node's own cache may drop one that has been paid for. */
   private final Map<String, Regex> regexes = new HashMap<>();
 
-  Expressions(Run run, List<@Nullable Object> arguments, LongSupplier clockMillis) {
+  Expressions(
+      Run run, List<@Nullable Object> arguments, LongSupplier clockMillis, Supplier<UUID> newUuid) {
+    this.newUuid = newUuid;
     this.run = run;
     this.budget = run.budget;
     this.arguments = arguments;
@@ -178,6 +183,9 @@ final class Expressions {
   private @Nullable Object call(Expr.Call call, Row row) {
     ScalarFunction function = call.function();
     budget.charge(1);
+    if (function == ScalarFunction.RANDOM_UUID) {
+      return budget.weighNew(newUuid.get().toString());
+    }
     @Nullable Object[] values = new Object[call.arguments().size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = eval(call.arguments().get(i), row);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the matches of a pattern for one row, depth first. It binds variables in that row. */
 final class Matcher {
-  private static final List<@Nullable String> ANY_TYPE = Collections.singletonList(null);
+  static final List<@Nullable String> ANY_TYPE = Collections.singletonList(null);
 
   /** To meet so few edges costs less than to list more than so many. */
   private static final int FEW_EDGES = 4;
@@ -109,6 +109,7 @@ final class Matcher {
     switch (moves.get(index)) {
       case Move.Scan(var node) -> bindEach(node, reader.vertices(node.label()), index);
       case Move.Seek seek -> bindEach(seek.node(), seek(seek), index);
+      case Move.Expand expand when expand.hop().search() != null -> search(expand, index);
       case Move.Expand expand -> walk(index, expand, start(expand), 0);
       case Move.Test _ -> from(index);
       case Move.Probe probe -> {
@@ -166,6 +167,21 @@ final class Matcher {
     } catch (QueryError _) {
       return null;
     }
+  }
+
+  private void search(Move.Expand expand, int index) {
+    PatternVertex far = expand.far();
+    QueryError before = pending;
+    PathSearch.Visitor visitor =
+        (end, edges, error) -> {
+          pending = error == null ? before : error.atStage(stage).least(before);
+          row.set(expand.hop().edge(), edges).set(far.variable(), end);
+          from(index + 1);
+          return !mayMatch;
+        };
+    Vertex goal = expand.closes() ? (Vertex) row.get(far.variable()) : null;
+    new PathSearch(run, expand, row, visitor)
+        .find(start(expand), goal, end -> fits(far, end, reader));
   }
 
   /** Ends the hop at this vertex if it may, and goes on by one more edge if it may. */

@@ -80,8 +80,13 @@ final class MoveOrder {
   }
 
   static List<Move> of(Clause.Match match, Edition edition) {
-    if (match.hops().stream().anyMatch(hop -> hop.search() != null)) {
-      throw UnsupportedCypher.searchInCommit();
+    for (Hop hop : match.hops()) {
+      if (hop.search() != null && !edition.atLeast(Edition.SIXTH)) {
+        throw UnsupportedCypher.searchInCommit();
+      }
+      if (hop.search() != null && hop.search().cost() != null) {
+        throw UnsupportedCypher.cheapestInCommit();
+      }
     }
     MoveOrder order = new MoveOrder(match, Permission.of(match, edition), edition).complete();
     for (var probe : new Lookahead(match, order.permission).probes(order.pending, PROBED_EDGES)) {
@@ -215,12 +220,17 @@ final class MoveOrder {
 
   private @Nullable Hop hopWithBoundEnds(int count, Set<Variable> avoided) {
     return hops.stream()
+        .filter(this::canTestSteps)
         .filter(hop -> !avoided.contains(hop.left()) && !avoided.contains(hop.right()))
         .filter(hop ->
             Stream.of(hop.left(), hop.right()).filter(end -> !unbound.contains(end)).count()
                 == count)
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean canTestSteps(Hop hop) {
+    return hop.search() == null || hop.search().tests().stream().allMatch(this::isKnown);
   }
 
   private List<Move.Seek> seeks() {

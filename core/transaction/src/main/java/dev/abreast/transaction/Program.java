@@ -122,6 +122,9 @@ public final class Program {
           }
         }
         match.conditions().forEach(this::plan);
+        match.hops().stream()
+            .flatMap(hop -> Stream.ofNullable(hop.search()))
+            .forEach(search -> search.tests().forEach(this::plan));
       }
       case Clause.Filter filter -> {
         tests.put(
@@ -154,6 +157,10 @@ public final class Program {
           assign.assignments().stream()
               .flatMap(each -> Stream.of(each.subject(), each.name(), each.value()))
               .forEach(this::plan);
+      case Write.ForEach(var loop, var body) -> {
+        plan(loop);
+        body.forEach(this::plan);
+      }
       case Write.Delete delete -> delete.targets().forEach(this::plan);
     }
   }

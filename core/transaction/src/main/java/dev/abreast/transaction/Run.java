@@ -14,8 +14,10 @@ import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +47,12 @@ final class Run {
       Map<String, @Nullable Object> parameters,
       Reader reader,
       Budget budget,
-      LongSupplier clockMillis) {
+      LongSupplier clockMillis,
+      Supplier<UUID> newUuid) {
     this.program = program;
     this.reader = reader;
     this.budget = budget;
-    expressions = new Expressions(this, program.query.arguments(parameters), clockMillis);
+    expressions = new Expressions(this, program.query.arguments(parameters), clockMillis, newUuid);
   }
 
   /**
@@ -178,7 +181,7 @@ final class Run {
         .forEach(inner -> output.add(row.copy(budget).set(columns, inner.get(body.columns()))));
   }
 
-  private long count(Expr count, Row row) {
+  long count(Expr count, Row row) {
     return (Long) requireNonNull(expressions.eval(count, row));
   }
 

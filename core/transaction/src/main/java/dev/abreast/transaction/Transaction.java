@@ -18,6 +18,7 @@ import dev.abreast.protocol.RowDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -50,6 +51,7 @@ public final class Transaction {
   private final Reader reader;
   private final LongSupplier newStem;
   private final LongSupplier clockMillis;
+  private final Supplier<UUID> newUuid;
   private long stem;
   private long namesMade;
 
@@ -58,7 +60,13 @@ public final class Transaction {
    * @param clockMillis gives the commit's time, and is asked only if a query reads it
    */
   public Transaction(
-      Data data, Budget budget, LongSupplier newStem, LongSupplier clockMillis, Edition edition) {
+      Data data,
+      Budget budget,
+      LongSupplier newStem,
+      LongSupplier clockMillis,
+      Supplier<UUID> newUuid,
+      Edition edition) {
+    this.newUuid = newUuid;
     this.data = data;
     this.edition = edition;
     this.budget = budget;
@@ -168,7 +176,12 @@ public final class Transaction {
 
   private Run start(Member member, boolean mayWrite) {
     return new Run(
-        Program.of(member, mayWrite, edition), member.params(), reader, budget, clockMillis);
+        Program.of(member, mayWrite, edition),
+        member.params(),
+        reader,
+        budget,
+        clockMillis,
+        newUuid);
   }
 
   private Rows export(Run run, List<Row> rows) {

@@ -41,23 +41,40 @@ final class Writes {
   /** The edges that went with a vertex, and that a later DELETE has yet to name. In order. */
   private final Map<Edge, Vertex> owed = new LinkedHashMap<>();
 
-  /** How many of the statement's DELETE clauses have not begun. */
+  /**
+   * How many of the statement's DELETE clauses have not begun, or loops with one have not ended.
+   */
   private long deletesLeft;
 
   Writes(Run run, Transaction transaction) {
-    deletesLeft =
-        run.program.writes.stream().filter(step -> step.write() instanceof Write.Delete).count();
+    deletesLeft = run.program.writes.stream().filter(step -> deletes(step.write())).count();
     this.run = run;
     this.reader = run.reader;
     this.transaction = transaction;
   }
 
+  private static boolean deletes(Write write) {
+    return write instanceof Write.Delete
+        || (write instanceof Write.ForEach loop && loop.body().stream().anyMatch(Writes::deletes));
+  }
+
   List<Row> apply(Write write, List<Row> rows) {
+    deletesLeft -= write instanceof Write.Delete ? 1 : 0;
+    List<Row> output = make(write, rows);
+    deletesLeft -= write instanceof Write.ForEach && deletes(write) ? 1 : 0;
+    if (deletesLeft == 0 && !owed.isEmpty()) {
+      throw stillHasEdges(owed.values().iterator().next());
+    }
+    return output;
+  }
+
+  private List<Row> make(Write write, List<Row> rows) {
     run.budget.tick(rows.size());
     switch (write) {
       case Write.Create create -> rows.forEach(row -> create(create, row, false));
       case Write.Assign assign -> rows.forEach(row -> assign(assign, row));
       case Write.Delete delete -> delete(delete, rows);
+      case Write.ForEach loop -> rows.forEach(row -> repeat(loop, row));
       case Write.Merge merge -> {
         List<Row> output = new ArrayList<>();
         rows.forEach(row -> merge(merge, row, output));
@@ -65,6 +82,15 @@ final class Writes {
       }
     }
     return rows;
+  }
+
+  private void repeat(Write.ForEach each, Row row) {
+    for (Row element : run.apply(List.<Clause>of(each.loop()), List.of(row), row)) {
+      List<Row> rows = List.of(element);
+      for (Write write : each.body()) {
+        rows = make(write, rows);
+      }
+    }
   }
 
   private void merge(Write.Merge merge, Row row, List<Row> output) {
@@ -252,7 +278,6 @@ final class Writes {
   }
 
   private void delete(Write.Delete delete, List<Row> rows) {
-    deletesLeft--;
     List<Vertex> vertices = new ArrayList<>();
     List<Edge> edges = new ArrayList<>();
     for (Row row : rows) {
@@ -291,9 +316,6 @@ final class Writes {
           .removeIf(edge -> detached.contains(edge.from()) || detached.contains(edge.to()));
     }
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
-    if (deletesLeft == 0 && !owed.isEmpty()) {
-      throw stillHasEdges(owed.values().iterator().next());
-    }
   }
 
   private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight) {

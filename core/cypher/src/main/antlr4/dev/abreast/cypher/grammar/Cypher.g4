@@ -8,7 +8,7 @@ grammar Cypher;
 
 options { caseInsensitive = true; }
 
-tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN }
+tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN, FOREACH }
 
 query : statement ';'? EOF ;
 policy : expression EOF ;
@@ -44,7 +44,7 @@ sortItem : expression (ASC | DESC)? ;
 
 writingQuery : (action+ result? | result) ';'? EOF ;
 
-action : clause | create | merge | set | remove | delete ;
+action : clause | create | merge | set | remove | delete | forEach ;
 
 create : CREATE pattern ;
 
@@ -59,6 +59,8 @@ assignment : signed (PLUS? EQ expression)? ;
 remove : REMOVE signed (',' signed)* ;
 
 delete : DETACH? DELETE expression (',' expression)* ;
+
+forEach : FOREACH '(' variable IN expression MAPS_TO action+ ')' ;
 
 // Patterns
 

@@ -23,6 +23,9 @@ public sealed interface Write {
    */
   record Delete(List<Expr> targets, boolean detach, @Nullable Sight sight) implements Write {}
 
+  /** Makes all the writes of the body for one element of a list, and then for the next. */
+  record ForEach(Clause.Unwind loop, List<Write> body) implements Write {}
+
   /** A test that the caller may see an edge and its far end. One that fails hides them. */
   record Sight(Expr.Variable edge, Expr.Variable end, Expr test) {}
 

@@ -109,7 +109,9 @@ final class Calls {
     if (isAggregate(syntax)) {
       return aggregateValue(syntax, scope);
     }
-    UnsupportedCypher.checkFunction(syntax.getStart().getText(), Position.of(syntax));
+    if (!(checker.allowsRandomValues && name.equals("randomuuid"))) {
+      UnsupportedCypher.checkFunction(syntax.getStart().getText(), Position.of(syntax));
+    }
     if (syntax.DISTINCT() != null) {
       throw Position.of(syntax).bad(label(syntax) + " is no aggregate, so it takes no DISTINCT");
     }
@@ -121,6 +123,11 @@ final class Calls {
       case "timestamp" -> {
         checkArity(syntax, 0, 0);
         yield new Expr.Timestamp();
+      }
+      case "randomuuid" -> {
+        checkArity(syntax, 0, 0);
+        Expr place = new Literal((long) syntax.getStart().getStartIndex());
+        yield new Expr.Call(ScalarFunction.RANDOM_UUID, List.of(place));
       }
       case "coalesce" -> new Expr.Coalesce(arguments(syntax, 1, Integer.MAX_VALUE, scope));
       case "exists" -> exists(arguments(syntax, 1, 1, scope).getFirst(), syntax);

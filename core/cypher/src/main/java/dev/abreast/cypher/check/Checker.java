@@ -38,6 +38,9 @@ public final class Checker {
   final Trust trust;
   final Edition edition;
 
+  /** A statement runs once for the whole cluster, but any node may answer a query. */
+  boolean allowsRandomValues;
+
   private int slots;
   private int stages;
 
@@ -68,15 +71,16 @@ public final class Checker {
       WritingQueryContext syntax, Edition edition, @Nullable String policies) {
     Checker checker = new Checker(edition);
     List<WritingQuery.Step> writes = new ArrayList<>();
+    checker.allowsRandomValues = edition.atLeast(Edition.SIXTH);
     Body body = Branch.checkWriting(checker, syntax, writes);
-    if (!checker.patterns.longChains.isEmpty()) {
+    if (!checker.patterns.longChains.isEmpty() && !edition.atLeast(Edition.SIXTH)) {
       throw UnsupportedCypher.searchInCommit();
     }
     Query reads = checker.finish(syntax, body, writes, policies, false);
     return new WritingQuery(reads, List.copyOf(writes));
   }
 
-  /** Checks a policy's condition by itself. Commits test it too, and they can't search. */
+  /** Checks a policy's condition by itself. */
   public static void checkPolicy(ExpressionContext syntax, boolean isOfEdges) {
     Checker checker = new Checker(Edition.NEWEST);
     Variable element = checker.variable(null, isOfEdges ? Types.EDGE : Types.VERTEX, syntax);
@@ -108,7 +112,7 @@ public final class Checker {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
     if (!patterns.longChains.isEmpty()) {
-      shape = Reachability.require(shape, patterns.longChains, edition);
+      shape = Reachability.require(shape, writes, patterns.longChains, edition);
     }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
@@ -8,6 +9,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -49,10 +51,41 @@ public final class Reachability {
     return new Reachability(isWanted, Map.of(), Edition.NEWEST).block(query, query.columns(), true);
   }
 
-  /** The same for long chains. Where more than its ends matter, one is searched for every path. */
-  static Block require(Block query, Map<Variable, Patterns.LongChain> chains, Edition edition) {
+  /**
+   * The same for long chains. Where more than its ends matter, one is searched for every path. It
+   * replaces each of the writes in their list.
+   */
+  static Block require(
+      Block query,
+      List<WritingQuery.Step> writes,
+      Map<Variable, Patterns.LongChain> chains,
+      Edition edition) {
     return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains, edition)
-        .block(query, query.columns(), true);
+        .statement(query, writes);
+  }
+
+  /** A slice stands in for each write, since that too counts rows and reads some variables. */
+  private Block statement(Block query, List<WritingQuery.Step> writes) {
+    List<Clause> clauses = new ArrayList<>(query.clauses());
+    for (int i = writes.size() - 1; i >= 0; i--) {
+      WritingQuery.Step step = writes.get(i);
+      List<SortKey> read = new ArrayList<>(step.order());
+      var searching =
+          new Traversal() {
+            @Override
+            Expr value(Expr value) {
+              read.addAll(Body.ascending(Body.reads(List.of(value), Integer.MAX_VALUE)));
+              return expr(value);
+            }
+          };
+      writes.set(
+          i, new WritingQuery.Step(step.position(), step.order(), searching.write(step.write())));
+      clauses.add(step.position(), new Clause.Slice(0, read, null, null));
+    }
+    Block whole = new Block(query.imports(), clauses, query.columns(), query.order());
+    List<Clause> searched = new ArrayList<>(block(whole, query.columns(), true).clauses());
+    writes.forEach(step -> searched.remove(step.position()));
+    return new Block(query.imports(), List.copyOf(searched), query.columns(), query.order());
   }
 
   /** {@code isCounted} says whether a row that comes twice differs from one that comes once. */

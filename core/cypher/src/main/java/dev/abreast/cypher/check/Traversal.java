@@ -94,6 +94,8 @@ abstract class Traversal {
             assign(onCreate),
             assign(onMatch));
       }
+      case Write.ForEach(var loop, var body) ->
+          new Write.ForEach((Clause.Unwind) clause(loop), body.stream().map(this::write).toList());
       case Write.Delete(var targets, boolean detach, var sight) ->
           new Write.Delete(targets.stream().map(this::value).toList(), detach, sight);
     };

@@ -16,6 +16,7 @@ import dev.abreast.cypher.grammar.CypherParser.DetailContext;
 import dev.abreast.cypher.grammar.CypherParser.EntryContext;
 import dev.abreast.cypher.grammar.CypherParser.ExpressionContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
+import dev.abreast.cypher.grammar.CypherParser.ForEachContext;
 import dev.abreast.cypher.grammar.CypherParser.LabelsContext;
 import dev.abreast.cypher.grammar.CypherParser.MapContext;
 import dev.abreast.cypher.grammar.CypherParser.MergeActionContext;
@@ -45,7 +46,7 @@ import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
-/** Checks one CREATE, MERGE, SET, REMOVE or DELETE. */
+/** Checks one CREATE, MERGE, SET, REMOVE, DELETE or FOREACH. */
 final class Writes {
   /** What names mean after it. */
   Scope scope;
@@ -77,6 +78,8 @@ final class Writes {
       write = new Write.Create(List.copyOf(elements));
     } else if (syntax.merge() != null) {
       write = merge(syntax.merge());
+    } else if (syntax.forEach() != null) {
+      write = forEach(syntax.forEach());
     } else if (syntax.set() != null) {
       write = assign(List.of(syntax.set()));
     } else if (syntax.remove() != null) {
@@ -101,6 +104,27 @@ final class Writes {
     for (Binding path : paths) {
       scope = scope.with(path.variable().name(), path.variable());
     }
+  }
+
+  private Write forEach(ForEachContext syntax) {
+    Expr list = checker.expressions.value(syntax.expression(), scope);
+    String name = Literals.name(syntax.variable());
+    Variable element = checker.variable(name, Types.ANY, syntax);
+    var loop = new Clause.Unwind(checker.stage(syntax), list, element, null);
+    Scope inside = scope.with(name, element);
+    List<Write> body = new ArrayList<>();
+    for (ActionContext action : syntax.action()) {
+      if (action.clause() != null) {
+        throw Position.of(action).bad("FOREACH only writes; to read for each element, use UNWIND");
+      }
+      Writes check = new Writes(checker, inside);
+      body.add(check.write(action));
+      if (!check.paths.isEmpty()) {
+        throw Position.of(action).unsupported("a path inside FOREACH cannot have a name");
+      }
+      inside = check.scope;
+    }
+    return new Write.ForEach(loop, List.copyOf(body));
   }
 
   private Write merge(MergeContext syntax) {

@@ -31,6 +31,7 @@ import static dev.abreast.cypher.grammar.CypherParser.EQ;
 import static dev.abreast.cypher.grammar.CypherParser.EXISTS;
 import static dev.abreast.cypher.grammar.CypherParser.FALSE;
 import static dev.abreast.cypher.grammar.CypherParser.FLOAT;
+import static dev.abreast.cypher.grammar.CypherParser.FOREACH;
 import static dev.abreast.cypher.grammar.CypherParser.GE;
 import static dev.abreast.cypher.grammar.CypherParser.GT;
 import static dev.abreast.cypher.grammar.CypherParser.IDENTIFIER;
@@ -239,6 +240,7 @@ final class Keywords {
           REMOVE,
           DELETE,
           DETACH,
+          FOREACH,
           ON ->
           true;
       default -> ONLY_AFTER.contains(type);

@@ -3,6 +3,7 @@ package dev.abreast.cypher.syntax;
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.QueryContext;
 import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import java.util.List;
 import java.util.Objects;
@@ -35,25 +36,25 @@ public final class Syntax {
    * @throws AbreastException if the text is malformed, too large, or uses what is left out
    */
   public static QueryContext parse(String text) {
-    return parse(text, CypherParser::query);
+    return parse(text, Edition.NEWEST, CypherParser::query);
   }
 
   /** The same for a statement that may write. */
-  public static WritingQueryContext parseWriting(String text) {
-    return parse(text, CypherParser::writingQuery);
+  public static WritingQueryContext parseWriting(String text, Edition edition) {
+    return parse(text, edition, CypherParser::writingQuery);
   }
 
   /** The same for a policy's condition. */
   public static CypherParser.ExpressionContext parseCondition(String text) {
-    return parse(text, CypherParser::policy).expression();
+    return parse(text, Edition.NEWEST, CypherParser::policy).expression();
   }
 
-  private static <T> T parse(String text, Function<CypherParser, T> rule) {
+  private static <T> T parse(String text, Edition edition, Function<CypherParser, T> rule) {
     if (text.length() > QueryLimits.TEXT_CHARS) {
       throw new Position(1, 1)
           .tooMany(QueryLimits.TEXT_CHARS, "characters; pass data as parameters");
     }
-    List<CommonToken> tokens = Tokenizer.of(text);
+    List<CommonToken> tokens = Tokenizer.of(text, edition);
     CypherParser parser = new ShallowParser(new CommonTokenStream(new ListTokenSource(tokens)));
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());

@@ -32,6 +32,7 @@ import static dev.abreast.cypher.grammar.CypherParser.WHERE;
 
 import dev.abreast.cypher.grammar.CypherLexer;
 import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.CompoundType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -73,12 +74,15 @@ final class Tokenizer {
   }
 
   /** The tokens of a text, with the end of input last. */
-  static List<CommonToken> of(String text) {
+  static List<CommonToken> of(String text, Edition edition) {
     CypherLexer lexer = new CypherLexer(CharStreams.fromString(text));
     List<CommonToken> all = new ArrayList<>();
     do {
       all.add(checked((CommonToken) lexer.nextToken()));
       joinFunctionName(all);
+      if (edition.atLeast(Edition.SIXTH)) {
+        markForEach(all);
+      }
     } while (all.getLast().getType() != Token.EOF);
     all = withTypesJoined(all);
     Keywords.markVariables(all);
@@ -89,6 +93,16 @@ final class Tokenizer {
   /** The types of token that can start a rule of the grammar. */
   static IntervalSet firstOf(int rule) {
     return CypherParser._ATN.nextTokens(CypherParser._ATN.ruleToStartState[rule]);
+  }
+
+  /** FOREACH is a keyword only before a parenthesis. */
+  private static void markForEach(List<CommonToken> all) {
+    int word = all.size() - 2;
+    if (type(all, word + 1) == OPEN
+        && type(all, word) == IDENTIFIER
+        && all.get(word).getText().equalsIgnoreCase("FOREACH")) {
+      all.get(word).setType(CypherParser.FOREACH);
+    }
   }
 
   /** Makes one identifier of a name such as {@code duration.between}, once its bracket has come. */
@@ -162,7 +176,7 @@ final class Tokenizer {
     pairBrackets();
     // From the right, so that a bracket sees what the parenthesis after it has become.
     for (int i = tokens.size() - 1; i >= 0; i--) {
-      if (type(i) == OPEN && type(i - 1) == REDUCE) {
+      if (type(i) == OPEN && (type(i - 1) == REDUCE || type(i - 1) == CypherParser.FOREACH)) {
         markBar(i);
       } else if (type(i) == OPEN && isNode(i) && startsEdge(ends[i] + 1)) {
         tokens.get(i).setType(LINKED_OPEN);

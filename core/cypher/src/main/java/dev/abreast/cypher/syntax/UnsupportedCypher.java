@@ -15,9 +15,21 @@ public final class UnsupportedCypher {
 
   private static final Set<String> OPENERS = Set.of("(", "[");
 
+  private static final String ONLY_READS =
+      " is not supported here: queries and subqueries only read; write with a commit";
+
   private UnsupportedCypher() {}
 
-  /** The refusal of a guard or a write that searches for paths. */
+  /** A negative cost anywhere fails such a search, so a commit would have to read every edge. */
+  public static AbreastException cheapestInCommit() {
+    return new AbreastException(
+        ErrorCode.UNSUPPORTED,
+        "a commit cannot search for cheapest paths; read the path first, and pass it as a parameter");
+  }
+
+  /**
+   * The refusal of a guard or a write that searches for paths, in the editions before the sixth.
+   */
   public static AbreastException searchInCommit() {
     return new AbreastException(
         ErrorCode.UNSUPPORTED,
@@ -69,10 +81,11 @@ public final class UnsupportedCypher {
     String after = word(tokens, stop + 1);
     String refusal =
         switch (word) {
-          case "CREATE", "MERGE", "SET", "REMOVE", "DELETE", "DETACH" ->
-              word
-                  + " is not supported here: queries and subqueries only read; write with a commit";
-          case "FOREACH" -> "FOREACH is not supported; use UNWIND, in a commit's \"cypher\" change";
+          case "CREATE", "MERGE", "SET", "REMOVE", "DELETE", "DETACH" -> word + ONLY_READS;
+          case "FOREACH" ->
+              tokens.get(stop).getType() == CypherParser.FOREACH
+                  ? word + ONLY_READS
+                  : "FOREACH is not supported; use UNWIND, in a commit's \"cypher\" change";
           case "INSERT", "DROP" ->
               word + " is not supported: queries only read; write with a commit";
           case "LOAD" -> "LOAD CSV is not supported; use `abreast import`";

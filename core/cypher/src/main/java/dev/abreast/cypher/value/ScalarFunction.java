@@ -122,6 +122,10 @@ public enum ScalarFunction {
 
   /** The revision's time as a datetime: of its Unix milliseconds, and a zone. */
   NOW("the time zone", Types.DATE_TIME, 2, INTEGER, STRING),
+  /**
+   * A transaction supplies its value. It takes its place in the text, so no two calls are equal.
+   */
+  RANDOM_UUID("randomUUID", STRING, 1, INTEGER),
   /** {@code subject[key]}. */
   INDEX("an index", ANY, 2, LIST.or(KEYED), INTEGER.or(STRING)),
   /** {@code list[from..to]}. */
@@ -315,6 +319,7 @@ public enum ScalarFunction {
       case SLICE ->
           Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);
       case MERGE -> Maps.merge(in.entries(0), in.entries(1));
+      case RANDOM_UUID -> throw new IllegalStateException("only a statement has random values");
       case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
       case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
       case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);

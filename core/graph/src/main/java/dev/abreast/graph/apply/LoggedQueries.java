@@ -20,6 +20,7 @@ import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Transaction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -112,9 +113,14 @@ final class LoggedQueries {
           default -> throw new BrokenInvariant("this level's log holds no query");
         };
     started.start(
-        new Transaction(data, budget, () -> newest + 1, () -> clockMillis, edition),
+        new Transaction(
+            data, budget, () -> newest + 1, () -> clockMillis, LoggedQueries::noUuid, edition),
         wanted -> indexes.prepare(wanted, newest));
     return started;
+  }
+
+  private static UUID noUuid() {
+    throw new IllegalStateException("no logged edition has random values");
   }
 
   /** The commit has just read its last guard. */

@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Edition;
@@ -30,8 +31,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of one commit after another, and encodes what they come to. For one thread. */
@@ -49,7 +52,8 @@ public final class Decider {
    *
    * @param newStem as in {@link Transaction}
    */
-  record Shared(QueryIndexes indexes, QueryShare share, LongSupplier newStem) {}
+  record Shared(
+      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid) {}
 
   private final Shared shared;
   private final CommitParts parts = new CommitParts();
@@ -75,9 +79,18 @@ public final class Decider {
               store.history.head().timeMillis(),
               OptionalLong.empty(),
               writer.limit.heapBytes());
-      var decider = new Decider(new Shared(writer.indexes, writer.queryShare, () -> revision + 1));
+      var decider =
+          new Decider(
+              new Shared(
+                  writer.indexes, writer.queryShare, () -> revision + 1, uuidsAfter(revision)));
       return requireNonNull(decider.decide(commit, footing, clockMillis, false)).logged();
     };
+  }
+
+  /** Every graph that decides a commit in place has to make up the same ones. */
+  private static Supplier<UUID> uuidsAfter(long revision) {
+    int[] made = {0};
+    return () -> UUID.nameUUIDFromBytes((revision + "." + made[0]++).getBytes(UTF_8));
   }
 
   /**
@@ -215,7 +228,8 @@ public final class Decider {
           return timeMillis;
         };
     run.start(
-        new Transaction(draft, run.budget, shared.newStem(), clock, Edition.NEWEST),
+        new Transaction(
+            draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST),
         index -> {
           if (!draft.has(index) && shared.indexes().isWorthHaving(index)) {
             wanted.add(index);

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -338,7 +339,8 @@ public final class Sequencer {
     Standing standing = graph.standing();
     if (plan == null || plan.isOutdated(graph)) {
       Turn opening = new Turn(standing.position(), host.draw() >>> 2);
-      var shared = new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet);
+      var shared =
+          new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet, UUID::randomUUID);
       boolean decides = standing.level().atLeast(FeatureLevel.SEVEN);
       Settler settler = decides ? new Settler(graph, opening, shared, counts) : null;
       plan = new Plan(opening, settler, standing.clockMillis());

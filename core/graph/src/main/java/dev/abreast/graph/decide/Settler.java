@@ -191,7 +191,10 @@ final class Settler {
     boolean hasPaid =
         attempt.wasAside && attempt.ruling != null && !attempt.ruling.content().isRefused();
     var payer =
-        hasPaid ? new Decider.Shared(shared.indexes(), new QueryShare(), shared.newStem()) : shared;
+        hasPaid
+            ? new Decider.Shared(
+                shared.indexes(), new QueryShare(), shared.newStem(), shared.newUuid())
+            : shared;
     synchronized (shared) {
       return new Decider(payer).decide(attempt.sent, footing, attempt.timeMillis, false);
     }
