@@ -69,6 +69,7 @@ final class RulesTest {
   @ParameterizedTest
   @CsvSource({
     "MEETINGS, joined on",
+    "WHOLE_GROUPS, from the shared part",
     "MOVED_BOUNDS, where",
     "SCREENS, only what can reach the ranking",
     "WINDOWS, look ahead on the clock",

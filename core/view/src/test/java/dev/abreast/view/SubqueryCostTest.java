@@ -12,10 +12,12 @@ import dev.abreast.model.VertexId;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,27 @@ final class SubqueryCostTest {
         parts.addAll(view.view.parts());
       }
       assertThat(parts).hasSize(1);
+    }
+  }
+
+  @Test
+  void viewsShareDistinctCountsWhileTheirHubsDiffer() {
+    try (Graph graph = documents()) {
+      var other = new VertexId("Team", 1);
+      graph.apply(
+          0,
+          Commit.of(
+              put(other, Map.of("name", "b")), link(other, "OWNS", new VertexId("Document", 0))));
+      String query =
+          "MATCH (t:Team) WHERE t.id IN $ids MATCH (t)-[:OWNS]->()-[:IN]->(f) RETURN t.name, count(DISTINCT f)";
+      var view =
+          new Watched(
+              planner, planner.key(new Member(query, Map.of("ids", List.of(0L, 1L)))), graph);
+      assertThat(view.catchUp().rows())
+          .containsExactly(List.of("b", 1L), Arrays.asList(null, (long) FOLDERS));
+      assertThat(view.view.parts()).hasSize(2);
+      graph.apply(0, Commit.of(put(TEAM, Map.of("name", "b"))));
+      assertThat(view.catchUp().rows()).containsExactly(List.of("b", (long) FOLDERS));
     }
   }
 

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CutVertices {
   /** A head that gives more rows than this would need too many parts. */
-  private static final double FEW_ROWS = 16;
+  static final double FEW_ROWS = 16;
+
+  /** It may give this many where each comes to a hub, which is far dearer than a part. */
+  private static final double MORE_ROWS = 100;
 
   /** A vertex that fewer anchors than this lead to is one console's own. */
   private static final double POPULAR = 3;
@@ -48,13 +51,15 @@ final class CutVertices {
    *     subquery that reads nothing of the head
    * @param rows about how many rows the head gives
    * @param isCommon whether many views are likely to come to the same vertex
+   * @param endsOnItsOwn whether they have only the first aggregation or ranking in common
    */
   record Cut(
       List<Clause> head,
       @Nullable Variable vertex,
       List<Clause> tail,
       double rows,
-      boolean isCommon) {}
+      boolean isCommon,
+      boolean endsOnItsOwn) {}
 
   /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
   private record Reach(double anchors, double rows, boolean isAnchor) {}
@@ -256,7 +261,10 @@ final class CutVertices {
     int least = statistics.tuning.sharedEdges();
     return reach != null
         && (hop.left().equals(vertex) || hop.right().equals(vertex))
-        && (least == 0 || (reach.rows <= FEW_ROWS && fanOut(vertex, hop, match) >= least));
+        && (least == 0
+            || (reach.rows <= MORE_ROWS
+                && fanOut(vertex, hop, match)
+                    >= (reach.rows <= FEW_ROWS ? least : statistics.tuning.hubEdges())));
   }
 
   /** The paths that begin with a hop, and may take one more. */
@@ -325,18 +333,19 @@ final class CutVertices {
 
   private void add(List<Clause> head, @Nullable Variable vertex, List<Clause> tail) {
     if (vertex == null) {
-      cuts.add(new Cut(head, null, tail, 1, true));
+      cuts.add(new Cut(head, null, tail, 1, true, false));
       return;
     }
     // Views that differ in nothing but the vertex's id would share nothing.
     Reach reach = requireNonNull(reached.get(vertex));
     BitSet own = Syntax.parameters(Syntax.within(head));
     own.andNot(Syntax.parameters(Syntax.within(tail)));
+    boolean endsOnItsOwn = reach.isAnchor && comesBackToItsOwn(head, tail);
     boolean isCommon =
         reach.isAnchor
-            ? own.cardinality() > 1 || comesBackToItsOwn(head, tail)
+            ? own.cardinality() > 1 || endsOnItsOwn
             : !own.isEmpty() && (reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0);
-    cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon));
+    cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon, endsOnItsOwn));
   }
 
   /** Whether the query goes on from another id once it has reduced what lies behind the vertex. */

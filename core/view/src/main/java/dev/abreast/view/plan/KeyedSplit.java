@@ -2,10 +2,13 @@ package dev.abreast.view.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.view.rewrite.Halves;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Where each view comes to one vertex, as through a check of its user's permission, all the
  *       rest of the query is shared.
- *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up.
+ *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up, or
+ *       takes them as they are.
  *   <li>A query that only ranks does so for each vertex, and each view merges those rankings.
  *   <li>Failing those, the subqueries that read nothing but the vertex are shared, if they reduce.
  *       So are those that read nothing of the row.
@@ -109,6 +114,7 @@ public final class KeyedSplit {
     var rest = new Block(List.of(), List.of(), query.columns(), query.order());
     Set<Variable> columns = Syntax.variables(Syntax.within(rest));
     if (cut.rows() > ONE_ROW
+        || cut.endsOnItsOwn()
         || cut.tail().stream().noneMatch(KeyedSplit::reduces)
         || readsOwn(Syntax.within(cut.tail()))
         || !Collections.disjoint(columns, own)) {
@@ -124,7 +130,12 @@ public final class KeyedSplit {
                   0, new Block(List.of(), head, List.of(cut.vertex()), List.of()), true));
     }
     return new Sharing(
-        head, cut.vertex(), Sharing.partOf(cut.tail(), List.copyOf(columns)), rest, Map.of(), true);
+        head,
+        cut.vertex(),
+        Sharing.partOf(cut.tail(), List.copyOf(columns)),
+        rest,
+        Map.of(),
+        List.of());
   }
 
   private @Nullable Sharing ofRanking() {
@@ -136,7 +147,8 @@ public final class KeyedSplit {
     var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
     Set<Variable> columns = Syntax.variables(Syntax.within(rest));
     BitSet parameters = Syntax.parameters(Syntax.within(shared));
-    if (shared.stream().anyMatch(KeyedSplit::needsAllRows)
+    if ((cut.rows() > CutVertices.FEW_ROWS && statistics.tuning.sharedEdges() > 0)
+        || shared.stream().anyMatch(KeyedSplit::needsAllRows)
         || readsOwn(Syntax.within(shared))
         || !Collections.disjoint(columns, own)
         || parameters.get(limit)
@@ -151,7 +163,7 @@ public final class KeyedSplit {
         Sharing.partOf(shared, List.copyOf(columns)),
         rest,
         Map.of(),
-        false,
+        null,
         ranking);
   }
 
@@ -177,7 +189,7 @@ public final class KeyedSplit {
     return columns.isEmpty() || ranksManyRows()
         ? null
         : new Sharing(
-            cut.head(), cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), false);
+            cut.head(), cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), null);
   }
 
   /** A ranking can drop no row ahead of a part, so the view would keep them all. */
@@ -235,7 +247,17 @@ public final class KeyedSplit {
     Halves halves =
         Halves.of(total.aggregations(), each -> new Variable(FIRST_SLOT - madeUp++, Text.of(each)));
     if (halves == null) {
-      return null;
+      shared.add(
+          new Clause.Aggregate(
+              total.stage(),
+              keys,
+              total.aggregations(),
+              without(total.collectOrder(), unshared),
+              without(total.firstOrder(), unshared)));
+      total.aggregations().forEach(each -> columns.add(each.result()));
+      return !cut.isCommon() || Syntax.within(shared).anyMatch(unshared::contains)
+          ? null
+          : ofWholeGroups(later, shared, columns);
     }
     columns.addAll(halves.results());
     shared.add(new Clause.Aggregate(total.stage(), keys, halves.partial(), List.of()));
@@ -249,7 +271,53 @@ public final class KeyedSplit {
             Sharing.partOf(shared, columns),
             new Block(List.of(), rest, query.columns(), query.order()),
             Map.of(),
-            false);
+            null);
+  }
+
+  /**
+   * Aggregates that can't be added up are right as the parts give them, for as long as each group
+   * has one row of the head, as it has while the vertices' names differ.
+   */
+  private @Nullable Sharing ofWholeGroups(
+      List<Clause.Binding> ownValues, List<Clause> shared, List<Variable> columns) {
+    var total = (Clause.Aggregate) cut.tail().get(shared.size() - 1);
+    List<Variable> apart = total.keys().stream().filter(key -> !columns.contains(key)).toList();
+    List<Clause> head = new ArrayList<>(cut.head());
+    head.add(new Clause.Let(total.stage(), ownValues));
+    if (apart.isEmpty() || Syntax.within(head).anyMatch(Expr.Timestamp.class::isInstance)) {
+      return null;
+    }
+    List<Clause> after = new ArrayList<>(cut.tail().subList(shared.size(), cut.tail().size()));
+    // What is made of a list, such as a median, is far smaller than the list.
+    if (!after.isEmpty() && after.getFirst() instanceof Clause.Let(int stage, var bindings)) {
+      Set<Variable> given = Set.copyOf(columns);
+      var isOfPart =
+          bindings.stream()
+              .collect(
+                  Collectors.partitioningBy(each ->
+                      given.containsAll(Parts.freeVariables(each.value()))
+                          && Syntax.within(each.value()).anyMatch(part -> isList(part, total))
+                          && Syntax.within(each.value())
+                              .noneMatch(Expr.Timestamp.class::isInstance)));
+      List<Clause.Binding> moved = requireNonNull(isOfPart.get(true));
+      shared.add(new Clause.Let(stage, moved));
+      moved.forEach(each -> columns.add(each.variable()));
+      after.set(0, new Clause.Let(stage, requireNonNull(isOfPart.get(false))));
+    }
+    var rest = new Block(List.of(), after, query.columns(), query.order());
+    columns.retainAll(Syntax.variables(Syntax.within(rest)));
+    return columns.isEmpty()
+        ? null
+        : new Sharing(head, cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), apart);
+  }
+
+  private static boolean isList(Expr value, Clause.Aggregate total) {
+    return total.aggregations().stream()
+        .anyMatch(each -> each.kind() == Aggregation.Kind.COLLECT && each.result().equals(value));
+  }
+
+  private static List<SortKey> without(List<SortKey> order, Set<Variable> some) {
+    return order.stream().filter(key -> !some.contains(key.variable())).toList();
   }
 
   /** The bindings that each view can compute from its own row, with no error. */

@@ -59,6 +59,10 @@ public final class Plans {
   private void takePart(Sharing split, PartStep.Keys keys) {
     Variable vertex = split.vertex();
     int vertexSlot = vertex == null ? PartStep.NO_VERTEX : new Expressions(flow).slot(vertex);
+    int[] apart =
+        split.apart() == null
+            ? null
+            : split.apart().stream().mapToInt(new Expressions(flow)::slot).toArray();
     Flow part = new Flow(flow.draft.sibling());
     new Clauses(part).plan(split.partFrom(null).clauses());
     List<Variable> columns = split.part().columns();
@@ -76,7 +80,7 @@ public final class Plans {
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
     flow.append(
-        new PartStep(keys, vertexSlot, slots, split.takesOneRow()),
+        new PartStep(keys, vertexSlot, slots, apart),
         "take "
             + Text.of(columns, ", ")
             + " from the shared part"

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param part the shared query. It starts from that vertex, if there is one
  * @param rest the view's own again, which starts from the joined rows
  * @param properties the part's columns that are properties of its other columns
- * @param takesOneRow whether this is right only while {@code before} gives at most one row
+ * @param apart null unless this is right only while the rows of {@code before} all differ in these
+ *     variables
  * @param ranking the ranking that merges those of the parts, if there is one
  */
 public record Sharing(
@@ -31,7 +32,7 @@ public record Sharing(
     Block part,
     Block rest,
     Map<Variable, Expr.Property> properties,
-    boolean takesOneRow,
+    @Nullable List<Variable> apart,
     Clause.@Nullable Slice ranking) {
 
   public Sharing(
@@ -40,8 +41,8 @@ public record Sharing(
       Block part,
       Block rest,
       Map<Variable, Expr.Property> properties,
-      boolean takesOneRow) {
-    this(before, vertex, part, rest, properties, takesOneRow, null);
+      @Nullable List<Variable> apart) {
+    this(before, vertex, part, rest, properties, apart, null);
   }
 
   /** Raises the part's limit by the rows that the view's own ranking skips. */

@@ -84,7 +84,7 @@ public final class Split {
     columns.addAll(properties.keySet());
     List<Clause> clauses = new ArrayList<>(prefix);
     clauses.add(new Clause.Let(prefix.getLast().stage(), bindings));
-    return new Sharing(List.of(), null, Sharing.partOf(clauses, columns), rest, properties, false);
+    return new Sharing(List.of(), null, Sharing.partOf(clauses, columns), rest, properties, null);
   }
 
   /** Maps each variable that surely holds a vertex or an edge to the one that it is a copy of. */

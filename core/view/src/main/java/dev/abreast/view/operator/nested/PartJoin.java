@@ -2,6 +2,7 @@ package dev.abreast.view.operator.nested;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.eval.VertexRef;
@@ -20,9 +21,12 @@ import dev.abreast.view.row.Shelf;
 import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +45,9 @@ public final class PartJoin extends Resident {
   private @Nullable List<ViewKey> needed;
 
   private int waiting;
-  private long weight;
+
+  /** Whether rows have come since they were last found to be {@linkplain PartStep#apart apart}. */
+  private boolean mayTie;
 
   /** The input rows that take one part. The one word of each is its weight. */
   private static final class Entry extends FlatTable {
@@ -87,7 +93,28 @@ public final class PartJoin extends Resident {
 
   /** Whether sharing is right for this view, and likely to pay. */
   public boolean fits(Tuning tuning) {
-    return !(step.takesOneRow && weight > 1) && entries.size() <= tuning.mostParts();
+    if (entries.size() > tuning.mostParts()) {
+      return false;
+    }
+    mayTie = mayTie && step.apart != null && haveTie(step.apart);
+    return !mayTie;
+  }
+
+  /** Whether two input rows would fall in one group, by the values in some slots. */
+  private boolean haveTie(int[] slots) {
+    Set<List<@Nullable Object>> seen = new HashSet<>();
+    for (Entry entry : entries.values()) {
+      for (int row = entry.after(FlatTable.NONE); row != FlatTable.NONE; row = entry.after(row)) {
+        List<@Nullable Object> key = new ArrayList<>();
+        for (int slot : slots) {
+          key.add(Equality.groupKey(entry.get(row, Arrays.binarySearch(step.carried, slot))));
+        }
+        if (entry.word(row, 0) > 1 || !seen.add(key)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Override
@@ -180,7 +207,7 @@ public final class PartJoin extends Resident {
       if (entry.addToWord(row, 0, change) == 0) {
         entry.remove(row);
       }
-      weight = Math.addExact(weight, change);
+      mayTie |= change > 0;
       if (entry.size() == 0) {
         emptied.add(key);
       }

@@ -30,17 +30,20 @@ public final class PartStep extends ResidentStep {
   /** The slot for each of the part's columns. */
   final int[] columns;
 
-  /** Whether the part stands for the rest of the query only while there is at most one row. */
-  final boolean takesOneRow;
+  /**
+   * Null unless the parts are right only while no two rows have the same values in these slots.
+   * With no slot, that is while there is at most one row.
+   */
+  final int @Nullable [] apart;
 
   /** What later steps read of the row. */
   int[] carried = NO_SLOTS;
 
-  public PartStep(Keys keys, int vertex, int[] columns, boolean takesOneRow) {
+  public PartStep(Keys keys, int vertex, int[] columns, int @Nullable [] apart) {
     this.keys = keys;
     this.vertex = vertex;
     this.columns = columns;
-    this.takesOneRow = takesOneRow;
+    this.apart = apart;
   }
 
   @Override
@@ -51,6 +54,7 @@ public final class PartStep extends ResidentStep {
   @Override
   public BitSet require(BitSet later) {
     later.andNot(slotSet(columns));
+    later.or(slotSet(apart == null ? NO_SLOTS : apart));
     carried = later.stream().toArray();
     return withScope(later, vertex);
   }
