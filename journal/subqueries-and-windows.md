@@ -48,6 +48,21 @@ So is a `count(DISTINCT)` or a median of each hub, for as long as no two of a vi
 A ranking may drop a row only if that hides no error. An error that every row has alike can't be hidden, since the ranking then starves and takes in all rows. A value that is too large can, and whether a view
 meets it depends on its past. So under such a ranking it ends the view as too expensive, and is no result.
 
+## At full size
+
+One voter on 6 cores had 20M edges, 10,000 consoles and 30,000 commits a second. No console was refused, and no push was wrong. These are single runs, of a build that had other changes too.
+
+| Workload | Freshness in ms, p50 and p99 | Hot commit, ms | GiB |
+| --- | ---: | ---: | ---: |
+| documents, cut and joined | 730 and 1,283 | 1,448 | 8.6 |
+| documents, with plain hops too | 5.7 and 37 | 349 | 6.2 |
+| school | 9.4 and 153 | 1,226 | 5.2 |
+| portfolios | 2.9 and 13 | 250 | 5.6 |
+| on call | 3.4 and 15 | 171 | 3.6 |
+| help desk | 13.5 and 58 | 58 | 5.0 |
+
+An earlier run of the school shared the machine with a whole test suite, and fell 5 s behind. The arena needed none of this, and gave 4 and 17 ms before it.
+
 ## Wrong guesses, and what is left
 
 - We took the hash join to be the whole cure. Searches were most of what was left, at about 2.5 KB for five folders.

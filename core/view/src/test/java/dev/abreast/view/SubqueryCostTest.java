@@ -91,6 +91,35 @@ final class SubqueryCostTest {
     }
   }
 
+  @Test
+  void aViewWhoseOwnSideIsHugeGoesBackToTestingEachRow() {
+    try (Graph graph = new Graph()) {
+      int people = 30_000;
+      for (int i = 0; i < people; i++) {
+        graph.apply(0, Commit.of(put(person(i), Map.of())));
+      }
+      for (int i = 0; i < people; i++) {
+        List<Change> links = new ArrayList<>(List.of(link(person(0), "MUTES", person(i % 4000))));
+        for (int j = 1; j <= 12; j++) {
+          links.add(link(person(i), j <= 6 ? "MUTES" : "KNOWS", person((i + j * j) % people)));
+        }
+        graph.apply(0, new Commit(List.of(), links));
+      }
+      Watched view =
+          watch(
+              "MATCH (me:Person {id: 0})-[:KNOWS]->()-[:KNOWS]->(p:Person) WHERE NOT (me)-[:MUTES]->(p) RETURN count(p)",
+              graph);
+      assertThat(planner.explain(view.view.key(), graph.pinNewest())).contains("joined on p");
+      view.budget = 1000;
+      assertThat(view.catchUp().rows()).containsExactly(List.of(0L));
+      assertThat(view.bytesWithParts()).isLessThan(50_000);
+    }
+  }
+
+  private static VertexId person(int id) {
+    return new VertexId("Person", id);
+  }
+
   private Watched watch(String query, Graph graph) {
     return new Watched(planner, planner.key(new Member(query)), graph);
   }

@@ -3,9 +3,12 @@ package dev.abreast.view;
 import static dev.abreast.view.Warehouse.link;
 import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.terms.ViewLimits;
@@ -92,6 +95,20 @@ final class WindowsTest {
         assertThat(view.catchUp().rows()).containsExactly(List.of(POSTS - seen));
       }
       assertThat(view.workWithParts() - work).isLessThan(200);
+    }
+  }
+
+  @Test
+  void aValueThatIsTooLargeIsNoResultOfAPageThatMayMissIt() {
+    try (Graph graph = posts()) {
+      graph.apply(POSTS, Commit.of(put(ME, Map.of("name", "x".repeat(10_000)))));
+      String query =
+          "MATCH (p:Post) RETURN COLLECT { MATCH (p)<-[:WROTE]-(u) MATCH (u)-[:WROTE]->() RETURN u.name } ORDER BY p.at LIMIT 1";
+      assertThatThrownBy(watch(query, graph)::catchUp)
+          .isInstanceOfSatisfying(
+              AbreastException.class,
+              refusal -> assertThat(refusal.failure().code()).isEqualTo(ErrorCode.TOO_EXPENSIVE))
+          .hasMessageContaining("a value is too large");
     }
   }
 
