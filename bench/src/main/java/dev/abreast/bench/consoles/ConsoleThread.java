@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,6 +44,7 @@ final class ConsoleThread {
   private final EventExecutor thread =
       new DefaultEventExecutor(new DefaultThreadFactory("consoles", true));
   private final BlockingQueue<Runnable> inbox = new ArrayBlockingQueue<>(INBOX_MESSAGES);
+  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
   private final List<Runnable> drained = new ArrayList<>();
   private final List<Sample> samples = new ArrayList<>();
   private final Consumer<List<Sample>> sink;
@@ -62,11 +64,10 @@ final class ConsoleThread {
   private boolean auditsNextChange;
   private double usualArrivals;
   private int ticksPutOff;
-  private volatile boolean hasUrgent;
 
   ConsoleThread(Dialer dialer, int place, Consumer<List<Sample>> sink) {
     this.sink = sink;
-    linkOwner = new LinkOwner(dialer, thread, this::post, this::postUrgent, dialer::nextLoop);
+    linkOwner = new LinkOwner(dialer, thread, this::post, urgent::add, dialer::nextLoop);
     auditor = new Auditor(linkOwner, place, samples::add);
   }
 
@@ -198,8 +199,7 @@ final class ConsoleThread {
    */
   private void tick() {
     churns.forEach(Churn::takeDueTurns);
-    boolean hurries = hasUrgent;
-    hasUrgent = false;
+    boolean hurries = !urgent.isEmpty() || !unstarted.isEmpty();
     int arrivals = inbox.drainTo(drained);
     usualArrivals += (arrivals - usualArrivals) / 1000;
     if (!hurries
@@ -213,7 +213,11 @@ final class ConsoleThread {
   }
 
   private void work() {
-    drained.forEach(Runnable::run);
+    runUrgent();
+    for (Runnable event : drained) {
+      event.run();
+      runUrgent();
+    }
     drained.clear();
     joining.removeIf(console -> !console.isJoining());
     while (joining.size() < mostJoining && !unstarted.isEmpty()) {
@@ -239,9 +243,11 @@ final class ConsoleThread {
     samples.clear();
   }
 
-  private void postUrgent(Runnable event) {
-    post(event);
-    hasUrgent = true;
+  /** A real console does not wait to connect while others parse their rows. */
+  private void runUrgent() {
+    for (Runnable event; (event = urgent.poll()) != null; ) {
+      event.run();
+    }
   }
 
   private void post(Runnable event) {

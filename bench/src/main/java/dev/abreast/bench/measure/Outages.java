@@ -18,14 +18,19 @@ final class Outages {
   private final Window window;
   private final BitSet staleMillis = new BitSet();
   private final NavigableMap<Integer, Integer> consolesDroppedAtMillis = new TreeMap<>();
+  private final NavigableMap<Integer, Integer> longestStaleUntilMillis = new TreeMap<>();
   private final Map<Integer, String> reasonAtMillis = new HashMap<>();
 
   Outages(Window window) {
     this.window = window;
   }
 
-  void onStale(long fromNanos, long toNanos) {
-    staleMillis.set(window.millisAt(fromNanos), window.millisAt(Math.max(fromNanos, toNanos)));
+  /** One console was stale for this time, and has not been fresh since {@code sinceNanos}. */
+  void onStale(long sinceNanos, long fromNanos, long toNanos) {
+    int from = window.millisAt(fromNanos);
+    int to = window.millisAt(Math.max(fromNanos, toNanos));
+    staleMillis.set(from, to);
+    longestStaleUntilMillis.merge(to, to - window.millisAt(sinceNanos), Math::max);
   }
 
   void onDropped(long nanos, int consoles, String reason) {
@@ -46,9 +51,15 @@ final class Outages {
           consolesDroppedAtMillis.subMap(start, end + LULL_MILLIS).values().stream()
               .mapToInt(Integer::intValue)
               .sum();
+      int longest =
+          longestStaleUntilMillis.subMap(start, end + 1).values().stream().reduce(0, Math::max);
       outages.add(
           new Report.Outage(
-              start / 1000.0, dropped, end - start, reasonAtMillis.getOrDefault(start, "")));
+              start / 1000.0,
+              dropped,
+              end - start,
+              longest,
+              reasonAtMillis.getOrDefault(start, "")));
       start = consolesDroppedAtMillis.ceilingKey(end + LULL_MILLIS);
     }
     return outages;

@@ -100,7 +100,8 @@ public record Report(
       Summary joinMs) {}
 
   /** Connections were lost {@code atS} into the window, the first of them for {@code reason}. */
-  public record Outage(double atS, int consolesDropped, int allFreshAfterMs, String reason) {}
+  public record Outage(
+      double atS, int consolesDropped, int allFreshAfterMs, int longestStaleMs, String reason) {}
 
   /** Answers and pushes received in one second, and the latencies of the commits due in it. */
   public record Second(

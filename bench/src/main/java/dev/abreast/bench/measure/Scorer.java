@@ -27,6 +27,7 @@ public final class Scorer {
     long joinedNanos = NEVER;
     long downSinceNanos = NEVER;
     long staleCountedToNanos;
+    long staleSinceNanos;
     boolean moved;
     boolean turnedAway;
     boolean lost;
@@ -201,10 +202,12 @@ public final class Scorer {
     long from = Math.max(seat.staleCountedToNanos, Math.min(overdueNanos, seat.downSinceNanos));
     if (from < nanos) {
       seat.cohort.staleNanos += window.overlap(from, nanos);
+      // A resume's `first` may lie well before the failure, which is where an outage starts.
+      long start = seat.downSinceNanos == NEVER ? from : seat.downSinceNanos;
+      seat.staleSinceNanos = start > seat.staleCountedToNanos ? start : seat.staleSinceNanos;
       seat.staleCountedToNanos = nanos;
       if (seat.plain) {
-        // A resume's `first` may lie well before the failure, which is where an outage starts.
-        outages.onStale(seat.downSinceNanos == NEVER ? from : seat.downSinceNanos, nanos);
+        outages.onStale(seat.staleSinceNanos, start, nanos);
       }
     }
     seat.downSinceNanos = NEVER;

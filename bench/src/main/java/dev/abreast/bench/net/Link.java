@@ -7,7 +7,9 @@ import dev.abreast.protocol.ProtocolViolation;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -161,7 +163,7 @@ public final class Link {
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
     if (!linkOwner.thread().isShuttingDown()) {
-      var _ = linkOwner.thread().schedule(this::open, delay, TimeUnit.MILLISECONDS);
+      linkOwner.runUrgentlyIn(delay, this::open);
     }
     if (wasUp) {
       owner.onDown(stoppedNanos);
@@ -261,6 +263,7 @@ public final class Link {
   /** One socket's life. Its events are ignored once the link has moved on. */
   private final class Attempt implements Socket.Listener {
     private final AtomicLong progressNanos = linkOwner.dialer().progressNanos(node);
+    private final Queue<Runnable> events = new ConcurrentLinkedQueue<>();
     private @Nullable Socket socket;
 
     /** Only the socket's thread uses this. */
@@ -270,22 +273,26 @@ public final class Link {
     public void onMessage(byte[] json, long readNanos) {
       Executor inbox = hasHeard ? linkOwner.inbox() : linkOwner.urgentInbox();
       hasHeard = true;
-      inbox.execute(() -> {
-        if (equals(attempt)) {
-          receive(json, readNanos, progressNanos);
-        }
-      });
+      post(inbox, () -> receive(json, readNanos, progressNanos));
     }
 
     @Override
     public void onClose(String reason, boolean silent, long nanos) {
-      linkOwner
-          .urgentInbox()
-          .execute(() -> {
-            if (equals(attempt)) {
-              move(reason, silent ? stoppedAt(nanos) : nanos);
-            }
-          });
+      post(linkOwner.urgentInbox(), () -> move(reason, silent ? stoppedAt(nanos) : nanos));
+    }
+
+    /** An urgent event passes those of other sockets, but takes its own earlier ones along. */
+    private void post(Executor inbox, Runnable event) {
+      events.add(event);
+      inbox.execute(this::takeEvents);
+    }
+
+    private void takeEvents() {
+      for (Runnable event; (event = events.poll()) != null; ) {
+        if (equals(attempt)) {
+          event.run();
+        }
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.abreast.bench.net;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
  *
  * @param thread owns the link
  * @param inbox takes a socket's events to that thread, in order
- * @param urgentInbox the same, in the same order, for the events of connecting, which must not wait
+ * @param urgentInbox the same for the events of connecting, which may pass those of the inbox
  * @param loops gives the thread that reads each new socket
  */
 public record LinkOwner(
@@ -23,5 +24,10 @@ public record LinkOwner(
   public static LinkOwner onSocketThread(Dialer dialer) {
     EventLoop loop = dialer.nextLoop();
     return new LinkOwner(dialer, loop, Runnable::run, Runnable::run, () -> loop);
+  }
+
+  /** The timer is a socket thread's, since the owner's own wait behind its inbox. */
+  void runUrgentlyIn(long millis, Runnable event) {
+    var _ = loops.get().schedule(() -> urgentInbox.execute(event), millis, TimeUnit.MILLISECONDS);
   }
 }

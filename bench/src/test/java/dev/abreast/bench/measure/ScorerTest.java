@@ -121,8 +121,21 @@ class ScorerTest {
 
     Report report = report();
     assertThat(report.staleShare()).isCloseTo((500 + 1500) / 20_000.0, within(1e-9));
-    assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500, "closed"));
+    assertThat(report.outages()).containsExactly(new Report.Outage(4.0, 1, 1500, 1500, "closed"));
     assertThat(report.unmovedFreshMs().count()).isEqualTo(2);
+  }
+
+  @Test
+  void tellsALongOutageFromTheWaitOfEachConsole() {
+    commit(101, 5000, false);
+    commit(102, 5100, false);
+    scorer.accept(List.of(new Sample.Dropped(0, ms(5000), "closed")));
+    push(0, 101, 101, 5300);
+    push(0, 102, 102, 5400);
+    scorer.accept(List.of(new Sample.Dropped(1, ms(5350), "closed")));
+    push(1, 101, 102, 5700);
+
+    assertThat(report().outages()).containsExactly(new Report.Outage(4.0, 2, 700, 400, "closed"));
   }
 
   @Test
