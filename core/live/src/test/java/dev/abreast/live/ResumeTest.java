@@ -29,6 +29,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class ResumeTest {
+  private static final int CROWD = 80;
+
   @AutoClose private final TestNode node = new TestNode();
   private final Screen screen = node.connect();
   private State held;
@@ -68,6 +70,54 @@ final class ResumeTest {
     node.settle();
 
     assertThat(screen.read().getLast()).isInstanceOf(Response.Snapshot.class);
+  }
+
+  @Test
+  void aCrowdsViewsAreEvaluatedWhileItWaitsForTheLatestRevision() {
+    resumeCrowdOnANodeThatIsBehind();
+
+    assertThat(screen.read()).isEmpty();
+    assertThat(node.engine.stats().views()).isEqualTo(2);
+
+    node.commit(truck(2, 61));
+
+    IntStream.rangeClosed(1, CROWD)
+        .forEach(id -> assertThat(screen.state(id).revision()).isEqualTo(node.revision()));
+    screen.close();
+    node.pass(31_000);
+    assertThat(node.engine.stats().views()).isZero();
+  }
+
+  @Test
+  void aCrowdThatWaitsInVainLeavesNoViews() {
+    resumeCrowdOnANodeThatIsBehind();
+
+    node.pass(60_000);
+
+    assertThat(screen.read()).hasSize(CROWD).hasOnlyElementsOfType(Response.Refused.class);
+    assertThat(node.engine.stats().views()).isZero();
+  }
+
+  @Test
+  void aCrowdsStragglersGetSnapshotsAndLaterResumesDeltas() {
+    resumeCrowdOnANodeThatIsBehind();
+    node.commit(truck(2, 61));
+
+    screen.resume(CROWD + 1, held);
+    node.settle();
+    assertThat(screen.read().getLast()).isInstanceOf(Snapshot.class);
+
+    node.pass(1_200);
+    screen.resume(CROWD + 2, held);
+    node.settle();
+    assertThat(screen.read().getLast()).isInstanceOf(Delta.class);
+  }
+
+  private void resumeCrowdOnANodeThatIsBehind() {
+    long latest = node.revision() + 1;
+    node.cluster.acknowledged = () -> latest;
+    IntStream.rangeClosed(1, CROWD).forEach(id -> screen.resume(id, held));
+    node.settle();
   }
 
   @Test

@@ -22,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * enough and, on a resume, works out what the console holds by reading at its revision.
  */
 final class Opening {
-  /** While more groups than this are starting, a resume gets a snapshot, at half the work. */
-  private static final int MOST_STARTING_TO_RECALL = 64;
-
-  /** So does a resume that has already waited this long, since its node is short of time. */
+  /** A resume that has waited this long gets a snapshot, at half the work, as does a crowd's. */
   private static final long LATE_MILLIS = 1000;
 
   /** A member that takes more to recall is sent whole. */
@@ -33,28 +30,36 @@ final class Opening {
 
   private final Context context;
   private final Reads reads;
+  private final Crowds crowds;
   private final Request.Subscribe request;
   private final Caller caller;
   private final Account client;
   private final Call call;
+  private final Consumer<Roster> headStart;
   private final Consumer<Cursor> opened;
   private final long startMillis;
 
-  /** Makes an opening that calls {@code opened} on any thread, unless the call ends first. */
+  /**
+   * Makes an opening that calls {@code opened} on any thread, unless the call ends first.
+   *
+   * @param headStart may be called before that, with members that are worth evaluating already
+   */
   Opening(
-      Context context,
-      Reads reads,
+      Services services,
       Request.Subscribe request,
       Caller caller,
       Account client,
       Call call,
+      Consumer<Roster> headStart,
       Consumer<Cursor> opened) {
-    this.context = context;
-    this.reads = reads;
+    context = services.context;
+    reads = services.reads;
+    crowds = services.crowds;
     this.request = request;
     this.caller = caller;
     this.client = client;
     this.call = call;
+    this.headStart = headStart;
     this.opened = opened;
     startMillis = context.nowMillis();
   }
@@ -65,6 +70,10 @@ final class Opening {
 
   private void awaitFresh(Roster roster) {
     String fingerprint = roster.fingerprint(context.cluster.clusterId());
+    // A crowd that resumes has lost a node. If that was the leader, the wait is for an election.
+    if (request.after() != Protocol.NONE && crowds.isOneArriving()) {
+      headStart.accept(roster);
+    }
     Runnable fresh = () -> resumeOrStart(roster, fingerprint);
     long waitMillis = request.waitMillis();
     var named = new Freshness.AtLeast(Math.max(request.min(), request.after()));
@@ -86,7 +95,7 @@ final class Opening {
                 new Cursor(request.id(), roster, fingerprint, request.after(), resumes, recalled));
     // A delta would tell a console about any past revision that it chose to name.
     boolean mayRecall = resumes && !caller.isConfined();
-    if (mayRecall && context.counters.groupsStarting.get() <= MOST_STARTING_TO_RECALL) {
+    if (mayRecall && !crowds.isOneArriving()) {
       context.slowLane.execute(() -> recall(roster, finish));
     } else {
       finish.accept(null);

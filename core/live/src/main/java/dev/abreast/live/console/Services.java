@@ -26,12 +26,14 @@ public final class Services {
   final Coordinator coordinator;
   final Reads reads;
   final Arrears arrears;
+  final Crowds crowds;
 
   public Services(Context context, Coordinator coordinator, Reads reads, Arrears arrears) {
     this.context = context;
     this.coordinator = coordinator;
     this.reads = reads;
     this.arrears = arrears;
+    crowds = new Crowds(context);
     room = new Room(context.counters.groups::get, context.counters.groupsStarting::get);
   }
 

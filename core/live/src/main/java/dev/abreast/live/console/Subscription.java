@@ -54,6 +54,9 @@ final class Subscription {
   /** The opening, while it is on another thread. */
   private @Nullable Call opening;
 
+  /** Keeps the members' views meanwhile. Nothing is ever sent from it. */
+  private @Nullable Mailbox<Subscription> headStart;
+
   /** Null until the group has opened. */
   private @Nullable Cursor cursor;
 
@@ -116,14 +119,26 @@ final class Subscription {
         request.everyMillis() > 0 ? new Throttle(request.everyMillis(), this, lane.holds) : null;
     opening = new Call(failure -> onLane(() -> fail(Refusals.unlessCompacted(failure))), () -> {});
     new Opening(
-            context,
-            lane.services.reads,
+            lane.services,
             request,
             console.caller(),
             console.account,
             opening,
+            roster -> onLane(() -> takeHeadStart(roster)),
             c -> onLane(() -> opened(c)))
         .start();
+  }
+
+  private void takeHeadStart(Roster roster) {
+    headStart = new Mailbox<>(lane.post, this, pushedMillis);
+    coordinator.open(roster, console.account, headStart);
+  }
+
+  private void endHeadStart() {
+    if (headStart != null) {
+      coordinator.close(headStart);
+      headStart = null;
+    }
   }
 
   /** The group's lag counts from the {@code subscribe}. */
@@ -132,6 +147,7 @@ final class Subscription {
     cursor = start;
     mailbox = new Mailbox<>(lane.post, this, pushedMillis);
     coordinator.open(start.roster(), console.account, mailbox);
+    endHeadStart();
     // Rows of another meaning, such as another user's, are out of date even if nothing is newer.
     long due = Math.max(context.graph.revision(), start.revision() + (start.isOwedPush() ? 1 : 0));
     boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < due;
@@ -553,6 +569,7 @@ final class Subscription {
     if (opening != null) {
       var _ = opening.end();
     }
+    endHeadStart();
     if (modifies != null) {
       modifies.close();
     }
