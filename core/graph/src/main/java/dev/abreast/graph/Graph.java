@@ -292,6 +292,18 @@ public final class Graph implements AutoCloseable {
   }
 
   /**
+   * The indexes that are complete, and go through at least so many vertices or edges.
+   *
+   * @throws dev.abreast.model.AbreastException {@code compacted} if the graph is closed
+   */
+  public List<IndexDefinition> builtIndexes(long leastSize) {
+    return lock.get(() -> {
+      store.horizon.checkRevision(revision());
+      return store.indexes.built(leastSize);
+    });
+  }
+
+  /**
    * Drops the indexes that nothing has used for a long time. Call it about once a second.
    *
    * @return the indexes to {@linkplain #buildIndex build}: those that queries have {@linkplain

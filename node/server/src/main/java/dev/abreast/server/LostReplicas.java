@@ -1,11 +1,7 @@
 package dev.abreast.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import dev.abreast.replication.feed.NodeStatus;
 import dev.abreast.replication.feed.Summary;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -16,20 +12,13 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
 
 /**
  * The replicas that this node has heard of lately, and no longer does. A cluster keeps no list of
- * its replicas, so one that dies just drops out of the summary. A file carries them over a restart.
- * Nothing depends on that, so it is never flushed, and its faults stop nothing. Safe for any
- * thread.
+ * its replicas, so one that dies just drops out of the summary. A {@link Note} carries them over a
+ * restart. Safe for any thread.
  */
 final class LostReplicas {
-  private static final Logger LOG = LoggerFactory.getLogger(LostReplicas.class);
-
   /** How often {@link #watch} and {@link #save} should be called. */
   static final long WATCH_MILLIS = 250;
 
@@ -41,27 +30,19 @@ final class LostReplicas {
 
   private record Saved(String cluster, List<Sighting> replicas) {}
 
-  private final Path file;
+  private final Note<Saved> note;
   private final SequencedMap<String, Sighting> latestFirst = new LinkedHashMap<>();
   private volatile Set<Sighting> saved = Set.of();
 
   /** Begins with what the data folder says, unless that is about another cluster. */
   LostReplicas(Path folder, @Nullable String cluster) {
-    file = folder.resolve("replicas.json");
-    try {
-      Saved before =
-          Status.JSON
-              .readerFor(Saved.class)
-              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-              .readValue(Files.readAllBytes(file));
-      if (before != null && before.cluster().equals(cluster)) {
-        before.replicas().stream()
-            .filter(Objects::nonNull)
-            .forEach(seen -> latestFirst.put(seen.node(), seen));
-        saved = sightings();
-      }
-    } catch (IOException | JacksonException e) {
-      LOG.debug("No replicas are known from before", e);
+    note = new Note<>(folder.resolve("replicas.json"), Saved.class);
+    Saved before = note.read();
+    if (before != null && before.cluster().equals(cluster)) {
+      before.replicas().stream()
+          .filter(Objects::nonNull)
+          .forEach(seen -> latestFirst.put(seen.node(), seen));
+      saved = sightings();
     }
   }
 
@@ -94,16 +75,8 @@ final class LostReplicas {
   /** Writes the file if it is out of date. That may block, and only one thread may do it. */
   void save(@Nullable String cluster) {
     Set<Sighting> now = sightings();
-    if (cluster == null || now.equals(saved)) {
-      return;
-    }
-    try {
-      Path draft = file.resolveSibling(file.getFileName() + ".draft");
-      Files.write(draft, Status.JSON.writeValueAsBytes(new Saved(cluster, List.copyOf(now))));
-      Files.move(draft, file, ATOMIC_MOVE);
+    if (cluster != null && !now.equals(saved) && note.write(new Saved(cluster, List.copyOf(now)))) {
       saved = now;
-    } catch (IOException e) {
-      LOG.debug("Could not note the replicas", e);
     }
   }
 

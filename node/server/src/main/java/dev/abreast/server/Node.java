@@ -115,8 +115,12 @@ public final class Node implements AutoCloseable {
             WarmUp.LARGE_GRAPH,
             WarmUp.ROUNDS,
             System::nanoTime,
-            ProcessMemory::spareBytes);
-    traffic.warmsUpWhile(warmUp::holdsNodeBack);
+            ProcessMemory::spareBytes,
+            () -> replication.summary().groups());
+    var indexes =
+        new KnownIndexes(config.data(), replication, KnownIndexes.LARGE, System::nanoTime);
+    threads.every(KnownIndexes.TIMER_MILLIS, indexes::tend);
+    traffic.warmsUpWhile(() -> warmUp.holdsNodeBack() || indexes.holdNodeBack());
     if (!config.voters().equals(List.of(config.advertise()))) {
       Thread.ofPlatform().name("warm-up").daemon().start(warmUp::loadCode);
     }

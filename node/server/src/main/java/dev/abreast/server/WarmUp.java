@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a node rehearse once, as soon as its graph is large enough to draw a crowd. A node that
- * starts with such a graph is not ready until then. One that was ready before stays so, and stops
- * rehearsing when its first group comes.
+ * starts with such a graph is not ready until then, or for a shorter time if other nodes have the
+ * crowd already. One that was ready before stays so. It stops rehearsing when its first group
+ * comes.
  */
 final class WarmUp {
   /** How often {@link #runIfDue} should be called. */
@@ -46,6 +47,12 @@ final class WarmUp {
   /** No round starts after this, and the node is ready even if one has not ended. */
   static final Duration LONGEST = Duration.ofSeconds(15);
 
+  /**
+   * A node that joins a serving cluster is ready after this, and rehearses on. Its consoles will
+   * come a few at a time, while the others carry its share and can ill afford another loss.
+   */
+  static final Duration LONGEST_BESIDE_OTHERS = Duration.ofSeconds(3);
+
   /** A rehearsal maps two graphs, and its threads and compiled code take more. */
   static final long LEAST_SPARE_BYTES = 512L << 20;
 
@@ -59,6 +66,7 @@ final class WarmUp {
   private final int rounds;
   private final LongSupplier nanoTime;
   private final LongSupplier spareBytes;
+  private final LongSupplier groupsInCluster;
   private volatile @Nullable Long startNanos;
   private volatile boolean hasBeenReady;
   private volatile boolean isDone;
@@ -71,7 +79,9 @@ final class WarmUp {
       long largeGraph,
       int rounds,
       LongSupplier nanoTime,
-      LongSupplier spareBytes) {
+      LongSupplier spareBytes,
+      LongSupplier groupsInCluster) {
+    this.groupsInCluster = groupsInCluster;
     this.spareBytes = spareBytes;
     this.nanoTime = nanoTime;
     this.largeGraph = largeGraph;
@@ -83,16 +93,18 @@ final class WarmUp {
 
   /** Whether the node is not ready for this reason. Any thread may ask. */
   boolean holdsNodeBack() {
-    if (isDone || hasBeenReady || isOverdue()) {
+    if (isDone || hasBeenReady || hasLasted(LONGEST)) {
       return false;
     }
     // In this order, since a node that is ready has its graph.
     boolean isReady = replication.ready();
-    boolean isLarge = isGraphLarge();
-    if (isReady && !isLarge) {
+    boolean isMissed =
+        isReady && hasLasted(LONGEST_BESIDE_OTHERS) && groupsInCluster.getAsLong() > 0;
+    boolean waits = isGraphLarge() && !isMissed;
+    if (isReady && !waits) {
       hasBeenReady = true;
     }
-    return isLarge;
+    return waits;
   }
 
   /** One thread calls it. It may take as long as a rehearsal. */
@@ -102,7 +114,7 @@ final class WarmUp {
     }
     long start = nanoTime.getAsLong();
     startNanos = start;
-    IntPredicate goesOn = played -> played < rounds && !isOverdue() && !isNeeded();
+    IntPredicate goesOn = played -> played < rounds && !hasLasted(LONGEST) && !isNeeded();
     try {
       if (goesOn.test(0) && hasRoom()) {
         int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);
@@ -137,9 +149,9 @@ final class WarmUp {
     return spareBytes.getAsLong() >= LEAST_SPARE_BYTES;
   }
 
-  private boolean isOverdue() {
+  private boolean hasLasted(Duration time) {
     Long start = startNanos;
-    return start != null && nanoTime.getAsLong() - start >= LONGEST.toNanos();
+    return start != null && nanoTime.getAsLong() - start >= time.toNanos();
   }
 
   private boolean isGraphLarge() {

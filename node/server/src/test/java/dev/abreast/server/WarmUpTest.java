@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WarmUpTest {
   private static final LiveOptions LIMITS = LiveOptions.forHeap(1L << 30);
@@ -29,7 +31,7 @@ class WarmUpTest {
   private final LiveEngine engine =
       bridge.startEngine(node, threads.host(() -> 0), threads.guardThread());
   private final WarmUp warmUp =
-      new WarmUp(node, engine, traffic, 2, 1, () -> 0, () -> Long.MAX_VALUE);
+      new WarmUp(node, engine, traffic, 2, 1, () -> 0, () -> Long.MAX_VALUE, () -> 0);
 
   @AfterEach
   void stop() {
@@ -65,8 +67,10 @@ class WarmUpTest {
     assertThat(warmUp.holdsNodeBack()).isFalse();
   }
 
-  @Test
-  void aRehearsalThatIsStuckHoldsTheNodeBackOnlyForALimitedTime() throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void aRehearsalHoldsTheNodeBackForALimitedTimeAndForLessBesideServingNodes(
+      long groupsElsewhere, boolean waitsLong) throws InterruptedException {
     Thread tester = Thread.currentThread();
     var nanos = new AtomicLong();
     var readings = new AtomicInteger();
@@ -80,11 +84,14 @@ class WarmUpTest {
           }
           return nanos.get();
         };
-    var slow = new WarmUp(node, engine, traffic, 1, 1, clock, () -> Long.MAX_VALUE);
+    var slow =
+        new WarmUp(node, engine, traffic, 1, 1, clock, () -> Long.MAX_VALUE, () -> groupsElsewhere);
     addVertex(1);
     Thread rehearsal = Thread.ofPlatform().start(slow::runIfDue);
     stuck.acquire();
     assertThat(slow.holdsNodeBack()).isTrue();
+    nanos.set(WarmUp.LONGEST_BESIDE_OTHERS.toNanos());
+    assertThat(slow.holdsNodeBack()).isEqualTo(waitsLong);
     nanos.set(WarmUp.LONGEST.toNanos());
     assertThat(slow.holdsNodeBack()).isFalse();
     freed.release();
@@ -93,7 +100,7 @@ class WarmUpTest {
 
   @Test
   void aNodeWithLittleMemoryToSpareIsReadyWithoutARehearsal() {
-    var tight = new WarmUp(node, engine, traffic, 1, 1, () -> 0, () -> 150 << 20);
+    var tight = new WarmUp(node, engine, traffic, 1, 1, () -> 0, () -> 150 << 20, () -> 0);
     addVertex(1);
     var threadsSoFar = ManagementFactory.getThreadMXBean();
     long before = threadsSoFar.getTotalStartedThreadCount();

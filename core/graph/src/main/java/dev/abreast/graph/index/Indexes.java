@@ -96,6 +96,15 @@ public final class Indexes {
     return all.size();
   }
 
+  /** The indexes that are complete, and go through at least so many vertices or edges. */
+  public List<IndexDefinition> built(long leastSize) {
+    return all.stream()
+        .filter(
+            index -> index.isBuilt() && index.definition.sizeIn(newest.estimates()) >= leastSize)
+        .map(index -> index.definition)
+        .toList();
+  }
+
   /** The index, if it answers at a revision. That counts as a use. */
   public @Nullable PropertyIndex find(IndexDefinition definition, long revision) {
     List<PropertyIndex> indexes = of(definition.label());
