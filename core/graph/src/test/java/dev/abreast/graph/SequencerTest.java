@@ -463,6 +463,26 @@ final class SequencerTest {
     assertThat(returned(loads)).isEqualTo(1L);
   }
 
+  @Test
+  void anIndexFindsWhatAPendingAdditionMakesOfAPendingAssignment() {
+    String look = "MATCH (t:Truck {km: %d}) RETURN count(t)";
+    leader.submit(cypher("UNWIND range(2, 401) AS i CREATE (:Truck {id: i, km: 0})"));
+    leader.finish();
+    // This one has the index built.
+    leader.submit(cypher(look.formatted(1)));
+    leader.finish();
+
+    for (int id = 2; id <= 401; id++) {
+      String set = "MATCH (t:Truck {id: " + id + "}) SET t.km = ";
+      leader.submit(cypher(set + (10 * id - 1)));
+      leader.submit(cypher(set + "t.km + 1"));
+      List<Outcome> found = leader.submit(cypher(look.formatted(10 * id)));
+      leader.finish();
+
+      assertThat(returned(found)).isEqualTo(1L);
+    }
+  }
+
   private static Object returned(List<Outcome> answer) {
     return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
   }

@@ -98,6 +98,21 @@ final class Footprint {
     addValue(index.label(), index.property(), null);
   }
 
+  /**
+   * Completes the reads of a run that took this change for granted. An addition moves its vertex in
+   * an index by the value that it meets. So a lookup rests on that, even if it passed the vertex
+   * by.
+   */
+  static void readThrough(Change change, LongArrayList reads) {
+    if (change instanceof Change.Put(VertexId id, Update update)) {
+      for (String name : update.add().keySet()) {
+        if (reads.contains(key(Kind.VALUE, hash(id.label(), name), ANY))) {
+          reads.add(key(Kind.PROPERTY, hash(id), of(name)));
+        }
+      }
+    }
+  }
+
   void readEdges(VertexId near, @Nullable String type, boolean outgoing) {
     add(outgoing ? Kind.OUT_EDGES : Kind.IN_EDGES, hash(near), of(type));
   }
@@ -166,14 +181,22 @@ final class Footprint {
   }
 
   private void addValue(String label, String property, @Nullable Object value) {
-    add(Kind.VALUE, Hashes.combine(of(label), of(property)), of(value));
+    add(Kind.VALUE, hash(label, property), of(value));
+  }
+
+  private void add(Kind kind, long first, long second) {
+    if (!isFull()) {
+      keys.add(key(kind, first, second));
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
-  private void add(Kind kind, long first, long second) {
-    if (!isFull()) {
-      keys.add(Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second));
-    }
+  private static long key(Kind kind, long first, long second) {
+    return Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second);
+  }
+
+  private static long hash(String label, String property) {
+    return Hashes.combine(of(label), of(property));
   }
 
   private static long hash(VertexId id) {

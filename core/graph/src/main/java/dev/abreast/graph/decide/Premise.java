@@ -2,7 +2,8 @@ package dev.abreast.graph.decide;
 
 /**
  * What one run made of a commit, as later runs may take it for granted. Its changes are a
- * statement's, so they do the same to each value, whatever the other data are.
+ * statement's, so they do the same to each value, whatever the other data are. Only an addition
+ * does not: see {@link Footprint#readThrough}.
  */
 final class Premise {
   static final long UNSETTLED = Long.MAX_VALUE;

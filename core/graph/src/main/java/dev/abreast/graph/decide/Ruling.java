@@ -1,7 +1,11 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.apply.Decision;
+import dev.abreast.model.Change;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,17 @@ record Ruling(
   /** Where the keys start that are not theirs. */
   int restAt() {
     return startOf(guardEnds.length);
+  }
+
+  /** Adds the keys that it rests on by way of the commits that its run took for granted. */
+  void restOn(List<Premise> premises) {
+    if (reads != null) {
+      for (Premise premise : premises) {
+        for (Change change : requireNonNull(premise.content.changes())) {
+          Footprint.readThrough(change, reads);
+        }
+      }
+    }
   }
 
   /** The same, but void unless the commits before it leave this trail. */

@@ -168,6 +168,7 @@ final class Settler {
             ? null
             : own.decide(attempt.sent, footing, attempt.timeMillis, true);
     if (ruling != null) {
+      ruling.restOn(premises);
       attempt.ruling = ruling;
       attempt.snapshotEnd = snapshotEnd;
       attempt.premises = premises;
