@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public enum Axis {
   /** Equal for values that are equal in Cypher. */
   HASH,
+  /** The same, for a field that splits an ordered index into groups. */
+  GROUP,
   /** By {@link Ranks}. */
   RANK,
   /** As a rank for a {@linkplain #TAME tame} number. All else is odd, even null. */
@@ -32,7 +34,7 @@ public enum Axis {
   private static final double OFFSET = 1536;
 
   public boolean hasOddValues() {
-    return this != HASH && this != RANK;
+    return this != HASH && this != GROUP && this != RANK;
   }
 
   public long of(@Nullable Object value) {
@@ -40,7 +42,7 @@ public enum Axis {
       return this == NUMBER ? ODD : Ranks.NULL;
     }
     return switch (this) {
-      case HASH -> Keys.hashOfValue(value);
+      case HASH, GROUP -> Keys.hashOfValue(value);
       case RANK -> Ranks.of(value);
       case NUMBER ->
           value instanceof Number number && Math.abs(number.doubleValue()) < TAME

@@ -1,12 +1,15 @@
 package dev.abreast.graph;
 
+import dev.abreast.transaction.Data;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an index files the vertices of a label by. One field on {@link Axis#HASH} finds equal
  * values. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
- * last. Two fields find the vertices in a box.
+ * last. Fields on {@link Axis#GROUP} before that one keep an order for each set of their values.
+ * Any other two find the vertices in a box.
  *
  * @param isOfEdges whether it files the edges of a type instead, which it does only by equal values
  */
@@ -55,11 +58,27 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
     return new IndexDefinition(label, List.of(new Field(property, Axis.RANK)));
   }
 
+  /** The one that a commit's queries mean. */
+  public static IndexDefinition of(Data.Index index) {
+    Name label = Name.ofAny(index.label());
+    if (!index.isOrdered()) {
+      return ofValues(label, Name.ofAny(index.property()));
+    }
+    List<Field> fields = new ArrayList<>();
+    index.groups().forEach(name -> fields.add(new Field(Name.ofAny(name), Axis.GROUP)));
+    fields.add(new Field(index.isById() ? null : Name.ofAny(index.property()), Axis.RANK));
+    return new IndexDefinition(label, List.copyOf(fields));
+  }
+
   public boolean isOfValues() {
     return fields.getFirst().axis == Axis.HASH;
   }
 
+  public boolean isOfGroups() {
+    return fields.getFirst().axis == Axis.GROUP;
+  }
+
   public boolean isOfBoxes() {
-    return fields.size() == 2;
+    return fields.size() == 2 && !isOfGroups();
   }
 }

@@ -2,6 +2,7 @@ package dev.abreast.graph;
 
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The property indexes of a {@link Snapshot}. */
 public interface IndexLookups {
@@ -28,7 +29,18 @@ public interface IndexLookups {
    * Points {@code cursor} at the vertices in an interval of an {@linkplain IndexDefinition#ofOrder
    * ordered index}, by rising or falling rank. A few just beyond its ends may come too.
    */
-  Cursor verticesWithin(IndexDefinition index, Interval interval, boolean descends, Cursor cursor);
+  default Cursor verticesWithin(
+      IndexDefinition index, Interval interval, boolean descends, Cursor cursor) {
+    return verticesWithin(index, List.of(), interval, descends, cursor);
+  }
+
+  /** The same within one {@linkplain Axis#GROUP group}. Those of another may come too. */
+  Cursor verticesWithin(
+      IndexDefinition index,
+      List<? extends @Nullable Object> group,
+      Interval interval,
+      boolean descends,
+      Cursor cursor);
 
   /**
    * Points {@code cursor} at the vertices in some boxes of an index of two fields, with some around

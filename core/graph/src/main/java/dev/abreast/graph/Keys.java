@@ -2,6 +2,8 @@ package dev.abreast.graph;
 
 import static dev.abreast.graph.memory.Hashes.combine;
 
+import dev.abreast.graph.memory.Hashes;
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.CompoundType;
 import java.util.List;
@@ -156,5 +158,16 @@ public final class Keys {
         yield seed + (value == null || type == null ? 0 : hashOfValue(type.parts(value), seed));
       }
     };
+  }
+
+  /**
+   * A keyed hash of the values that make a {@linkplain Axis#GROUP group}, where null is one too.
+   */
+  public static long hashOfGroup(List<? extends @Nullable Object> values) {
+    long hash = KeyedHash.KEY;
+    for (Object value : values) {
+      hash = Hashes.combine(hash, hashOfValue(value, KeyedHash.KEY));
+    }
+    return hash;
   }
 }

@@ -79,13 +79,19 @@ final class QueriesTest {
               NaiveEvaluator.evaluate(query, model.newest().atTime(now += 1000));
           String digest = RowDigest.of(expected instanceof Rows rows ? rows.rows() : List.of());
           Outcome outcome = graph.apply(now, guarded(new Guard.Unchanged("m", query, digest)));
+          if (!outcome.equals(Verdicts.NEEDED)) {
+            // These two may stop at the first row.
+            boolean isEmpty = expected instanceof Rows rows && rows.rows().isEmpty();
+            Guard guard = isEmpty ? new Guard.None(query) : new Guard.Some(query);
+            assertThat(messageOf(graph.apply(now, guarded(guard))))
+                .as("seed %d: %s", seed, guard)
+                .isEqualTo(messageOf(outcome));
+          }
           String context = "seed " + seed + ": " + query + " gave " + outcome;
           if (outcome.equals(Verdicts.NEEDED)) {
             tooExpensive++;
           } else if (expected instanceof Failure error) {
-            assertThat(outcome instanceof Failure failure ? failure.message() : "")
-                .as(context)
-                .isEqualTo(error.message());
+            assertThat(messageOf(outcome)).as(context).isEqualTo(error.message());
           } else {
             assertThat(outcome).as(context).isInstanceOf(Committed.class);
             withRows += ((Rows) expected).rows().isEmpty() ? 0 : 1;
@@ -469,6 +475,10 @@ final class QueriesTest {
 
   private void restart() throws IOException {
     voter = Graphs.load(Graphs.bytes(voter.checkpoint(true)), GraphOptions.DEFAULT);
+  }
+
+  private static String messageOf(Outcome outcome) {
+    return outcome instanceof Failure failure ? failure.message() : "";
   }
 
   private static ErrorCode code(Outcome outcome) {

@@ -52,6 +52,39 @@ final class RacingCommits {
           "MATCH (v:B {id: $i}) SET v.t = timestamp() RETURN v.t",
           "MATCH (v:B {id: $i}) SET v.n = 6 / v.n");
 
+  /** These walk ordered indexes, or move vertices into and out of what others have walked. */
+  private static final List<String> WALKS =
+      List.of(
+          "MERGE (v:A {id: $i * 3 + $j}) SET v.n = $i, v.m = $j",
+          "MERGE (v:A {id: $i * 3 + $j})",
+          "MERGE (v:A {id: 'k' + $i}) SET v.s = 'x' + $j",
+          "MATCH (v:A {id: $i * 3 + $j}) DETACH DELETE v",
+          "MATCH (v:A {id: $i + $j}) SET v.n = $j",
+          "MATCH (v:A {id: $i + $j}) SET v.m = $i",
+          "MATCH (v:A {id: $i + $j}) SET v.f = $i",
+          "MATCH (v:A {id: $i + $j}) SET v.m = v.m - 1",
+          "MATCH (v:A {id: $i + $j}) SET v = {m: $j}",
+          "MATCH (v:A {id: $i + $j}) REMOVE v.n",
+          "MATCH (v:A) WITH v LIMIT 1 SET v.f = $i RETURN v.id",
+          "MATCH (v:A) WHERE v.id >= $i AND v.id < $i + 3 RETURN v.id",
+          "MATCH (v:A) WHERE $j < v.m RETURN v.id",
+          "MATCH (v:A) WHERE v.s STARTS WITH 'x' + $j RETURN v.id",
+          "MATCH (v:A {n: $i}) WHERE v.m <= $j RETURN v.id",
+          "MATCH (v:A {n: $i}) WITH v ORDER BY v.m LIMIT 1 SET v.n = $j RETURN v.id",
+          "MATCH (v:A {n: $i}) RETURN v.id ORDER BY v.m DESC LIMIT 2",
+          "MATCH (v:A {n: $i, m: $j}) WITH v LIMIT 1 RETURN v.id",
+          "MATCH (v:A) WHERE v.n IS NULL WITH v LIMIT 2 SET v.n = $i RETURN v.id",
+          "MATCH (v:A) WITH v ORDER BY v.m SKIP $i LIMIT 1 DETACH DELETE v",
+          "MATCH (v:A) WITH v WHERE v.f <> $i RETURN v.id ORDER BY v.id DESC LIMIT 2",
+          "MATCH (v:A)-[:R]->(w) RETURN v.id, w.id ORDER BY v.n LIMIT 2",
+          "MATCH (v:A {id: $i}) SET v.m = $j WITH v MATCH (w:A) RETURN w.id ORDER BY w.m LIMIT 2");
+
+  private static final List<String> WALKING_GUARDS =
+      List.of(
+          "MATCH (v:A) WHERE v.m >= $i AND v.m <= $j RETURN v",
+          "MATCH (v:A {n: $i}) WHERE v.m < $j RETURN v",
+          "MATCH (v:A) WITH v ORDER BY v.m LIMIT 1 WHERE v.n = $i RETURN v");
+
   /** It is too long for a worker's first run. */
   private static final String LONG =
       "UNWIND range(1, 20000) AS n WITH count(n) AS n MATCH (v:A {id: $i}) SET v.m = v.n RETURN v.m, timestamp() * ($j / 2)";
@@ -66,11 +99,13 @@ final class RacingCommits {
 
   private final SplittableRandom random;
   private final RandomCommits plain;
+  private final boolean walks;
 
   /** It follows only the plain commits, which is near enough to aim later ones. */
   private final NaiveStore model = new NaiveStore();
 
-  RacingCommits(long seed) {
+  RacingCommits(long seed, boolean walks) {
+    this.walks = walks;
     random = new SplittableRandom(seed);
     plain = new RandomCommits(seed, true);
     if (seed % 2 == 0) {
@@ -104,13 +139,14 @@ final class RacingCommits {
       changes.addAll(mixed.changes());
     }
     for (boolean more = kind < 36 || random.nextInt(3) == 0; more; more = random.nextInt(3) == 0) {
-      Member query = member(GUARDS);
+      Member query = member(walks ? WALKING_GUARDS : GUARDS);
       guards.add(
           random.nextInt(guards.size() + 1),
           random.nextBoolean() ? new Guard.Some(query) : new Guard.None(query));
     }
     for (int count = kind < 36 ? 0 : random.nextInt(5) == 0 ? 3 : 1; count > 0; count--) {
-      Member statement = kind > 90 ? new Member(STATEMENTS.getFirst()) : member(STATEMENTS);
+      Member statement =
+          kind > 90 ? new Member(STATEMENTS.getFirst()) : member(walks ? WALKS : STATEMENTS);
       changes.add(random.nextInt(changes.size() + 1), new Change.Cypher(statement));
     }
     return new Commit(guards, changes);

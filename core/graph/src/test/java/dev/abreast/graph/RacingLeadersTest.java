@@ -17,7 +17,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.assertj.core.util.introspection.FieldSupport;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two leaders decide commits while their workers, their graphs and the log each run at a pace of
@@ -31,13 +32,14 @@ final class RacingLeadersTest {
   private static final int LANES = 3;
   private static final Failure UNKNOWN = new Failure(ErrorCode.UNKNOWN_OUTCOME, "it was lost");
 
-  @Test
-  void everyOutcomeIsThatOfRunningTheCommitsOneAtATime() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyOutcomeIsThatOfRunningTheCommitsOneAtATime(boolean walksIndexes) throws IOException {
     long applied = 0;
     long secondRuns = 0;
     long voids = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      try (Race race = new Race(seed)) {
+      try (Race race = new Race(seed, walksIndexes)) {
         race.run();
         applied += race.alone.revision();
         for (PlayedLeader leader : race.leaders) {
@@ -90,10 +92,10 @@ final class RacingLeadersTest {
     Graph follower;
     int current;
 
-    Race(long seed) {
+    Race(long seed, boolean walksIndexes) {
       this.seed = seed;
       random = new SplittableRandom(seed);
-      commits = new RacingCommits(seed);
+      commits = new RacingCommits(seed, walksIndexes);
       trouble = seed % 3 == 0 ? 0 : seed % 3 == 1 ? 3 : 20;
       FeatureLevel level = seed % 5 == 0 ? FeatureLevel.SIX : FeatureLevel.NEWEST;
       follower = new Graph(GraphOptions.DEFAULT, level);

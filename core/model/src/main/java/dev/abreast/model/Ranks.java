@@ -56,6 +56,16 @@ public final class Ranks {
     return value == null ? Long.MAX_VALUE : value instanceof Boolean ? -1 : ofOther(value);
   }
 
+  /** Where the band of a rank starts, or the numbers do. */
+  public static long firstOfKind(long rank) {
+    return rank < 0 ? rank & -BAND : 0;
+  }
+
+  /** Where they end. */
+  public static long lastOfKind(long rank) {
+    return rank < 0 ? rank | (BAND - 1) : NULL - 1;
+  }
+
   public static boolean isOfString(long rank) {
     return rank >>> 60 == inBand(STRINGS, 0) >>> 60;
   }
@@ -93,6 +103,7 @@ public final class Ranks {
     return FIRST_LARGE + ((magnitude - LARGE) >>> DROPPED_BITS);
   }
 
+  @SuppressWarnings("IfChainToSwitch") // The clients' Java has no switch on types.
   private static long ofOther(Object value) {
     if (value instanceof DateTime time) {
       return inBand(0, micros(time.epochSecond(), time.local().getNano()));

@@ -1,6 +1,7 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.value.EdgeHandle;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.Change;
@@ -8,6 +9,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +30,33 @@ public interface Data {
     }
   }
 
-  /** Finds the vertices of a label by the value of a property. */
-  record Index(String label, String property) {}
+  /**
+   * Finds the vertices of a label by the value of a property.
+   *
+   * @param isOrdered whether it has all of them in the order of that property, which may be the id
+   * @param groups an ordered one has an order apart for each set of values of these properties
+   */
+  record Index(String label, String property, boolean isOrdered, List<String> groups) {
+    /** One that finds equal values. */
+    public Index(String label, String property) {
+      this(label, property, false, List.of());
+    }
+
+    public boolean isById() {
+      return property.equals(Entities.ID);
+    }
+
+    /** Where an ordered one has a vertex with these properties. */
+    public Mark markOf(Vertex vertex, Function<String, @Nullable Object> properties) {
+      return Mark.of(isById() ? vertex.id().id() : properties.apply(property));
+    }
+  }
+
+  /** Goes through a {@link Span}. The commit depends on it only as far as it has come. */
+  interface Walk {
+    /** The vertices that have the next mark, or none at the end. */
+    @Nullable List<Vertex> next(long most);
+  }
 
   @Nullable Vertex find(VertexId id);
 
@@ -50,6 +77,11 @@ public interface Data {
 
   /** It may leave out those that got the value in this commit. */
   @Nullable List<Vertex> verticesWith(Index index, Object value, long most);
+
+  /** It sorts the whole label unless it {@link #has} the index. No change may come meanwhile. */
+  default Walk walk(Span span) {
+    throw new UnsupportedOperationException("only the newest edition walks indexes");
+  }
 
   /** Those of a type, or of all if that is null. */
   @Nullable List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing, long most);

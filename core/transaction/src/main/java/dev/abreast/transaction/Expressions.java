@@ -93,7 +93,7 @@ final class Expressions {
       case Expr.Comprehension loop -> over(loop.list(), row, list -> comprehend(loop, list, row));
       case Expr.Quantified loop -> over(loop.list(), row, list -> quantify(loop, list, row));
       case Expr.Reduce loop -> reduce(loop, row);
-      case Expr.Exists(var body) -> !run.rows(body, row).isEmpty();
+      case Expr.Exists(var body) -> run.hasRows(body, row);
       case Expr.Count(var body) -> (long) run.rows(body, row).size();
       case Expr.Collect(var body) -> {
         List<@Nullable Object> column = new ArrayList<>();

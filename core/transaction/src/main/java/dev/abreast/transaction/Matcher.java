@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the matches of a pattern for one row, depth first. It binds variables in that row. */
@@ -43,10 +44,14 @@ final class Matcher {
    */
   private @Nullable QueryError pending;
 
-  /** How many more edges a probe may list, and whether it has found a match or given up. */
+  /** How many more edges a probe may list. */
   private int edgesLeft;
 
-  private boolean mayMatch;
+  /** Whether it has the one match that was asked for. A probe that gives up says so too. */
+  private boolean isDone;
+
+  private boolean wantsOne;
+  private @Nullable Quota quota;
 
   private Matcher(Run run, List<Move> moves, int stage, Row row, @Nullable List<Row> found) {
     this.run = run;
@@ -57,7 +62,19 @@ final class Matcher {
     this.found = found;
   }
 
-  static void addMatches(Run run, Clause.Match match, Row row, List<Row> found) {
+  static void addMatches(Run run, Clause.Match match, Row row, List<Row> found, boolean wantsOne) {
+    var matcher = new Matcher(run, run.program.movesOf(match), match.stage(), row, found);
+    matcher.wantsOne = wantsOne;
+    matcher.match(match);
+  }
+
+  static void fill(Run run, Clause.Match match, Row row, Quota quota) {
+    var matcher = new Matcher(run, run.program.movesOf(match), match.stage(), row, quota.found);
+    matcher.quota = quota;
+    matcher.match(match);
+  }
+
+  private void match(Clause.Match match) {
     run.budget.tick(1L + match.nodes().size());
     for (PatternVertex node : match.nodes()) {
       if (node.bound()
@@ -67,7 +84,7 @@ final class Matcher {
         return;
       }
     }
-    new Matcher(run, run.program.movesOf(match), match.stage(), row, found).from(0);
+    from(0);
   }
 
   private static boolean fits(PatternVertex node, Vertex vertex, Reader reader) {
@@ -75,7 +92,7 @@ final class Matcher {
   }
 
   private void from(int index) {
-    if (mayMatch) {
+    if (isDone) {
       return;
     }
     QueryError before = pending;
@@ -87,10 +104,11 @@ final class Matcher {
     if (isAccepted && next < moves.size()) {
       move(next);
     } else if (isAccepted && found == null) {
-      mayMatch = true;
+      isDone = true;
     } else if (isAccepted && found != null) {
       run.note(pending);
       found.add(row.copy(run.budget));
+      isDone = wantsOne;
     }
     pending = before;
   }
@@ -108,7 +126,8 @@ final class Matcher {
   private void move(int index) {
     switch (moves.get(index)) {
       case Move.Scan(var node) -> bindEach(node, reader.vertices(node.label()), index);
-      case Move.Seek seek -> bindEach(seek.node(), seek(seek), index);
+      case Move.Seek seek -> bindEach(seek.node(), seek(seek, null), index);
+      case Move.Walk walk -> bindAlong(walk, index);
       case Move.Expand expand when expand.hop().search() != null -> search(expand, index);
       case Move.Expand expand -> walk(index, expand, start(expand), 0);
       case Move.Test _ -> from(index);
@@ -117,7 +136,7 @@ final class Matcher {
         var ahead = new Matcher(run, probe.moves(), stage, row, null);
         ahead.edgesLeft = probe.edges();
         ahead.from(0);
-        if (ahead.mayMatch) {
+        if (ahead.isDone) {
           from(index + 1);
         }
       }
@@ -135,8 +154,38 @@ final class Matcher {
     }
   }
 
+  /** As a seek does, it leaves the conditions to be tested later. */
+  private void bindAlong(Move.Walk walk, int index) {
+    if (walk.usually() != null && !reader.has(walk.index())) {
+      bindEach(walk.node(), seek(walk.usually(), walk.index()), index);
+      return;
+    }
+    String label = walk.index().label();
+    Span span;
+    try {
+      span = Spans.of(walk, run.expressions, row);
+    } catch (QueryError _) {
+      bindEach(walk.node(), reader.vertices(label), index);
+      return;
+    }
+    if (span == null) {
+      return;
+    }
+    bindEach(walk.node(), reader.carrying(label), index);
+    Quota own = walk.stops() ? quota : null;
+    if (own != null) {
+      own.restart();
+    }
+    Supplier<List<Vertex>> rest = reader.walk(span);
+    for (boolean goesOn = !isDone; goesOn; ) {
+      List<Vertex> tied = rest.get();
+      bindEach(walk.node(), tied, index);
+      goesOn = !(tied.isEmpty() || isDone || (own != null && own.isMet()));
+    }
+  }
+
   /** Every vertex for which the seek's condition holds or fails. The condition is tested later. */
-  private Collection<Vertex> seek(Move.Seek seek) {
+  private Collection<Vertex> seek(Move.Seek seek, Data.@Nullable Index finer) {
     String label = seek.index().label();
     List<?> keys = seek.isById() || reader.has(seek.index()) ? keys(seek) : null;
     if (keys == null) {
@@ -147,7 +196,7 @@ final class Matcher {
       if (seek.isById()) {
         reader.lookUp(label, key, vertices);
       } else if (key != null) {
-        reader.lookUp(seek.index(), key, vertices);
+        reader.lookUp(seek.index(), key, finer, vertices);
       }
     }
     if (!seek.isById()) {
@@ -177,7 +226,7 @@ final class Matcher {
           pending = error == null ? before : error.atStage(stage).least(before);
           row.set(expand.hop().edge(), edges).set(far.variable(), end);
           from(index + 1);
-          return !mayMatch;
+          return !isDone;
         };
     Vertex goal = expand.closes() ? (Vertex) row.get(far.variable()) : null;
     new PathSearch(run, expand, row, visitor)
@@ -192,7 +241,7 @@ final class Matcher {
       arrive(index, expand, at, edges);
     }
     int most = length == null ? 1 : length.max();
-    if (edges == most || mayMatch) {
+    if (edges == most || isDone) {
       return;
     }
     Vertex goal =
@@ -224,7 +273,7 @@ final class Matcher {
     }
     List<Edge> few = reader.fewEdges(at, type, outgoing, edgesLeft);
     if (few == null) {
-      mayMatch = true;
+      isDone = true;
       return List.of();
     }
     edgesLeft -= few.size();

@@ -5,7 +5,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
-import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.BinaryOperator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +37,29 @@ sealed interface Move {
    */
   record Seek(PatternVertex node, Data.Index index, Expr key, boolean isList) implements Move {
     boolean isById() {
-      return index.property().equals(Entities.ID);
+      return index.isById();
     }
   }
+
+  /**
+   * Binds a node to each vertex in a stretch of an ordered index.
+   *
+   * @param group gives the value of each of the index's groups, or is null where there must be none
+   * @param stops whether it may end once it has led to as many rows as a {@link Limit} keeps
+   * @param usually finds those vertices too. The index is built only once this has found many
+   */
+  record Walk(
+      PatternVertex node,
+      Data.Index index,
+      List<@Nullable Expr> group,
+      List<Bound> bounds,
+      boolean descends,
+      boolean stops,
+      @Nullable Seek usually)
+      implements Move {}
+
+  /** Says that {@code property operator value} holds, or with no operator, that it is not null. */
+  record Bound(String property, @Nullable BinaryOperator operator, Expr value) {}
 
   /**
    * Follows a hop from one of its ends to {@code far}.

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one MATCH from its text alone. It takes every vertex that is named by id, then follows
- * edges in the order written, and only then looks up a property or scans a label. Each condition is
- * tested as soon as it can be, and as its {@link Barrier} allows, or in an old edition its {@link
- * Permission}.
+ * edges in the order written, and only then looks up a property, walks an index or scans a label.
+ * Each condition is tested as soon as it can be, and as its {@link Barrier} allows, or in an old
+ * edition its {@link Permission}.
  */
 final class MoveOrder {
   /**
@@ -45,6 +45,11 @@ final class MoveOrder {
   private final List<Hop> hops;
   private final List<Expr> conditions;
   private final Barrier barrier;
+  private final @Nullable Limit limit;
+
+  /** Whether a guard has to test its permission on every row, since it refuses if that fails. */
+  private final boolean mayDoubt;
+
   private final Edition edition;
   private final Permission permission;
 
@@ -65,10 +70,20 @@ final class MoveOrder {
   /** The variables still to be bound at the start, and after each of those moves. */
   private final List<Set<Variable>> pending = new ArrayList<>();
 
-  private MoveOrder(Clause.Match match, Permission permission, Edition edition) {
+  private MoveOrder(
+      Clause.Match match,
+      @Nullable Limit limit,
+      boolean isGuard,
+      Permission permission,
+      Edition edition) {
+    this.limit = limit;
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
     barrier = match.barrier();
+    mayDoubt =
+        isGuard
+            && barrier.permissions().stream()
+                .anyMatch(each -> new Move.Test(each, barrier).leavesDoubt());
     this.edition = edition;
     this.permission = permission;
     meetsHalfway = edition.atLeast(permission.isNeeded() ? Edition.FOURTH : Edition.SIXTH);
@@ -79,7 +94,8 @@ final class MoveOrder {
     hops.stream().filter(hop -> !hop.bound()).forEach(hop -> unbound.add(hop.edge()));
   }
 
-  static List<Move> of(Clause.Match match, Edition edition) {
+  static List<Move> of(
+      Clause.Match match, @Nullable Limit limit, boolean isGuard, Edition edition) {
     for (Hop hop : match.hops()) {
       if (hop.search() != null && !edition.atLeast(Edition.SIXTH)) {
         throw UnsupportedCypher.searchInCommit();
@@ -88,10 +104,16 @@ final class MoveOrder {
         throw UnsupportedCypher.cheapestInCommit();
       }
     }
-    MoveOrder order = new MoveOrder(match, Permission.of(match, edition), edition).complete();
+    MoveOrder order =
+        new MoveOrder(match, limit, isGuard, Permission.of(match, edition), edition).complete();
     for (var probe : new Lookahead(match, order.permission).probes(order.pending, PROBED_EDGES)) {
       var ahead =
-          new MoveOrder(probe.pattern(), Permission.ofProbe(probe.pattern(), edition), edition);
+          new MoveOrder(
+              probe.pattern(),
+              null,
+              isGuard,
+              Permission.ofProbe(probe.pattern(), edition),
+              edition);
       order.add(probe, ahead.complete().inOrder());
     }
     return order.inOrder();
@@ -110,7 +132,9 @@ final class MoveOrder {
   private void add(Lookahead.Probe probe, List<Move> own) {
     if (own.stream()
         .noneMatch(move ->
-            move instanceof Move.Scan || (move instanceof Move.Seek seek && !isOneId(seek)))) {
+            move instanceof Move.Scan
+                || move instanceof Move.Walk
+                || (move instanceof Move.Seek seek && !isOneId(seek)))) {
       int step = 0;
       while (!Collections.disjoint(probe.after(), pending.get(step))) {
         step++;
@@ -193,8 +217,7 @@ final class MoveOrder {
     }
     if (!seeks.isEmpty()) {
       Move.Seek seek = byId != null ? byId : (due.isEmpty() ? seeks : due).getFirst();
-      unbound.remove(seek.node().variable());
-      return seek;
+      return binding(seek.node(), seek);
     }
     PatternVertex start =
         nodes.values().stream()
@@ -203,8 +226,23 @@ final class MoveOrder {
                 Comparator.comparing((PatternVertex node) -> !awaited.contains(node.variable()))
                     .thenComparing(node -> node.label() == null))
             .orElseThrow();
-    unbound.remove(start.variable());
-    return new Move.Scan(start);
+    return binding(start, new Move.Scan(start));
+  }
+
+  /** Binds a node by a scan or a lookup, or by a walk if that does better. */
+  private Move binding(PatternVertex node, Move move) {
+    var choice = new WalkChoice(node, this::isKnown, barrier, limit);
+    usableConditions().stream()
+        .filter(each -> !mayDoubt || barrier.rank(each) == 0)
+        .forEach(choice::add);
+    unbound.remove(node.variable());
+    return edition.atLeast(Edition.SIXTH) ? choice.improve(move) : move;
+  }
+
+  /** Those by which a vertex may be found now. */
+  private List<Expr> usableConditions() {
+    boolean isHeld = !barrier.awaited(left()).isEmpty();
+    return conditions.stream().filter(each -> !isHeld || barrier.allowsDetour(each)).toList();
   }
 
   private Move.@Nullable Expand wayBack(PatternVertex node) {
@@ -235,10 +273,8 @@ final class MoveOrder {
 
   private List<Move.Seek> seeks() {
     List<Move.Seek> seeks = new ArrayList<>();
-    boolean isHeld = !barrier.awaited(left()).isEmpty();
-    for (Expr condition : conditions) {
-      if (condition instanceof Expr.Binary(var operator, var left, var right)
-          && (!isHeld || barrier.allowsDetour(condition))) {
+    for (Expr condition : usableConditions()) {
+      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
           addSeek(condition, left, right, operator == BinaryOperator.IN, seeks);
         }

@@ -35,13 +35,15 @@ public final class Program {
   final List<WritingQuery.Step> writes;
   private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
   private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
+  private final IdentityHashMap<Block, Clause> decidingMatches = new IdentityHashMap<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
 
   private Program(WritingQuery checked, Edition edition) {
     this.edition = edition;
     query = checked.reads();
     writes = checked.writes();
-    plan(query.shape());
+    plan(query.shape(), writes);
     writes.forEach(step -> plan(step.write()));
   }
 
@@ -107,25 +109,73 @@ public final class Program {
     return requireNonNull(tests.get(filter));
   }
 
+  /** The limit at which a clause stops, if it is a match that does. */
+  @Nullable Limit limitOf(Clause clause) {
+    return limits.isEmpty() ? null : limits.get(clause);
+  }
+
+  /** The match whose first row tells that a block has rows, and any error of theirs, or null. */
+  @Nullable Clause decidingMatchOf(Block block) {
+    return decidingMatches.get(block);
+  }
+
   private void plan(Block block) {
-    block.clauses().forEach(this::plan);
+    plan(block, List.of());
+  }
+
+  private void plan(Block block, List<WritingQuery.Step> steps) {
+    List<Clause> clauses = block.clauses();
+    for (int i = 0; i < clauses.size(); i++) {
+      int next = i + 1;
+      if (clauses.get(i) instanceof Clause.Match match && edition.atLeast(Edition.SIXTH)) {
+        int end =
+            steps.stream()
+                .mapToInt(WritingQuery.Step::position)
+                .filter(at -> at >= next)
+                .min()
+                .orElse(clauses.size());
+        List<Clause> later = clauses.subList(next, end);
+        planMatch(match, Limit.after(match, later, !writes.isEmpty()));
+        if (later.stream().allMatch(Program::keepsSomeRow)
+            && new RowErrors(match, later).areAlike()) {
+          decidingMatches.put(block, match);
+        }
+      } else {
+        plan(clauses.get(i));
+      }
+    }
+  }
+
+  /** Whether it gives rows for one row just if it does for many. */
+  private static boolean keepsSomeRow(Clause clause) {
+    return clause instanceof Clause.Let
+        || (clause instanceof Clause.Slice slice && slice.skip() == null);
+  }
+
+  private void planMatch(Clause.Match match, @Nullable Limit limit) {
+    if (plans.containsKey(match)) {
+      return;
+    }
+    plans.put(match, MoveOrder.of(match, limit, writes.isEmpty(), edition));
+    for (Move move : movesOf(match)) {
+      if (move instanceof Move.Seek seek && !seek.isById()) {
+        indexes.add(seek.index());
+      } else if (move instanceof Move.Walk walk) {
+        indexes.add(walk.usually() == null ? walk.index() : walk.usually().index());
+        if (walk.stops()) {
+          limits.put(match, requireNonNull(limit));
+        }
+      }
+    }
+    match.conditions().forEach(this::plan);
+    match.hops().stream()
+        .flatMap(hop -> Stream.ofNullable(hop.search()))
+        .forEach(search -> search.tests().forEach(this::plan));
   }
 
   private void plan(Clause clause) {
     switch (clause) {
-      case Clause.Match match when plans.containsKey(match) -> {}
-      case Clause.Match match -> {
-        plans.put(match, MoveOrder.of(match, edition));
-        for (Move move : movesOf(match)) {
-          if (move instanceof Move.Seek seek && !seek.isById()) {
-            indexes.add(seek.index());
-          }
-        }
-        match.conditions().forEach(this::plan);
-        match.hops().stream()
-            .flatMap(hop -> Stream.ofNullable(hop.search()))
-            .forEach(search -> search.tests().forEach(this::plan));
-      }
+      case Clause.Match match -> planMatch(match, null);
       case Clause.Filter filter -> {
         tests.put(
             filter,

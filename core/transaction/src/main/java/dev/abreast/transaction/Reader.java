@@ -26,11 +26,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link Data} in an order and at a price that are the same on every voter. */
 final class Reader implements GraphReader {
   private static final int STEPS_PER_LISTED = 2;
+
+  private static final int MANY_MATCHES = 500;
 
   /** A value of this weight takes as long to compare as a vertex takes to list. */
   private static final int TICKS_TO_COMPARE = 64;
@@ -40,6 +44,9 @@ final class Reader implements GraphReader {
 
   /** The {@link Edge#life} of each edge that the current statement has created again. */
   private final Map<EdgeId, Integer> lives = new HashMap<>();
+
+  /** Hears of an index that would serve. */
+  Consumer<Index> onWanted = _ -> {};
 
   private final Data data;
   private final Budget budget;
@@ -160,13 +167,13 @@ final class Reader implements GraphReader {
 
   /** Starts to follow the commit's writes for an index. No write may have come before. */
   void follow(Index index) {
-    if (data.has(index)) {
+    if (!index.isOrdered() && data.has(index)) {
       written.putIfAbsent(index, new TreeMap<>(Order.ASCENDING));
     }
   }
 
   boolean has(Index index) {
-    return written.containsKey(index);
+    return index.isOrdered() ? data.has(index) : written.containsKey(index);
   }
 
   /** Notes that the commit has put a vertex. */
@@ -186,8 +193,10 @@ final class Reader implements GraphReader {
     });
   }
 
-  /** Adds the vertices whose property has this value. */
-  void lookUp(Index index, Object value, Set<Vertex> found) {
+  /**
+   * Adds the vertices whose property has this value. If they are many, it asks for {@code finer}.
+   */
+  void lookUp(Index index, Object value, @Nullable Index finer, Set<Vertex> found) {
     budget.charge(STEPS_PER_LISTED);
     if (edition.atLeast(Edition.SECOND) && !mayBeStored(value)) {
       return;
@@ -200,7 +209,11 @@ final class Reader implements GraphReader {
     if (!known.includeIndex) {
       // Each match is read and compared, which takes long if the value is long.
       long most = most() / (1 + Budget.ticksFor(value) / TICKS_TO_COMPARE);
-      known.vertices.addAll(listed(data.verticesWith(index, value, most)));
+      List<Vertex> matches = data.verticesWith(index, value, most);
+      if (finer != null && (matches == null || matches.size() > MANY_MATCHES)) {
+        onWanted.accept(finer);
+      }
+      known.vertices.addAll(listed(matches));
       budget.take(HeapBytes.TRACKED + HeapBytes.deepEach(known.vertices));
       known.includeIndex = true;
     }
@@ -208,8 +221,15 @@ final class Reader implements GraphReader {
     found.addAll(known.vertices);
   }
 
+  /** Gives the vertices of one mark after another, and then none. */
+  Supplier<List<Vertex>> walk(Span span) {
+    budget.charge(STEPS_PER_LISTED);
+    Data.Walk walk = data.walk(span);
+    return () -> sorted(walk.next(most()), Reader::compare);
+  }
+
   /** Whether a property can equal it. */
-  private static boolean mayBeStored(@Nullable Object value) {
+  static boolean mayBeStored(@Nullable Object value) {
     return value instanceof List<?> list
         ? list.stream().allMatch(Reader::mayBeStored)
         : Types.SCALAR.or(Types.COMPOUND).contains(ValueType.of(value));

@@ -77,15 +77,49 @@ final class Run {
         apply(block.clauses(), new ArrayList<>(List.of(outer.copy(budget))), outer), block.order());
   }
 
+  /** Whether the whole program has rows. It must write nothing. */
+  boolean hasRows() {
+    Row start = new Row(program.query.slots());
+    return !someRows(program.query.shape(), start).isEmpty();
+  }
+
+  /** The same for a subquery, and one outer row. */
+  boolean hasRows(Block block, Row outer) {
+    // The editions that old logs replay pay for the sort.
+    return !sorted(someRows(block, outer), block.order()).isEmpty();
+  }
+
+  private List<Row> someRows(Block block, Row outer) {
+    return apply(
+        block.clauses(),
+        new ArrayList<>(List.of(outer.copy(budget))),
+        outer,
+        program.decidingMatchOf(block));
+  }
+
   /** Runs some clauses. Each goes through all its rows, and then throws its least error. */
   List<Row> apply(List<Clause> clauses, List<Row> input, Row start) {
+    return apply(clauses, input, start, null);
+  }
+
+  /** The match that is {@code deciding} gives at most one row for each that it takes. */
+  @SuppressWarnings("ReferenceEquality") // Plans go by identity.
+  private List<Row> apply(
+      List<Clause> clauses, List<Row> input, Row start, @Nullable Clause deciding) {
     QueryError outer = least;
     List<Row> rows = input;
     try {
-      for (Clause clause : clauses) {
+      for (int i = 0; i < clauses.size(); i++) {
+        Clause clause = clauses.get(i);
         least = null;
         budget.tick(1);
-        rows = apply(clause, rows, start);
+        Limit limit = clause == deciding ? null : program.limitOf(clause);
+        if (limit == null) {
+          rows = apply(clause, rows, start, clause == deciding);
+        } else {
+          rows = matchUpTo(limit, (Clause.Match) clause, rows, start);
+          i += limit.between().size();
+        }
         if (least != null) {
           throw least;
         }
@@ -109,10 +143,20 @@ final class Run {
     }
   }
 
-  private List<Row> apply(Clause clause, List<Row> rows, Row start) {
+  /** Gives rows for the limit to sort, among which are all that it keeps. */
+  private List<Row> matchUpTo(Limit limit, Clause.Match match, List<Row> rows, Row start) {
+    List<Row> output = new ArrayList<>();
+    Quota quota = new Quota(this, limit, start, output);
+    rows.forEach(row -> Matcher.fill(this, match, row, quota));
+    quota.passOn();
+    return output;
+  }
+
+  private List<Row> apply(Clause clause, List<Row> rows, Row start, boolean wantsOne) {
     List<Row> output = new ArrayList<>();
     switch (clause) {
-      case Clause.Match match -> rows.forEach(row -> Matcher.addMatches(this, match, row, output));
+      case Clause.Match match ->
+          rows.forEach(row -> Matcher.addMatches(this, match, row, output, wantsOne));
       case Clause.Filter filter ->
           rows.stream().filter(row -> accepts(filter, row)).forEach(output::add);
       case Clause.Let let -> {

@@ -78,10 +78,12 @@ public final class Transaction {
   /**
    * Plans a query, which must come before the commit's first change.
    *
-   * @param indexes is told of each index that would serve, and may make the data have it
+   * @param indexes is told of each index that would serve, now or once a query runs, and may make
+   *     the data have it
    */
   public void prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
+    reader.onWanted = indexes;
 
     for (Data.Index index : Program.of(member, mayWrite, edition).indexes()) {
       indexes.accept(index);
@@ -94,11 +96,12 @@ public final class Transaction {
     Run run = start(guard.query(), false);
     run.seeksDoubt = guard instanceof Guard.None;
     try {
-      List<Row> rows = run.rows((_, unchanged) -> unchanged);
-      if (run.seeksDoubt && rows.isEmpty() && run.hasDoubtfulRow) {
+      List<Row> rows = guard instanceof Guard.Unchanged ? run.rows((_, same) -> same) : List.of();
+      boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : run.hasRows();
+      if (run.seeksDoubt && !hasRows && run.hasDoubtfulRow) {
         return DOUBTFUL_ROW;
       }
-      return objection(guard, !rows.isEmpty(), () -> export(run, rows));
+      return objection(guard, hasRows, () -> export(run, rows));
     } catch (QueryError error) {
       if (Policies.isMarked(guard)) {
         return "the query fails on the data";

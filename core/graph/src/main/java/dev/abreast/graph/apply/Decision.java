@@ -45,6 +45,7 @@ public record Decision(
   private static final int IS_REFUSED = 4;
   private static final int HAS_RESULTS = 8;
   private static final int HAS_INDEXES = 16;
+  private static final int HAS_ORDERS = 32;
 
   public static final byte[] NO_RESULTS = {};
 
@@ -65,7 +66,8 @@ public record Decision(
             : NO_RESULTS;
     List<Index> indexes = new ArrayList<>();
     for (int count = (flags & HAS_INDEXES) != 0 ? in.readVarint() : 0; count > 0; count--) {
-      indexes.add(new Index(in.readString(), in.readString()));
+      Index index = new Index(in.readString(), in.readString());
+      indexes.add((flags & HAS_ORDERS) != 0 ? QueryIndexes.readOrder(index, in) : index);
     }
     int[] statements = new int[2 * in.readVarint()];
     Arrays.setAll(statements, _ -> in.readVarint());
@@ -73,11 +75,13 @@ public record Decision(
   }
 
   void write(Bytes out) {
+    boolean hasOrders = !indexes.isEmpty() && indexes.stream().anyMatch(Index::isOrdered);
     out.writeByte(
         (trail.isPresent() ? HAS_TRAIL : 0)
             | (timeMillis.isPresent() ? HAS_TIME : 0)
             | (refusal != null ? IS_REFUSED : 0)
             | (results.length > 0 ? HAS_RESULTS : 0)
+            | (hasOrders ? HAS_ORDERS : 0)
             | (indexes.isEmpty() ? 0 : HAS_INDEXES));
     trail.ifPresent(out::writeLong);
     timeMillis.ifPresent(out::writeLong);
@@ -92,6 +96,9 @@ public record Decision(
       out.writeVarint(indexes.size());
       for (Index index : indexes) {
         out.writeSized(index.label().getBytes(UTF_8)).writeSized(index.property().getBytes(UTF_8));
+        if (hasOrders) {
+          QueryIndexes.writeOrder(index, out);
+        }
       }
     }
     out.writeVarint(statements.length / 2);

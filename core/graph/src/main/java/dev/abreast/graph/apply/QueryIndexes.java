@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.index.PropertyIndex;
@@ -13,7 +14,9 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.transaction.Data.Index;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -35,6 +38,9 @@ public final class QueryIndexes {
   private static final int STEPS_PER_VERTEX = 2;
   private static final long READY = Integer.MAX_VALUE;
 
+  /** In the stored list it stands where no count can, and the order and the count follow it. */
+  private static final int ORDERED = 0;
+
   private final Store store;
   private final LogShare share;
   private final GraphLimit limit;
@@ -51,8 +57,27 @@ public final class QueryIndexes {
     this.share = share;
     for (Bytes in = new Bytes(0).wrap(store.registers.get(Register.QUERY_INDEXES));
         in.hasMore(); ) {
-      paid.put(new Index(in.readString(), in.readString()), in.readVarlong());
+      Index index = new Index(in.readString(), in.readString());
+      long count = in.readVarlong();
+      paid.put(
+          count == ORDERED ? readOrder(index, in) : index,
+          count == ORDERED ? in.readVarlong() : count);
     }
+  }
+
+  /** Stores what an index has besides its label and property: 0, or 1 more than it has groups. */
+  static void writeOrder(Index index, Bytes out) {
+    out.writeVarint(index.isOrdered() ? 1 + index.groups().size() : 0);
+    index.groups().forEach(name -> out.writeSized(name.getBytes(UTF_8)));
+  }
+
+  static Index readOrder(Index named, Bytes in) {
+    int fields = in.readVarint();
+    List<String> groups = new ArrayList<>();
+    while (groups.size() < fields - 1) {
+      groups.add(in.readString());
+    }
+    return new Index(named.label(), named.property(), fields > 0, List.copyOf(groups));
   }
 
   /** Any thread may ask. */
@@ -66,6 +91,7 @@ public final class QueryIndexes {
     return isReady(index)
         || (vertices > FEW_VERTICES
             && index.property().length() <= Limits.NAME_BYTES
+            && index.groups().stream().allMatch(name -> name.length() <= Limits.NAME_BYTES)
             && (paid.containsKey(index) || hasRoom(vertices)));
   }
 
@@ -82,7 +108,7 @@ public final class QueryIndexes {
     Name property = Name.ofAny(index.property());
     if (!isReady(index)) {
       if (!share.isUsedUp()) {
-        pay(index, verticesOf(label), store.indexes.keep(label, property), revision);
+        pay(index, verticesOf(label), store.indexes.keep(IndexDefinition.of(index)), revision);
       }
       if (!isReady(index)) {
         throw new Refusal(
@@ -90,18 +116,16 @@ public final class QueryIndexes {
             "an index on " + label + "." + property + " is being built for this query");
       }
     }
-    build(label, property, revision);
+    build(index, revision);
   }
 
   /** Builds those that are ready, so that no commit must wait for that. No step may be open. */
   void buildAll(long revision) {
-    paid.keySet().stream()
-        .filter(this::isReady)
-        .forEach(index -> build(Name.of(index.label()), Name.of(index.property()), revision));
+    paid.keySet().stream().filter(this::isReady).forEach(index -> build(index, revision));
   }
 
-  private void build(Name label, Name property, long revision) {
-    PropertyIndex own = store.indexes.keep(label, property);
+  private void build(Index index, long revision) {
+    PropertyIndex own = store.indexes.keep(IndexDefinition.of(index));
     for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
       isBuilt = own.buildSlice(revision);
     }
@@ -132,11 +156,13 @@ public final class QueryIndexes {
       built += PropertyIndex.VERTICES_IN_SLICE;
     }
     Bytes saved = new Bytes();
-    paid.forEach((each, count) ->
-        saved
-            .writeSized(each.label().getBytes(UTF_8))
-            .writeSized(each.property().getBytes(UTF_8))
-            .writeVarint(count));
+    paid.forEach((each, count) -> {
+      saved.writeSized(each.label().getBytes(UTF_8)).writeSized(each.property().getBytes(UTF_8));
+      if (each.isOrdered()) {
+        writeOrder(each, saved.writeVarint(ORDERED));
+      }
+      saved.writeVarint(count);
+    });
     store.registers.set(Register.QUERY_INDEXES, saved.toArray());
   }
 }

@@ -173,6 +173,7 @@ public final class Decider {
         logged,
         refusal != null ? Content.REFUSED : contentOf(logged, draft, hasStatements),
         reads,
+        draft.spans,
         guardEnds.toIntArray(),
         trailAt,
         neededTime(timeMillis));

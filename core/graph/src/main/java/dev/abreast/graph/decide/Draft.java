@@ -3,6 +3,7 @@ package dev.abreast.graph.decide;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.apply.Refusal;
+import dev.abreast.graph.decide.Source.Filed;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Edge;
@@ -13,11 +14,14 @@ import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data;
 import dev.abreast.transaction.HeapBytes;
+import dev.abreast.transaction.Mark;
+import dev.abreast.transaction.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +44,7 @@ final class Draft implements Data {
   private static final double LARGEST_COUNTER = 0x1p61;
 
   final Footprint reads = new Footprint();
+  final List<SpanRead> spans = new ArrayList<>();
   final Footprint writes = new Footprint();
 
   /** A transaction keeps what an index has said, so a later query may use that and read no key. */
@@ -203,6 +208,48 @@ final class Draft implements Data {
     boolean isWhole = layer.verticesWith(index, value, into(found, most, vertex -> vertex));
     found.forEach(vertex -> reads.readProperty(vertex, index.property()));
     return isWhole ? found : null;
+  }
+
+  @Override
+  public Walk walk(Span span) {
+    return new Walker(span);
+  }
+
+  /** It looks one vertex ahead, and that counts as no read. */
+  private final class Walker implements Walk {
+    private final Index index;
+    private final SpanRead read;
+    private final Supplier<@Nullable Filed> rest;
+    private @Nullable Filed next;
+
+    Walker(Span span) {
+      index = span.index();
+      read = new SpanRead(span, reads.keys.size());
+      spans.add(read);
+      reads.readCarriers(index.label());
+      rest = layer.walk(span);
+      next = rest.get();
+    }
+
+    @Override
+    public @Nullable List<Vertex> next(long most) {
+      List<Vertex> tied = new ArrayList<>();
+      if (next == null) {
+        read.reachEnd();
+        return tied;
+      }
+      Predicate<Vertex> taker = into(tied, most, vertex -> vertex);
+      for (Mark mark = next.mark(); next != null && next.mark().equals(mark); next = rest.get()) {
+        Vertex vertex = next.vertex();
+        read.meet(next);
+        reads.readProperty(vertex, index.property());
+        index.groups().forEach(name -> reads.readProperty(vertex, name));
+        if (!taker.test(vertex)) {
+          return null;
+        }
+      }
+      return tied;
+    }
   }
 
   @Override

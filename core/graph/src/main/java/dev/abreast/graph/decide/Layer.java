@@ -18,6 +18,7 @@ import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Span;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -68,6 +69,9 @@ final class Layer implements Source {
   /** For each index that has been asked: the vertices that were given a value, by its hash. */
   private final Map<Index, Map<Long, Set<VertexEdit>>> byValue = new HashMap<>();
 
+  /** The ordered indexes that have been walked. */
+  private final Map<Index, LayerOrder> orders = new HashMap<>();
+
   private boolean hasDeleted;
   private int lastHandle = Snapshot.NONE;
 
@@ -114,6 +118,7 @@ final class Layer implements Source {
       vertices.put(id, edit);
       byLabel.computeIfAbsent(id.label(), _ -> new ArrayList<>()).add(edit);
     }
+    orders.forEach((_, order) -> order.changed(id));
     return edit;
   }
 
@@ -324,6 +329,31 @@ final class Layer implements Source {
     if (value != null && !isUntouched(value)) {
       filed.computeIfAbsent(hashOf(value), _ -> new LinkedHashSet<>(2)).add(edit);
     }
+  }
+
+  @Override
+  public Supplier<@Nullable Filed> walk(Span span) {
+    List<VertexEdit> edits = byLabel.get(span.index().label());
+    if (edits == null) {
+      return base.walk(span);
+    }
+    LayerOrder order = orders.get(span.index());
+    if (order == null) {
+      order = new LayerOrder(span.index(), this, base);
+      orders.put(span.index(), order);
+      for (VertexEdit edit : edits) {
+        order.changed(edit.id);
+      }
+    }
+    return span.isEmpty() ? () -> null : order.walk(span);
+  }
+
+  /** Whether an ordered index below may lack a vertex that was edited, or have it elsewhere. */
+  boolean mayHaveMoved(VertexId id, Index index) {
+    VertexEdit edit = requireNonNull(vertices.get(id));
+    return !isUntouched(edit.get(index.property()))
+        || !index.groups().stream().allMatch(name -> isUntouched(edit.get(name)))
+        || vertexOf(edit).handle() < 0;
   }
 
   private static long hashOf(Object value) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logged the commit as the log is to hold it
  * @param reads the keys that it rests on, or null if it rests on all the data
+ * @param spans the parts of ordered indexes that it rests on too
  * @param guardEnds for the first guards, where the keys of each end in {@code reads}. These guards
  *     held, and nothing else in the decision depends on what they saw
  * @param trailAt where {@code logged} has its trail, if it has one
@@ -24,6 +25,7 @@ record Ruling(
     byte[] logged,
     Content content,
     @Nullable LongArrayList reads,
+    List<SpanRead> spans,
     int[] guardEnds,
     int trailAt,
     OptionalLong timeMillis) {
@@ -51,6 +53,12 @@ record Ruling(
   /** The same, but void unless the commits before it leave this trail. */
   Ruling withTrail(long trail) {
     return new Ruling(
-        Decision.withTrail(logged, trailAt, trail), content, reads, guardEnds, trailAt, timeMillis);
+        Decision.withTrail(logged, trailAt, trail),
+        content,
+        reads,
+        spans,
+        guardEnds,
+        trailAt,
+        timeMillis);
   }
 }

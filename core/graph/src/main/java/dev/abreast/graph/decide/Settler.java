@@ -8,6 +8,8 @@ import dev.abreast.graph.Turn;
 import dev.abreast.graph.apply.CommitParts;
 import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.AbreastException;
+import dev.abreast.transaction.Budget;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -66,6 +68,7 @@ final class Settler {
   private final Decider decider;
   private final CommitParts parts = new CommitParts();
   private final RecentWrites writes = new RecentWrites();
+  private final RecentPuts puts = new RecentPuts(writes);
 
   private Place oldest;
 
@@ -306,14 +309,13 @@ final class Settler {
   private void noteWrites(long snapshotEnd) {
     for (; unnoted.next != null; unnoted = unnoted.next()) {
       Content content = contentOf(unnoted);
+      long oldestNeeded = Math.min(snapshotEnd, longSnapshotEnd);
       if (content.changes() == null) {
         writes.forgetBelow(unnoted.number + 1);
+      } else {
+        puts.add(unnoted.number, content.changes(), oldestNeeded);
       }
-      writes.add(
-          unnoted.number,
-          content.writes(),
-          unnoted.premise,
-          Math.min(snapshotEnd, longSnapshotEnd));
+      writes.add(unnoted.number, content.writes(), unnoted.premise, oldestNeeded);
     }
   }
 
@@ -332,11 +334,10 @@ final class Settler {
     if (premises.isEmpty() && (snapshotEnd == end || (reads != null && reads.isEmpty()))) {
       return ruling;
     }
-    if (reads == null
-        || writes.touch(reads, ruling.restAt(), reads.size(), snapshotEnd, premises)) {
+    if (reads == null || isTouched(ruling, ruling.restAt(), reads.size(), attempt)) {
       return null;
     }
-    boolean doubtsGuards = writes.touch(reads, 0, ruling.restAt(), snapshotEnd, premises);
+    boolean doubtsGuards = isTouched(ruling, 0, ruling.restAt(), attempt);
     if (!doubtsGuards && premises.isEmpty()) {
       return ruling;
     }
@@ -344,13 +345,37 @@ final class Settler {
     IntPredicate isInDoubt =
         guard ->
             guard < ruling.guardEnds().length
-                && writes.touch(
-                    reads, ruling.startOf(guard), ruling.guardEnds()[guard], snapshotEnd, premises);
+                && isTouched(ruling, ruling.startOf(guard), ruling.guardEnds()[guard], attempt);
     if (pending == null
         || (doubtsGuards && !decider.confirms(attempt, ruling, isInDoubt, pending.footing()))) {
       return null;
     }
     return ruling.withTrail(pending.trail());
+  }
+
+  /** Whether a commit that a run missed may have changed some of its keys, or a span among them. */
+  private boolean isTouched(Ruling ruling, int start, int stop, Attempt attempt) {
+    if (writes.touch(
+        requireNonNull(ruling.reads()), start, stop, attempt.snapshotEnd, attempt.premises)) {
+      return true;
+    }
+    for (SpanRead span : ruling.spans()) {
+      if (span.position >= start && span.position < stop && mayHavePhantom(span, attempt)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayHavePhantom(SpanRead span, Attempt attempt) {
+    Standing standing = graph.standing();
+    Source data = new SnapshotSource(standing.snapshot(), shared.indexes());
+    data.chargeTo(new Budget(QueryShare.SHORT_STEPS));
+    try {
+      return puts.touch(span, attempt.snapshotEnd, end, data, numberAt(standing));
+    } catch (Budget.Exhausted | AbreastException _) {
+      return true;
+    }
   }
 
   /** The overlay, if its trail vouches that these commits apply, and in this order. */

@@ -4,6 +4,7 @@ import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Interval;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.apply.QueryIndexes;
@@ -17,9 +18,15 @@ import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Mark;
+import dev.abreast.transaction.Span;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot, as queries read it. What has a negative handle is not in it. */
@@ -29,6 +36,7 @@ final class SnapshotSource implements Source {
 
   private static final int RECORD_BYTES_PER_STEP = 256;
   private static final int LABELS_PER_STEP = 4;
+  private static final long STEPS_TO_SORT = 3;
   private static final int KNOWN_NAMES = 32;
 
   private final StoreSnapshot data;
@@ -93,17 +101,57 @@ final class SnapshotSource implements Source {
 
   @Override
   public boolean has(Index index) {
-    return indexes.isReady(index) && data.indexes().has(definitionOf(index));
+    return indexes.isReady(index) && data.indexes().has(IndexDefinition.of(index));
   }
 
   @Override
   public boolean verticesWith(Index index, Object value, Predicate<Vertex> visitor) {
-    data.indexes().verticesWith(definitionOf(index), value, cursor);
+    data.indexes().verticesWith(IndexDefinition.of(index), value, cursor);
     return visitVertices(visitor);
   }
 
-  private static IndexDefinition definitionOf(Index index) {
-    return IndexDefinition.ofValues(Name.ofAny(index.label()), Name.ofAny(index.property()));
+  @Override
+  public Supplier<@Nullable Filed> walk(Span span) {
+    if (!has(span.index())) {
+      return sorted(span)::poll;
+    }
+    Mark low = span.descends() ? span.last() : span.first();
+    Mark high = span.descends() ? span.first() : span.last();
+    // The zero keeps out the longer strings that start with the last.
+    String last = high.text() == null ? null : high.text() + '\0';
+    var interval = new Interval(low.rank(), high.rank(), low.text(), last);
+    Cursor own =
+        data.indexes()
+            .verticesWithin(
+                IndexDefinition.of(span.index()),
+                span.group(),
+                interval,
+                span.descends(),
+                new Cursor());
+    return () -> {
+      Filed next = null;
+      while (next == null && own.next()) {
+        next = filed(vertex(own.vertex()), span);
+      }
+      return next;
+    };
+  }
+
+  private Queue<Filed> sorted(Span span) {
+    Queue<Filed> inside = new PriorityQueue<>(Comparator.comparing(Filed::mark, span::compare));
+    vertices(
+        span.index().label(),
+        vertex -> {
+          charge(STEPS_TO_SORT + span.group().size());
+          Filed one = filed(vertex, span);
+          return one == null || inside.add(one);
+        });
+    return inside;
+  }
+
+  private @Nullable Filed filed(Vertex vertex, Span span) {
+    Mark mark = span.markOf(vertex, name -> property(vertex, name));
+    return mark == null ? null : new Filed(vertex, mark);
   }
 
   private boolean visitVertices(Predicate<Vertex> visitor) {

@@ -6,9 +6,12 @@ import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Mark;
+import dev.abreast.transaction.Span;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ interface Source {
   boolean has(Index index);
 
   boolean verticesWith(Index index, Object value, Predicate<Vertex> visitor);
+
+  /** A vertex, and where an ordered index has it. */
+  record Filed(Vertex vertex, Mark mark) {}
+
+  /** Gives those of a span in its order, and then null. Other listings may come in between. */
+  Supplier<@Nullable Filed> walk(Span span);
 
   /** Those of a type, or of all if that is null. With {@code far}, they must be outgoing. */
   boolean edges(

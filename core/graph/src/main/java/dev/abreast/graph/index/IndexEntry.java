@@ -28,6 +28,13 @@ public final class IndexEntry {
     return this;
   }
 
+  /** Puts the high bytes of a number before the key. */
+  void prefix(long unsigned, int bytes) {
+    byte[] rest = key.toArray();
+    start(unsigned, bytes).key.write(rest, 0, rest.length);
+    finish(vertex);
+  }
+
   /** Makes an entry of a hash stand for an edge, whose handle follows in the key. */
   IndexEntry ofEdge(long edge) {
     while (key.length < Integer.BYTES) {

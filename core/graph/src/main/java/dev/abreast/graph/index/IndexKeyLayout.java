@@ -8,6 +8,7 @@ import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Ranks;
 import dev.abreast.model.TextRanks;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How an index makes a vertex's key of the values of its fields. */
@@ -31,7 +32,10 @@ public sealed interface IndexKeyLayout
     }
   }
 
-  /** A value's rank. That of a string ends in its first bytes, and the key goes on with more. */
+  /**
+   * A value's rank. That of a string ends in its first bytes, and the key goes on with more. In an
+   * index of groups, a hash of the group's values comes before it.
+   */
   record InOrder() implements IndexKeyLayout {
     private static final int ABOVE_ALL_TEXT = 0xFF;
 
@@ -39,6 +43,13 @@ public sealed interface IndexKeyLayout
     public boolean file(@Nullable Object value, @Nullable Object none, int vertex, IndexEntry out) {
       start(Ranks.of(value), value instanceof String text ? text : null, out).finish(vertex);
       return true;
+    }
+
+    /** Moves an entry that is in no group into the one with these values, if there are any. */
+    static void group(List<? extends @Nullable Object> values, IndexEntry entry) {
+      if (!values.isEmpty()) {
+        entry.prefix(Scale.hash(Keys.hashOfGroup(values), ByHash.SHRUNK_BITS), Integer.BYTES);
+      }
     }
 
     static IndexEntry first(Interval interval, IndexEntry out) {

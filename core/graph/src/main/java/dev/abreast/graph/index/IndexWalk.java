@@ -39,9 +39,15 @@ public final class IndexWalk {
     open(of, false, null);
   }
 
-  public void openInterval(PropertyIndex of, Interval interval, boolean backwards) {
+  public void openInterval(
+      PropertyIndex of,
+      List<? extends @Nullable Object> group,
+      Interval interval,
+      boolean backwards) {
     IndexKeyLayout.InOrder.first(interval, first);
     IndexKeyLayout.InOrder.last(interval, last);
+    IndexKeyLayout.InOrder.group(group, first);
+    IndexKeyLayout.InOrder.group(group, last);
     open(of, backwards, null);
   }
 

@@ -117,11 +117,10 @@ public final class Indexes {
     return null;
   }
 
-  /** An index of values that commits' own queries use. It is never dropped or refused. */
-  public PropertyIndex keep(Name label, Name property) {
-    var definition = IndexDefinition.ofValues(label, property);
+  /** An index that commits' own queries use. It is never dropped or refused. */
+  public PropertyIndex keep(IndexDefinition definition) {
     PropertyIndex index = current(definition);
-    index = index == null ? start(definition, new IndexKeyLayout.ByHash()) : index;
+    index = index == null ? start(definition, filingOf(definition)) : index;
     index.isKept = true;
     return index;
   }
@@ -244,6 +243,10 @@ public final class Indexes {
     List<PropertyIndex> indexes = of(label);
     for (int i = 0; i < indexes.size(); i++) {
       PropertyIndex index = indexes.get(i);
+      if (index.definition.isOfGroups()) {
+        changedInGroups(index, vertex, mask, before, after);
+        continue;
+      }
       List<Field> fields = index.definition.fields();
       Names.Entry first = nameOf(fields.getFirst());
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
@@ -271,7 +274,31 @@ public final class Indexes {
     }
   }
 
-  /** The same for an edge, whose type has this number. */
+  private void changedInGroups(
+      PropertyIndex index, int vertex, long mask, Properties before, Properties after) {
+    long filed = Keys.EXISTENCE;
+    for (Field field : index.definition.fields()) {
+      filed |= bitOf(nameOf(field));
+    }
+    if ((mask & filed) == 0) {
+      return;
+    }
+    boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0;
+    if (comesOrGoes && !newest.hasVertex(vertex)) {
+      note(index, vertex, COMES_OR_GOES);
+      return;
+    }
+    index.fileInGroup(
+        field ->
+            field.property() == null
+                ? newest.id(vertex)
+                : oldValue(nameOf(field), vertex, before, after),
+        vertex,
+        from);
+    note(index, vertex, HAD_ENTRY | (comesOrGoes ? COMES_OR_GOES : 0));
+  }
+
+  /** As {@link #changed}, for an edge whose type has this number. */
   public void edgeChanged(int type, long edge, Properties before, Properties after) {
     for (int i = 0; i < ofEdges.size(); i++) {
       PropertyIndex index = ofEdges.get(i);

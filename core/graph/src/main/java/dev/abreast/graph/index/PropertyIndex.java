@@ -12,7 +12,10 @@ import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,8 +151,20 @@ public final class PropertyIndex {
   /** Fills in the entry of a vertex that exists, or returns false if it has none. */
   boolean file(Snapshot graph, int vertex, IndexEntry out) {
     Field last = definition.fields().getLast();
+    if (definition.isOfGroups()) {
+      fileInGroup(field -> field.read(graph, vertex), vertex, out);
+      return true;
+    }
     Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
     return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
+  }
+
+  /** The same in an index of groups, for a vertex with these values. */
+  void fileInGroup(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
+    List<@Nullable Object> values = new ArrayList<>();
+    definition.fields().forEach(field -> values.add(valueOf.apply(field)));
+    keyLayout.file(values.removeLast(), null, vertex, out);
+    IndexKeyLayout.InOrder.group(values, out);
   }
 
   /** Fills in the entry of an edge with a value, or returns false if it has none. */

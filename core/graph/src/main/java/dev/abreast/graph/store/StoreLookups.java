@@ -11,6 +11,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Walks the indexes of a store at one revision. */
 record StoreLookups(StoreSnapshot at) implements IndexLookups {
@@ -35,8 +36,12 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
 
   @Override
   public Cursor verticesWithin(
-      IndexDefinition index, Interval interval, boolean descends, Cursor cursor) {
-    cursor.openIndex(at, null, null).openInterval(required(index), interval, descends);
+      IndexDefinition index,
+      List<? extends @Nullable Object> group,
+      Interval interval,
+      boolean descends,
+      Cursor cursor) {
+    cursor.openIndex(at, null, null).openInterval(required(index), group, interval, descends);
     return cursor;
   }
 

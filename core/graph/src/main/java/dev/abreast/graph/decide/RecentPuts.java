@@ -1,0 +1,195 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.Change;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Mark;
+import dev.abreast.transaction.Span;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What recent commits have put into the ordered indexes that queries walk. A vertex can come into a
+ * span only by a put, and the last put that makes it or names a field of the index agrees with that
+ * span in all that it names. So each put is judged by itself.
+ */
+final class RecentPuts {
+  /** An index keeps this many puts, and up to the most while a snapshot still needs them. */
+  private static final int KEPT_PUTS = Scale.of(2048, 20);
+
+  private static final int MOST_PUTS = Scale.of(100_000, 200);
+  private static final int MOST_INDEXES_OF_LABEL = 32;
+
+  /** An index is followed until none of this many commits has walked it. */
+  private static final int IDLE_COMMITS = Scale.of(2_000_000, 200);
+
+  private static final Object UNKNOWN = new Object();
+
+  private static final class Put {
+    final long number;
+    final VertexId vertex;
+
+    /** What the vertex has afterwards, for each field of the index. */
+    final @Nullable Object[] values;
+
+    boolean wasLookedUp;
+
+    Put(long number, VertexId vertex, @Nullable Object[] values) {
+      this.number = number;
+      this.vertex = vertex;
+      this.values = values;
+    }
+
+    boolean mayLieIn(Span span) {
+      int last = values.length - 1;
+      for (int i = 0; i < last; i++) {
+        if (!UNKNOWN.equals(values[i]) && !span.hasInGroup(i, values[i])) {
+          return false;
+        }
+      }
+      return UNKNOWN.equals(values[last]) || span.contains(Mark.of(values[last]));
+    }
+  }
+
+  /** The puts into one index. */
+  private static final class Track {
+    final Index index;
+
+    /** The properties of its fields, which leaves out an id. */
+    final List<String> names;
+
+    final Deque<Put> puts = new ArrayDeque<>();
+
+    /** It has those of the commits from this number on. */
+    long start;
+
+    long lastAsked;
+
+    Track(Index index, long start) {
+      this.index = index;
+      this.start = start;
+      names = new ArrayList<>(index.groups());
+      if (!index.isById()) {
+        names.add(index.property());
+      }
+    }
+
+    void add(long number, VertexId vertex, Update update, long oldestNeeded) {
+      boolean namesAny = false;
+      for (String name : names) {
+        namesAny |= update.set().containsKey(name) || update.add().containsKey(name);
+      }
+      // One that names none matters only if it makes the vertex, which then has none.
+      Object unnamed = namesAny && !update.replace() ? UNKNOWN : null;
+      @Nullable Object[] values = new Object[index.groups().size() + 1];
+      values[values.length - 1] = vertex.id();
+      for (int i = 0; i < names.size(); i++) {
+        String name = names.get(i);
+        values[i] =
+            update.add().containsKey(name) ? UNKNOWN : update.set().getOrDefault(name, unnamed);
+      }
+      puts.add(new Put(number, vertex, values));
+      while (puts.size() > (puts.element().number < oldestNeeded ? KEPT_PUTS : MOST_PUTS)) {
+        start = puts.remove().number + 1;
+      }
+    }
+  }
+
+  private final RecentWrites writes;
+  private final Map<String, List<Track>> byLabel = new HashMap<>();
+
+  RecentPuts(RecentWrites writes) {
+    this.writes = writes;
+  }
+
+  /** Notes the next commit, as {@link RecentWrites#add} does. */
+  void add(long number, List<Change> changes, long oldestNeeded) {
+    if (byLabel.isEmpty()) {
+      return;
+    }
+    for (Change change : changes) {
+      if (change instanceof Change.Put(VertexId vertex, Update update)) {
+        for (Track track : byLabel.getOrDefault(vertex.label(), List.of())) {
+          track.add(number, vertex, update, oldestNeeded);
+        }
+      }
+    }
+    if (number % KEPT_PUTS == 0) {
+      byLabel
+          .values()
+          .forEach(tracks -> tracks.removeIf(track -> number - track.lastAsked > IDLE_COMMITS));
+      byLabel.values().removeIf(List::isEmpty);
+    }
+  }
+
+  /**
+   * Whether a commit from one number up to another may have brought a vertex into what a walk has
+   * covered.
+   *
+   * @param data some that hold just the commits below {@code dataEnd}
+   */
+  boolean touch(SpanRead read, long from, long end, Source data, long dataEnd) {
+    Track track = trackOf(read.covered.index(), end);
+    track.lastAsked = end;
+    if (from < track.start) {
+      return true;
+    }
+    for (Put put : track.puts.reversed()) {
+      if (put.number < from) {
+        break;
+      }
+      if (put.mayLieIn(read.covered) && !read.hasMet(put.vertex)) {
+        lookUp(put, track, data, dataEnd);
+        if (put.mayLieIn(read.covered)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private Track trackOf(Index index, long end) {
+    if (byLabel.size() > Indexes.MAX_COUNT) {
+      byLabel.clear();
+    }
+    List<Track> tracks = byLabel.computeIfAbsent(index.label(), _ -> new ArrayList<>());
+    for (Track track : tracks) {
+      if (track.index.equals(index)) {
+        return track;
+      }
+    }
+    if (tracks.size() == MOST_INDEXES_OF_LABEL) {
+      tracks.remove(Collections.min(tracks, Comparator.comparingLong(track -> track.lastAsked)));
+    }
+    tracks.add(new Track(index, end));
+    return tracks.getLast();
+  }
+
+  /** Takes from the data those values that nothing has written between them and the put. */
+  private void lookUp(Put put, Track track, Source data, long dataEnd) {
+    if (put.wasLookedUp) {
+      return;
+    }
+    put.wasLookedUp = true;
+    Vertex vertex = data.find(put.vertex);
+    for (int i = 0; vertex != null && i < track.names.size(); i++) {
+      Footprint read = new Footprint();
+      read.readVertex(put.vertex, true);
+      read.readProperty(vertex, track.names.get(i));
+      if (!writes.touch(read.keys, 0, read.keys.size(), Math.min(put.number, dataEnd), List.of())) {
+        put.values[i] = data.property(vertex, track.names.get(i));
+      }
+    }
+  }
+}

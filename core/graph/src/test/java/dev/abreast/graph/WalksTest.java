@@ -1,0 +1,112 @@
+package dev.abreast.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Index;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Ranges and limits in commits, on a label that is too large for any of them to scan. */
+final class WalksTest {
+  private static final int JOBS = 90_000;
+  private static final String CLAIM =
+      "MATCH (j:Job {state: 'open'}) WITH j ORDER BY j.due LIMIT 1 SET j.state = 'taken' RETURN j.id";
+
+  @AutoClose private final Statements store = new Statements();
+
+  /** The first half are done. */
+  @BeforeEach
+  void addJobs() {
+    List<Change> jobs = new ArrayList<>();
+    for (long id = 0; id < JOBS; id++) {
+      jobs.add(job(id, id < JOBS / 2 ? "done" : "open", 10 * id));
+    }
+    assertThat(store.commit(new Commit(List.of(), jobs))).isInstanceOf(Committed.class);
+  }
+
+  private static Change job(long id, String state, long due) {
+    return new Change.Put(
+        new VertexId("Job", id),
+        Update.setting(Map.of("state", state, "due", due, "name", "a long name " + id)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "WITH j LIMIT 2 # [0, 1]",
+        "WHERE 100 <= j.id < 103 # [100, 101, 102]",
+        "WHERE j.due > 500 - 25 AND j.due <= 500.0 # [48, 49, 50]",
+        "WHERE j.state = 'open' AND j.due < 450020 # [45000, 45001]",
+        "WHERE j.name STARTS WITH 'a long name 9999' # [9999]",
+        "WITH j ORDER BY j.due DESC SKIP 1 LIMIT 2 # [89998, 89997]",
+        "WHERE j.due > 15 WITH j LIMIT 2 # [2, 3]",
+        "WHERE j.seen IS NULL AND j.state = 'open' WITH j LIMIT 1 # [45000]",
+        "WITH j WHERE j.id % 7 = 6 WITH j ORDER BY j.due LIMIT 2 # [6, 13]"
+      })
+  void aStatementReadsOnlyWhatItNeeds(String choice, String ids) {
+    assertThat(store.run("MATCH (j:Job) " + choice + " SET j.seen = true RETURN j.id"))
+        .hasToString(ids);
+  }
+
+  @Test
+  void aGuardStopsAtItsFirstRow() {
+    assertThat(store.hasRows("MATCH (j:Job) WHERE j.due > 5 RETURN j")).isTrue();
+    assertThat(store.hasRows("MATCH (j:Job) WHERE j.due < 0 RETURN j")).isFalse();
+  }
+
+  @Test
+  void claimsThatWaitTogetherTakeOneJobEachAndSeeAnOlderOneArrive() {
+    store.run(CLAIM);
+    List<List<Outcome>> answers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      answers.add(store.leader.submit(Statements.commitOf(CLAIM)));
+      store.leader.submit(Commit.of(job(JOBS + i, "open", i == 1 ? 0 : 10 * JOBS)));
+    }
+    assertThat(store.leader.finish()).isEqualTo(1);
+    assertThat(answers)
+        .flatMap(answer -> Statements.column(answer.getFirst()))
+        .containsExactly(45_001L, 45_002L, JOBS + 1L);
+  }
+
+  @Test
+  void putsOutsideWhatAWalkCoveredCostItNoSecondRun() {
+    store.run(CLAIM);
+    long secondRuns = 0;
+    // The leader starts to follow an index when it first has to check a walk of it.
+    for (int round = 0; round < 2; round++) {
+      secondRuns = store.leader.sequencer.counts.secondRuns.sum();
+      store.leader.submit(Commit.of(job(JOBS + round, "open", 450_025)));
+      store.leader.submit(Commit.of(job(2 * JOBS + round, "done", 0)));
+      store.leader.submit(Commit.of(Graphs.put(new VertexId("Job", 7L), "due", 0L)));
+      store.leader.submit(Statements.commitOf(CLAIM));
+      store.leader.finish();
+    }
+    assertThat(store.leader.sequencer.counts.secondRuns.sum()).isEqualTo(secondRuns);
+  }
+
+  @Test
+  void aCheckpointNamesTheOrderedIndexes() throws IOException {
+    store.run(CLAIM);
+    var index = new Index("Job", "due", true, List.of("state"));
+    try (Graph loaded =
+        Graphs.load(Graphs.bytes(store.leader.graph.checkpoint(true)), GraphOptions.DEFAULT)) {
+      loaded.buildQueryIndexes();
+      assertThat(loaded.pinNewest().indexes().has(IndexDefinition.of(index))).isTrue();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
+import dev.abreast.transaction.Data.Index;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a {@link Move.Walk} in the place of a scan or a lookup, where a range or a {@link Limit}
+ * spares it some of their vertices.
+ */
+final class WalkChoice {
+  private static final int MOST_GROUPS = 3;
+
+  /** Each comparison, and the one that says the same with its sides swapped. */
+  private static final Map<BinaryOperator, BinaryOperator> SWAPPED =
+      Map.of(
+          BinaryOperator.EQUAL, BinaryOperator.EQUAL,
+          BinaryOperator.LESS, BinaryOperator.GREATER,
+          BinaryOperator.LESS_OR_EQUAL, BinaryOperator.GREATER_OR_EQUAL,
+          BinaryOperator.GREATER, BinaryOperator.LESS,
+          BinaryOperator.GREATER_OR_EQUAL, BinaryOperator.LESS_OR_EQUAL);
+
+  private final PatternVertex node;
+  private final Predicate<Expr> isKnown;
+  private final Barrier barrier;
+  private final @Nullable Limit limit;
+  private final Map<String, @Nullable Expr> groups = new LinkedHashMap<>();
+  private final List<Move.Bound> bounds = new ArrayList<>();
+
+  WalkChoice(PatternVertex node, Predicate<Expr> isKnown, Barrier barrier, @Nullable Limit limit) {
+    this.node = node;
+    this.isKnown = isKnown;
+    this.barrier = barrier;
+    this.limit = limit;
+  }
+
+  /** Notes what a condition says of one of the node's properties. */
+  void add(Expr condition) {
+    switch (condition) {
+      case Expr.Binary(var operator, var left, var right) when SWAPPED.containsKey(operator) -> {
+        add(condition, left, operator, right);
+        add(condition, right, SWAPPED.get(operator), left);
+      }
+      case Expr.Binary(var operator, var left, var right)
+          when operator == BinaryOperator.STARTS_WITH ->
+          add(condition, left, operator, right);
+      // Many vertices may pass the tests below, so those are worth an index only before a LIMIT.
+      case Expr.Unary(var operator, var operand) when limit != null -> {
+        switch (operator) {
+          case IS_NULL -> add(condition, operand, BinaryOperator.EQUAL, null);
+          case IS_NOT_NULL -> add(condition, operand, null, new Expr.Literal(true));
+          case NOT -> add(condition, operand, BinaryOperator.EQUAL, new Expr.Literal(false));
+          default -> {}
+        }
+      }
+      case Expr.Property _ when limit != null ->
+          add(condition, condition, BinaryOperator.EQUAL, new Expr.Literal(true));
+      default -> {}
+    }
+  }
+
+  private void add(
+      Expr condition, Expr sought, @Nullable BinaryOperator operator, @Nullable Expr value) {
+    if (sought instanceof Expr.Property(Variable subject, String name)
+        && subject.equals(node.variable())
+        && (value == null || isKnown.test(value))
+        && (name.equals(Entities.ID) || barrier.allowsIndex(condition, subject))) {
+      if (operator != BinaryOperator.EQUAL) {
+        bounds.add(new Move.Bound(name, operator, requireNonNull(value)));
+      } else if (!name.equals(Entities.ID) && groups.size() < MOST_GROUPS) {
+        groups.put(name, value);
+      }
+    }
+  }
+
+  /** The walk that does better than a move, or that move. */
+  Move improve(Move move) {
+    String label = node.label();
+    Move.Seek seek = move instanceof Move.Seek one ? one : null;
+    if (label == null || (seek != null && !groups.containsKey(seek.index().property()))) {
+      return move;
+    }
+    String key = sortKey();
+    String bounded = mostBounded();
+    boolean takesAny = limit != null && limit.takesAny();
+    boolean isByKey = key != null && (bounded == null || (limit != null && limit.isOrdered()));
+    String property = isByKey ? key : bounded;
+    if (property == null) {
+      return move;
+    }
+    boolean stops = takesAny || property.equals(key);
+    List<String> names = groups.keySet().stream().sorted().toList();
+    List<@Nullable Expr> values = new ArrayList<>();
+    names.forEach(name -> values.add(groups.get(name)));
+    return new Move.Walk(
+        node,
+        new Index(label, property, true, names),
+        values,
+        boundsOf(property),
+        limit != null && property.equals(key) && limit.descends(),
+        stops,
+        stops ? null : seek);
+  }
+
+  private @Nullable String sortKey() {
+    String key = limit == null ? null : limit.keyOf(node.variable());
+    return Entities.ID.equals(key) || !barrier.sealed().contains(node.variable()) ? key : null;
+  }
+
+  private @Nullable String mostBounded() {
+    return bounds.stream()
+        .map(Move.Bound::property)
+        .max(
+            Comparator.comparingLong(
+                name -> boundsOf(name).stream().filter(bound -> bound.operator() != null).count()))
+        .orElse(null);
+  }
+
+  private List<Move.Bound> boundsOf(String property) {
+    return bounds.stream().filter(bound -> bound.property().equals(property)).toList();
+  }
+}
