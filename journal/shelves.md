@@ -75,3 +75,5 @@ Under the parallel collector, with huge pages and short references, the same run
 - We forgot that a view with many hubs trades their watches for one on the label. The random tests found that at once.
 - A thread now remembers the last edge that it sought. We missed that the planner's samples moved the same walk, so a second read could give null.
   One seed of the random schedules found that, beyond those that run by default. Estimates now have a walk of their own.
+- Packed maps kept their keys in UTF-16 order, which did no harm until they were compared in place. Maps compare by code point, so those with
+  both a key such as `ｱ` and an emoji sorted wrongly, and a ranking could fail to find its own row. A comparison with 0.7.0 showed it.

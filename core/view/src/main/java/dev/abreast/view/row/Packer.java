@@ -1,5 +1,6 @@
 package dev.abreast.view.row;
 
+import dev.abreast.cypher.value.Order;
 import dev.abreast.model.CompoundType;
 import dev.abreast.model.Vertex;
 import dev.abreast.view.eval.Registers;
@@ -59,7 +60,7 @@ final class Packer {
   /** A string with a character outside Latin-1, as two bytes for each. */
   static final int WIDE_STRING = 8;
 
-  /** Each key and its value, in order of key. */
+  /** Each key and its value, in the order in which two maps compare them. */
   static final int MAP = 9;
 
   /** A vertex as a query returns it: its one label, its id and its properties. */
@@ -240,7 +241,7 @@ final class Packer {
       return false;
     }
     String[] keys = map.keySet().toArray(new String[0]);
-    Arrays.sort(keys);
+    Arrays.sort(keys, Order::strings);
     for (String key : keys) {
       if (!string(key) || !value(map.get(key))) {
         return false;

@@ -110,6 +110,8 @@ class RowOrderTest {
       if (part != null) {
         values.addAll(
             List.of(Map.of("a", part), Map.of("a", part, "b", 1L), Map.of("a", part, "c", 0L)));
+        // These keys are in one order by code point, and in the other by UTF-16 unit.
+        values.addAll(List.of(Map.of("ｱ", part, "😀", 1L), Map.of("ｱ", 1L, "😀", part)));
       }
     }
     RowOrder rows = new RowOrder(new int[] {0}, new Order[] {order});
