@@ -69,6 +69,7 @@ An earlier run of the school shared the machine with a whole test suite, and fel
 - The marker's steps were mostly a charge for leaving the coordinator, which it paid twice. It now stays there if the hub's copy is ready. A vertex with under 1,024 edges is still walked whole, once.
 - A chain of 0 to 3 edges was guessed to give as many rows as one of exactly 3.
 - Fences on hops showed [a wrong answer](bugs/fence-forgotten.md) that seeks already had.
+- A ranking with `LIMIT 0` was full with no rows, so it never starved, and could hide an error that all rows have. It now needs one row.
 - The help desk's permissions are now joined by hash too, and gain nothing, since few queues come to them.
 - These are still private: a part that reads the clock, a second hub in one query, and `(me)-[:IN]->(hub)<-[:IN]-(other)`, which must leave out the view's own edge.
 - A `sum()` or arithmetic for each row still makes a page keep all its rows. `Split` and `KeyedSplit` are still two.

@@ -112,6 +112,21 @@ final class WindowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPageFailsEvenIfOnlyARowFarBeyondItComesToTheError(int limit) {
+    try (Graph graph = posts()) {
+      Watched view =
+          watch(
+              "MATCH (:User {id: 0})-[:WROTE]->(p:Post) MATCH (p)<-[:WROTE]-(u) WHERE u.seen < p.at RETURN 1 / 0 ORDER BY p.at LIMIT "
+                  + limit,
+              graph);
+      assertThat(view.catchUp().rows()).isEmpty();
+      graph.apply(POSTS, Commit.of(put(ME, Map.of("seen", POSTS - 2L))));
+      assertThat(view.catchUp().failure()).isNotNull();
+    }
+  }
+
   private Watched watch(String query, Graph graph) {
     return new Watched(planner, planner.key(new Member(query)), graph);
   }

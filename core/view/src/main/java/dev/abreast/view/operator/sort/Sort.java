@@ -64,8 +64,9 @@ public final class Sort extends Task implements Ranking.Rule {
     return whole(run).rows();
   }
 
+  /** Even one that shows no rows needs one, as proof that there is no error which all rows have. */
   public boolean isFull(Run run) {
-    return rows(run) >= end;
+    return rows(run) >= Math.max(1, end);
   }
 
   @Override
