@@ -46,7 +46,7 @@ final class TckTest {
         counts.merge(outcome, 1, Integer::sum);
         if (!outcome.equals("writes")) {
           subjectOf(scenario)
-              .map(subject -> subject + (outcome.equals(PASSED) ? " pass" : " are refused"))
+              .map(subject -> subject + (outcome.equals(PASSED) ? " pass" : " do not pass"))
               .ifPresent(key -> bySubject.merge(key, 1, Integer::sum));
         }
       } catch (AssertionError | RuntimeException | BrokenInvariant e) {
@@ -74,12 +74,14 @@ final class TckTest {
                 "paths pass",
                 129,
                 "errors in paths pass",
-                183,
-                "paths are refused",
+                182,
+                "errors in paths do not pass",
+                1,
+                "paths do not pass",
                 1,
                 "times pass",
                 1005,
-                "times are refused",
+                "times do not pass",
                 6));
   }
 
