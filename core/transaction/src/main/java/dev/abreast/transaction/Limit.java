@@ -28,7 +28,8 @@ record Limit(
    * The one that follows a match, or null. A guard fails wherever a read does, so it has one only
    * if the rows that it leaves out have no errors of their own.
    */
-  static @Nullable Limit after(Clause.Match match, List<Clause> later, boolean isStatement) {
+  static @Nullable Limit after(
+      Clause.Match match, List<Clause> later, boolean isStatement, boolean readsClaims) {
     List<Clause> between =
         later.stream()
             .takeWhile(each -> !(each instanceof Clause.Slice || each instanceof Clause.Aggregate))
@@ -45,18 +46,14 @@ record Limit(
     List<SortKey> order =
         slice.order().stream().filter(each -> errors.varies(each.variable())).toList();
     boolean isOrdered = !order.stream().allMatch(each -> each.order().isTotal());
-    boolean takesAny = isStatement && !isOrdered;
-    if (order.isEmpty()) {
-      return new Limit(between, slice, null, false, false, takesAny);
+    // A permission may come after the match, and the work would then tell of hidden values.
+    boolean mayHide = readsClaims && !between.stream().allMatch(Clause.Let.class::isInstance);
+    boolean takesAny = isStatement && !isOrdered && !mayHide;
+    Expr key = order.isEmpty() ? null : valueOf(order.getFirst().variable(), between);
+    if (key == null || (mayHide && key instanceof Expr.Property)) {
+      return new Limit(between, slice, null, false, isOrdered, takesAny);
     }
-    SortKey first = order.getFirst();
-    return new Limit(
-        between,
-        slice,
-        valueOf(first.variable(), between),
-        first.order().descends(),
-        isOrdered,
-        takesAny);
+    return new Limit(between, slice, key, order.getFirst().order().descends(), isOrdered, takesAny);
   }
 
   private static Expr valueOf(Variable variable, List<Clause> clauses) {

@@ -46,10 +46,6 @@ final class MoveOrder {
   private final List<Expr> conditions;
   private final Barrier barrier;
   private final @Nullable Limit limit;
-
-  /** Whether a guard has to test its permission on every row, since it refuses if that fails. */
-  private final boolean mayDoubt;
-
   private final Edition edition;
   private final Permission permission;
 
@@ -71,19 +67,11 @@ final class MoveOrder {
   private final List<Set<Variable>> pending = new ArrayList<>();
 
   private MoveOrder(
-      Clause.Match match,
-      @Nullable Limit limit,
-      boolean isGuard,
-      Permission permission,
-      Edition edition) {
+      Clause.Match match, @Nullable Limit limit, Permission permission, Edition edition) {
     this.limit = limit;
     hops = new ArrayList<>(match.hops());
     conditions = new ArrayList<>(match.conditions());
     barrier = match.barrier();
-    mayDoubt =
-        isGuard
-            && barrier.permissions().stream()
-                .anyMatch(each -> new Move.Test(each, barrier).leavesDoubt());
     this.edition = edition;
     this.permission = permission;
     meetsHalfway = edition.atLeast(permission.isNeeded() ? Edition.FOURTH : Edition.SIXTH);
@@ -94,8 +82,7 @@ final class MoveOrder {
     hops.stream().filter(hop -> !hop.bound()).forEach(hop -> unbound.add(hop.edge()));
   }
 
-  static List<Move> of(
-      Clause.Match match, @Nullable Limit limit, boolean isGuard, Edition edition) {
+  static List<Move> of(Clause.Match match, @Nullable Limit limit, Edition edition) {
     for (Hop hop : match.hops()) {
       if (hop.search() != null && !edition.atLeast(Edition.SIXTH)) {
         throw UnsupportedCypher.searchInCommit();
@@ -105,15 +92,11 @@ final class MoveOrder {
       }
     }
     MoveOrder order =
-        new MoveOrder(match, limit, isGuard, Permission.of(match, edition), edition).complete();
+        new MoveOrder(match, limit, Permission.of(match, edition), edition).complete();
     for (var probe : new Lookahead(match, order.permission).probes(order.pending, PROBED_EDGES)) {
       var ahead =
           new MoveOrder(
-              probe.pattern(),
-              null,
-              isGuard,
-              Permission.ofProbe(probe.pattern(), edition),
-              edition);
+              probe.pattern(), null, Permission.ofProbe(probe.pattern(), edition), edition);
       order.add(probe, ahead.complete().inOrder());
     }
     return order.inOrder();
@@ -232,9 +215,7 @@ final class MoveOrder {
   /** Binds a node by a scan or a lookup, or by a walk if that does better. */
   private Move binding(PatternVertex node, Move move) {
     var choice = new WalkChoice(node, this::isKnown, barrier, limit);
-    usableConditions().stream()
-        .filter(each -> !mayDoubt || barrier.rank(each) == 0)
-        .forEach(choice::add);
+    usableConditions().forEach(choice::add);
     unbound.remove(node.variable());
     return edition.atLeast(Edition.SIXTH) ? choice.improve(move) : move;
   }

@@ -135,7 +135,7 @@ public final class Program {
                 .min()
                 .orElse(clauses.size());
         List<Clause> later = clauses.subList(next, end);
-        planMatch(match, Limit.after(match, later, !writes.isEmpty()));
+        planMatch(match, Limit.after(match, later, !writes.isEmpty(), readsClaims()));
         if (later.stream().allMatch(Program::keepsSomeRow)
             && new RowErrors(match, later).areAlike()) {
           decidingMatches.put(block, match);
@@ -144,6 +144,10 @@ public final class Program {
         plan(clauses.get(i));
       }
     }
+  }
+
+  private boolean readsClaims() {
+    return query.parameterNames().stream().anyMatch(Query::isClaim);
   }
 
   /** Whether it gives rows for one row just if it does for many. */
@@ -156,7 +160,7 @@ public final class Program {
     if (plans.containsKey(match)) {
       return;
     }
-    plans.put(match, MoveOrder.of(match, limit, writes.isEmpty(), edition));
+    plans.put(match, MoveOrder.of(match, limit, edition));
     for (Move move : movesOf(match)) {
       if (move instanceof Move.Seek seek && !seek.isById()) {
         indexes.add(seek.index());

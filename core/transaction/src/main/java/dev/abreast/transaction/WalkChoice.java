@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a {@link Move.Walk} in the place of a scan or a lookup, where a range or a {@link Limit}
- * spares it some of their vertices.
+ * spares it some of their vertices. It goes by no value of a vertex that may be hidden, except as a
+ * permission does.
  */
 final class WalkChoice {
   private static final int MOST_GROUPS = 3;
@@ -77,7 +78,7 @@ final class WalkChoice {
     if (sought instanceof Expr.Property(Variable subject, String name)
         && subject.equals(node.variable())
         && (value == null || isKnown.test(value))
-        && (name.equals(Entities.ID) || barrier.allowsIndex(condition, subject))) {
+        && (name.equals(Entities.ID) || !barrier.hides(subject) || barrier.rank(condition) == 0)) {
       if (operator != BinaryOperator.EQUAL) {
         bounds.add(new Move.Bound(name, operator, requireNonNull(value)));
       } else if (!name.equals(Entities.ID) && groups.size() < MOST_GROUPS) {
@@ -117,7 +118,7 @@ final class WalkChoice {
 
   private @Nullable String sortKey() {
     String key = limit == null ? null : limit.keyOf(node.variable());
-    return Entities.ID.equals(key) || !barrier.sealed().contains(node.variable()) ? key : null;
+    return Entities.ID.equals(key) || !barrier.hides(node.variable()) ? key : null;
   }
 
   private @Nullable String mostBounded() {
