@@ -21,6 +21,7 @@ The checker does all the reasoning, in two passes over the finished tree. `Seali
 ## What needs a barrier
 
 A search for a hidden value needs a value to search with. A query with no parameter of the caller's has none, so its written permission gets no barrier, unless a condition loops over a property.
+That proved too wide: see [the stored bound](bugs/stored-bound-tells-a-price.md).
 Of 953 texts in 14 workloads, with their parameters made claims, 40 have a barrier and none is refused.
 
 Declared policies first had a barrier always. That tripled the help desk's memory: each ticket waited for its queue's subquery, so no ranking could drop it early and no hop could be fused.

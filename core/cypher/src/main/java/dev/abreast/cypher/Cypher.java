@@ -40,10 +40,20 @@ public final class Cypher {
 
     /** Checks it, and caches nothing. It throws as {@link Cypher#parse(String)} does. */
     public WritingQuery check() {
+      return check(mayWrite);
+    }
+
+    /** The same for a query that a commit runs, whether or not it may write. */
+    public WritingQuery checkForCommit() {
+      return check(true);
+    }
+
+    private WritingQuery check(boolean isOfCommit) {
       return mayWrite
           ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
           : new WritingQuery(
-              Checker.check(Syntax.parse(text), edition, policies, text.endsWith(STRICT_ENDING)),
+              Checker.check(
+                  Syntax.parse(text), edition, policies, text.endsWith(STRICT_ENDING), isOfCommit),
               List.of());
     }
 

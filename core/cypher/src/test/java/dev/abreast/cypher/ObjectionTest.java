@@ -65,6 +65,35 @@ final class ObjectionTest {
         .isInstanceOf(AbreastException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN count(l) AS n } WITH n WHERE n < 3",
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN l.end AS n ORDER BY n DESC LIMIT 1 } WITH n WHERE n < $x",
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN count(l) AS n UNION RETURN 7 AS n } WITH n WHERE n < 3",
+        "CALL (d) { CALL (d) { MATCH (d)<--(l:Load) RETURN sum(l.kg) AS n } RETURN n } WITH n WHERE n < 3",
+        "MATCH (d)<--(l:Load) WITH l.day AS day, count(*) AS n WITH DISTINCT n SKIP 1"
+      })
+  void aGuardThatTestsATotalOfHiddenRowsHasToSeeAll(String total) {
+    assertThat(asSomeGuard(total)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN l AS n LIMIT 1 }",
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN l.kg AS n } WITH n WHERE n < 3",
+        "MATCH (d)<--(l:Load) CALL (l) { MATCH (l)-->(b:Bay) RETURN count(b) AS n } WITH n WHERE n < 3"
+      })
+  void aGuardThatHidingCanOnlyFailNeedNot(String test) {
+    assertThat(asSomeGuard(test)).isNull();
+  }
+
+  private static Objection asSomeGuard(String middle) {
+    var guard = new Member("MATCH (d:Depot {id: $d}) " + middle + " RETURN n");
+    return Cypher.parse(LOADS.applyTo(guard, Policies.Use.SOME_GUARD)).objection();
+  }
+
   private static Objection underPolicy(String text) {
     return Cypher.parse(LOADS.applyTo(new Member(text), Policies.Use.NAMED)).objection();
   }

@@ -89,7 +89,7 @@ public final class Program {
     Source source = new Source(member, mayWrite, edition);
     Program program = recent.get(source);
     if (program == null) {
-      program = new Program(source.check(), edition);
+      program = new Program(source.checkForCommit(), edition);
       recent.put(source, program, source.weight(program.query));
     }
     return program;
@@ -215,7 +215,10 @@ public final class Program {
         plan(loop);
         body.forEach(this::plan);
       }
-      case Write.Delete delete -> delete.targets().forEach(this::plan);
+      case Write.Delete(var targets, _, var sight) -> {
+        targets.forEach(this::plan);
+        plan(sight == null ? null : sight.test());
+      }
     }
   }
 

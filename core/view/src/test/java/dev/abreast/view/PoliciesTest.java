@@ -25,8 +25,11 @@ import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -121,6 +124,29 @@ final class PoliciesTest {
               .isEqualTo(wantsNone);
         }
       }
+    }
+  }
+
+  @Test
+  void aDeleteTestsItsNeighboursByAPolicyThatFollowsEdges() {
+    var policies = new Policies(Map.of("Depot", "(this)<-[:MAY_SEE]-(:User)"), Map.of());
+    var depots =
+        new Member(
+            """
+            CREATE (u:User)-[:MAY_SEE]->(:Depot {id: 1})-[:ROUTE]->(d:Depot {id: 2})<-[:MAY_SEE]-(u),
+              (d)-[:ROUTE]->(:Depot {id: 3})
+            RETURN 1
+            """);
+    try (Graph graph = new Graph()) {
+      assertThat(asStatement(depots, graph, 0)).isInstanceOf(Rows.class);
+      IntFunction<Object> delete =
+          id -> {
+            var text = new Member("MATCH (d:Depot {id: " + id + "}) DETACH DELETE d RETURN 1");
+            return asStatement(policies.applyTo(text, Policies.Use.NAMED), graph, id);
+          };
+      assertThat(delete.apply(1)).isInstanceOf(Rows.class);
+      assertThat(delete.apply(2)).isEqualTo(ErrorCode.QUERY_FAILED);
+      assertThat(graph.stats().vertices()).isEqualTo(3);
     }
   }
 

@@ -167,6 +167,63 @@ final class TenantsTest {
     }
   }
 
+  /** Another query of the commit may fill the budget, and the caller may have stored a bound. */
+  @ParameterizedTest
+  @ValueSource(strings = {"toLower(l.note) CONTAINS 'urgent'", "l.price >= saved.n"})
+  void aCommitsFiltersWaitForThePermissionEvenWithNoParameter(String filter) {
+    var query =
+        new Member(
+            "MATCH (saved:Part {id: 'bolt-39'}) MATCH (l:Load)"
+                + " WHERE (l)<-[:OWNS]-(:Carrier {id: $auth.sub}) AND %s RETURN count(*)"
+                    .formatted(filter),
+            Map.of("auth.sub", "bolt"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.price >= saved.n",
+        "point.withinBBox(point({x: toFloatOrNull(l.price), y: 0}), point({x: 0, y: 0}), point({x: saved.n, y: 0}))"
+      })
+  void aBoundThatTheCallerHasStoredWaitsForThePermission(String filter) {
+    String text =
+        "MATCH (saved:Part {id: 'bolt-39'}) MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE %s RETURN count(*)";
+    String permission = "EXISTS { (%s)<-[:OWNS]-(c) WHERE c.name CONTAINS $auth.sub }";
+    Map<String, Object> claims = Map.of("auth.sub", "bolt");
+    var written = new Member(text.formatted(permission.formatted("l") + " AND " + filter), claims);
+    Member declared =
+        new Policies(Map.of("Load", permission.formatted("this")), Map.of())
+            .whereMixed(Set.of())
+            .applyTo(new Member(text.formatted(filter), claims), Policies.Use.NAMED);
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(declared, one, other, world -> world.read(declared));
+      same(written, one, other, world -> world.read(written));
+    }
+  }
+
+  /** No load has an agent, so that permission gives null. */
+  @ParameterizedTest
+  @ValueSource(strings = {"carrier", "agent"})
+  void aStoredBoundInsideAPermissionGoesLast(String owner) {
+    var query =
+        new Member(
+            "MATCH (saved:Part {id: 'bolt-39'}) MATCH (l:Load)"
+                + " WHERE (l.price >= saved.n AND l.%s = $auth.sub) OR $auth.sub = 'root' RETURN count(*)"
+                    .formatted(owner),
+            Map.of("auth.sub", "bolt"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
   @Test
   void aRowThatOneEdgeJoinsToTheUserWaitsForTheRestOfItsPermission() {
     var query =

@@ -43,6 +43,17 @@ public final class Forms {
     return list != null && Parts.of(list).anyMatch(Expr.Property.class::isInstance);
   }
 
+  /** Whether this very expression compares what comes from two variables. */
+  public static boolean comparesVariables(Expr part) {
+    boolean compares =
+        switch (part) {
+          case Expr.Binary test -> test.operator().compareTo(BinaryOperator.IN) <= 0;
+          case Expr.Call call -> call.function() == ScalarFunction.WITHIN_BOX;
+          default -> false;
+        };
+    return compares && Parts.freeVariables(part).size() > 1;
+  }
+
   private static boolean loops(Expr part) {
     return switch (part) {
       case Expr.Subquery _, Expr.Comprehension _, Expr.Quantified _, Expr.Reduce _ -> true;

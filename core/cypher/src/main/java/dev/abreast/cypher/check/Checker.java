@@ -38,6 +38,9 @@ public final class Checker {
   final Trust trust;
   final Edition edition;
 
+  /** The queries of a commit share their limit on work, so any of them could be used to fill it. */
+  boolean isOfCommit;
+
   /** A statement runs once for the whole cluster, but any node may answer a query. */
   boolean allowsRandomValues;
 
@@ -59,8 +62,13 @@ public final class Checker {
    * @throws AbreastException with the line and column of the first fault
    */
   public static Query check(
-      QueryContext syntax, Edition edition, @Nullable String policies, boolean isStrict) {
+      QueryContext syntax,
+      Edition edition,
+      @Nullable String policies,
+      boolean isStrict,
+      boolean isOfCommit) {
     Checker checker = new Checker(edition);
+    checker.isOfCommit = isOfCommit;
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     return checker.finish(syntax, body, new ArrayList<>(), policies, isStrict);
@@ -71,6 +79,7 @@ public final class Checker {
       WritingQueryContext syntax, Edition edition, @Nullable String policies) {
     Checker checker = new Checker(edition);
     List<WritingQuery.Step> writes = new ArrayList<>();
+    checker.isOfCommit = true;
     checker.allowsRandomValues = edition.atLeast(Edition.SIXTH);
     Body body = Branch.checkWriting(checker, syntax, writes);
     if (!checker.patterns.longChains.isEmpty() && !edition.atLeast(Edition.SIXTH)) {

@@ -14,6 +14,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,8 +30,8 @@ import java.util.stream.Stream;
  * Gives a {@link Barrier} to each clause that has a permission written into it. That permission is
  * every condition that reads a claim or joins a row to the user, with the hops that lead to those.
  *
- * <p>A caller who gives no value has nothing to search with. So a query without parameters hides
- * nothing from its planner, except where a condition loops over what another tenant has stored.
+ * <p>A caller who gives no value has nothing to search with. So a read without parameters hides
+ * nothing from its planner, except where a stored value may steer its work.
  */
 final class PlainForms extends Traversal {
   private final Checker checker;
@@ -53,7 +54,7 @@ final class PlainForms extends Traversal {
   /** Those that this block has {@linkplain Origins#probes probed}. */
   private Set<Variable> probed = new HashSet<>();
 
-  private boolean hasParameters;
+  private boolean isSteered;
 
   /** How many conditions are around the current clause. */
   private int depth;
@@ -78,7 +79,8 @@ final class PlainForms extends Traversal {
           }
         };
     writes.forEach(step -> counter.write(step.write()));
-    hasParameters = mentions.keySet().stream().anyMatch(checker.parameters::isGiven);
+    isSteered =
+        checker.isOfCommit || mentions.keySet().stream().anyMatch(checker.parameters::isGiven);
     return statement(shape, writes);
   }
 
@@ -168,18 +170,47 @@ final class PlainForms extends Traversal {
   /** Only a caller's value within a condition needs a barrier there. */
   @Override
   Expr condition(Expr condition) {
-    boolean outer = hasParameters;
-    hasParameters = origins.isSteered(condition);
+    boolean outer = isSteered;
+    isSteered = origins.isSteered(condition);
     depth++;
     Expr next = withSubqueries(condition);
     depth--;
-    hasParameters = outer;
+    isSteered = outer;
     return next;
   }
 
   private Expr permission(Expr condition) {
     objections.checkPermission(condition, origins);
-    return condition(condition);
+    return condition(withBoundsLast(condition));
+  }
+
+  /** Under nothing but AND and OR, a test of the claims may as well give false for null. */
+  private Expr withBoundsLast(Expr part) {
+    if (!(part instanceof Expr.And || part instanceof Expr.Or)) {
+      return part;
+    }
+    Expr next = part.mapOperands(this::withBoundsLast);
+    List<Expr> bounds = filter(next.children(), this::mayBeStoredBound);
+    if (next instanceof Expr.Or || bounds.isEmpty()) {
+      return next;
+    }
+    List<Expr> first = new ArrayList<>(next.children());
+    first.removeAll(bounds);
+    first.replaceAll(each ->
+        origins.readsClaim(each) && !(each instanceof Expr.Exists)
+            ? new Expr.Coalesce(List.of(each, new Expr.Literal(false)))
+            : each);
+    return new Expr.And(concat(first, bounds));
+  }
+
+  /**
+   * Whether it compares two elements. The caller may have stored one side, as in a saved search. An
+   * equality doesn't count, since it may be what finds the rows.
+   */
+  private boolean mayBeStoredBound(Expr condition) {
+    return !origins.readsClaim(condition)
+        && !(condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL)
+        && Parts.of(condition).anyMatch(Forms::comparesVariables);
   }
 
   @Override
@@ -281,7 +312,10 @@ final class PlainForms extends Traversal {
     // So the error is left to that condition, unless it would tell what a filter has found.
     Predicate<Expr> rejects =
         each -> !isStrict && (depth == 0 || !filters.isEmpty()) && checker.typing.mayFail(each);
-    if (!hasParameters && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
+    List<Expr> bounds = storedBounds(match.conditions(), permissions);
+    if (!isSteered
+        && bounds.isEmpty()
+        && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
       return Barrier.rejecting(filter(permissions, rejects));
     }
     Set<Variable> filtered = new HashSet<>();
@@ -299,7 +333,7 @@ final class PlainForms extends Traversal {
         Witnesses.of(
             hidden, withDeadEnds(anchors, match, filtered), match.hops(), permissions, filtered);
     List<Expr> fixed = filter(others, each -> !filters.contains(each) && !Forms.isCostly(each));
-    List<Expr> pure = filter(permissions, each -> !origins.probes(each));
+    List<Expr> pure = filter(permissions, each -> !origins.probes(each) && !bounds.contains(each));
     List<Expr> first = concat(pure.isEmpty() ? permissions : pure, filter(fixed, this::thinsRows));
     List<Expr> onTheWay =
         filter(
@@ -319,6 +353,18 @@ final class PlainForms extends Traversal {
         witnesses,
         failsAtOnce ? hidden : Set.of(),
         failsAtOnce);
+  }
+
+  /** Those that would else go before a costly permission. */
+  private List<Expr> storedBounds(List<Expr> conditions, List<Expr> permissions) {
+    Set<Variable> undecided = new HashSet<>();
+    filter(permissions, Forms::isCostly).forEach(each -> undecided.addAll(origins.storedIn(each)));
+    return filter(
+        conditions,
+        each ->
+            mayBeStoredBound(each)
+                && !(permissions.contains(each) && Forms.isCostly(each))
+                && !Collections.disjoint(origins.storedIn(each), undecided));
   }
 
   /**

@@ -14,7 +14,6 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.syntax.Literals;
-import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -53,6 +52,11 @@ final class Sealing extends Traversal {
   /** Whether the current clause could make a guard hold by finding less. */
   private boolean gainsByHiding;
 
+  /**
+   * The outer clauses that take the rows of the current block, if it is that of a CALL or UNION.
+   */
+  private List<Clause> takers = List.of();
+
   Sealing(
       Checker checker,
       Policies.Applied applied,
@@ -73,18 +77,21 @@ final class Sealing extends Traversal {
   private static boolean maySteer(Expr part, Checker checker) {
     return checker.parameters.isGiven(part)
         || Forms.loopsOverData(part)
-        || (part instanceof Expr.Binary test
-            && test.operator().compareTo(BinaryOperator.IN) <= 0
-            && Parts.freeVariables(test).size() > 1);
+        || Forms.comparesVariables(part);
   }
 
   @Override
   List<Clause> clauses(List<Clause> clauses) {
     List<Clause> sealed = new ArrayList<>();
+    List<Clause> outer = takers;
+    List<Clause> rest = concat(clauses, outer);
     for (Clause clause : clauses) {
-      boolean isSummed = isGuard && sumsUp(clauses.subList(sealed.size(), clauses.size()));
+      boolean isSummed = isGuard && sumsUp(rest);
+      rest = rest.subList(1, rest.size());
+      takers = clause instanceof Clause.Apply || clause instanceof Clause.Union ? rest : List.of();
       sealed.add(gainingIf(isSummed, () -> clause(clause)));
     }
+    takers = outer;
     return List.copyOf(sealed);
   }
 
@@ -96,9 +103,10 @@ final class Sealing extends Traversal {
                 || (clause instanceof Clause.Aggregate total
                     && total.aggregations().stream()
                         .anyMatch(each -> each.kind() != Aggregation.Kind.FIRST))))
+        .skip(1)
         .anyMatch(clause ->
             !(clause instanceof Clause.Let
-                || clause instanceof Clause.Slice
+                || (clause instanceof Clause.Slice slice && slice.skip() == null)
                 || clause instanceof Clause.Aggregate));
   }
 
@@ -337,7 +345,7 @@ final class Sealing extends Traversal {
     }
   }
 
-  private static List<Expr> concat(List<Expr> some, List<Expr> more) {
+  private static <T> List<T> concat(List<T> some, List<T> more) {
     return Stream.concat(some.stream(), more.stream()).toList();
   }
 }

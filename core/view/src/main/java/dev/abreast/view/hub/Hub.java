@@ -171,6 +171,8 @@ final class Hub {
     if (cursor == null) {
       return;
     }
+    Name label = family.label;
+    boolean takesAll = label == null || graph.leadsOnlyTo(family.type, family.direction, label);
     for (int i = 0; i < 4 * SLICE; i++) {
       if (!cursor.next()) {
         unlisted = null;
@@ -179,8 +181,11 @@ final class Hub {
         bytes.addAndGet((long) EDGE_BYTES * edges.size());
         return;
       }
-      vertices.add(cursor.vertex());
-      edges.add(cursor.edge());
+      // A policy may hide the other labels, so no selection may depend on their values.
+      if (takesAll || graph.label(cursor.vertex()).equals(label)) {
+        vertices.add(cursor.vertex());
+        edges.add(cursor.edge());
+      }
     }
     throw new Unfinished(number);
   }

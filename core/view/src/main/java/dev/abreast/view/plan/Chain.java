@@ -66,6 +66,9 @@ final class Chain {
     walk();
     Route route = new Route(null, legs(lengthSlot), lengthSlot, true);
     filters.bind(move.hop().edge(), new Binding.Stored(listSlot, Kind.ANY, route));
+    if (hasOneEnd()) {
+      filters.leave();
+    }
     if (hasOneEnd() || (isClear && !move.closes())) {
       filters.append(null, "", List.of());
     }

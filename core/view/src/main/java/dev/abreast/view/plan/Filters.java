@@ -144,6 +144,11 @@ final class Filters {
     return holdback.enter(chain, waiting);
   }
 
+  /** Ends a chain. Its lookups read nothing more, unless the barrier has let its elements pass. */
+  void leave() {
+    passed(List.of());
+  }
+
   /** Drops a condition that a lookup ensures by itself. */
   void drop(Expr condition) {
     waiting.remove(condition);

@@ -338,6 +338,9 @@ final class Patterns {
             ? HopStep.between(handle(move.near()), edges(move), handle(move.far()))
             : HopStep.from(handle(move.near()), edges(move), label(move.far()));
     place(step);
+    if (match.barrier().sealed().contains(hop.edge())) {
+      step.testLabelFirst();
+    }
     List<Relay> relays = edges(move).relays(label(move.far()));
     boolean isRelayed =
         !move.closes() && flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays);

@@ -30,6 +30,8 @@ public final class HopStep extends LookupStep {
   /** The step before it, if they are together in any chain. */
   @Nullable LookupStep previous;
 
+  private boolean testsLabelFirst;
+
   private List<Relay> relays = List.of();
 
   /**
@@ -82,6 +84,16 @@ public final class HopStep extends LookupStep {
   public void relay(List<Relay> along, double typicalWaysBack) {
     relays = along;
     waysBack = typicalWaysBack;
+  }
+
+  /** Keeps its tests off the edges that lead to other labels, which a policy may hide. */
+  public void testLabelFirst() {
+    testsLabelFirst = true;
+  }
+
+  @Override
+  boolean mayPutOffLabel() {
+    return !testsLabelFirst;
   }
 
   /** Lets a hop with one type and one direction follow other steps in a {@link Chain}. */

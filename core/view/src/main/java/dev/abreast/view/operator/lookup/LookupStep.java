@@ -288,7 +288,11 @@ public abstract class LookupStep extends StatefulStep {
 
   /** Whether that tests the label itself, once the edge alone has not ruled the element out. */
   final boolean ranksBeforeLabel() {
-    return this instanceof HopStep && screen != null && !screen.fetches && !keepsOrder;
+    return mayPutOffLabel() && screen != null && !screen.fetches && !keepsOrder;
+  }
+
+  boolean mayPutOffLabel() {
+    return false;
   }
 
   /** As {@link Binder#bind}, and notes the work if a sieve was to do it. */

@@ -1,0 +1,132 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Member;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
+import dev.abreast.view.watch.Interest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A console's own queries take the same work for a guess just above the hidden prices as for one
+ * just below. Each way to come to an element {@code v} is tried with each way to use its price.
+ */
+final class HiddenValuesTest {
+  private static final String GRAPH =
+      """
+      CREATE (u:User {id: 'ann'}), (d:Depot {id: 1, price: 1}), (e:Depot {id: 2, price: 2})
+      WITH u, d, e UNWIND range(1, 40) AS i
+      CREATE (u)-[:OWNS]->(:Load {id: -i, owner: 'ann', price: i})-[:AT {price: i}]->(d),
+        (:Depot {id: -i, price: i})-[:AT {price: i}]->(d),
+        (e)<-[:AT {price: 617}]-(:Load {id: i, owner: 'bob', price: 617})-[:AT {price: 617}]->(d)
+      """;
+
+  private static final List<String> WAYS =
+      List.of(
+          "MATCH (v:Load)",
+          "MATCH (:Depot {id: 1})<-[:AT]-(v:Load)",
+          "MATCH (:Depot {id: 1})<-[:AT]-(v:Depot)",
+          "MATCH (:Depot {id: 1})<-[v:AT]-(:Load)",
+          "MATCH (:Depot {id: 1})<-[v:AT]-(:Depot)",
+          "MATCH (:Depot)<-[v:AT]-(:Depot)",
+          "MATCH (:Depot {id: 1})<-[:AT*1]-(v:Load)",
+          "MATCH (:Depot {id: 1})<-[:AT*0..2]-(v)",
+          "MATCH (v:Load)<-[:OWNS]-(:User {id: $auth.sub})",
+          "MATCH (d:Depot) OPTIONAL MATCH (d)<-[v:AT]-(:Depot)",
+          "MATCH (d:Depot) OPTIONAL MATCH (d)<-[:AT]-(v:Load)");
+
+  private static final List<String> USES =
+      List.of(
+          "WHERE v.price > $guess RETURN count(*)",
+          "WHERE v.price = $guess + 1 RETURN count(*)",
+          "WHERE COSTLY RETURN count(*)",
+          "WHERE coalesce(COSTLY, true) RETURN v.price ORDER BY v.price DESC LIMIT 1",
+          "WHERE v.price <= $guess OR $text CONTAINS 'y' RETURN v.price ORDER BY v.price LIMIT 1",
+          "WITH v WHERE v.price > $guess RETURN count(*)",
+          "RETURN COSTLY AS k ORDER BY k LIMIT 1",
+          "RETURN max(COSTLY)");
+
+  private static final List<String> PATHS =
+      List.of(
+          "<-[:AT]-(:Load)",
+          "<-[:AT]-(:Depot)",
+          "<-[:AT*1]-(:Load)",
+          "<-[:AT*1]-(:Depot)",
+          "-[:AT*2]-(:Depot)",
+          "-[:AT*2]-(:Depot {id: 2})",
+          "-[:AT*1..2]-()",
+          "<-[:AT*]-()");
+
+  private static final List<String> USES_OF_PATHS =
+      List.of(
+          "WHERE all(v IN relationships(p) WHERE COSTLY) RETURN count(*)",
+          "WHERE any(v IN nodes(p) WHERE COSTLY) RETURN count(*)",
+          "RETURN any(v IN relationships(p) WHERE COSTLY) AS k ORDER BY k LIMIT 1",
+          "RETURN any(v IN nodes(p) WHERE COSTLY) AS k ORDER BY k LIMIT 1");
+
+  private static final String COSTLY =
+      "CASE WHEN v.price > $guess THEN all(i IN range(1, v.price) WHERE i > 0) END";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"this.owner = $auth.sub", "(this)<-[:OWNS]-(:User {id: $auth.sub})"})
+  void noWorkDependsOnAHiddenPrice(String visible) {
+    Policies policies =
+        new Policies(
+                Map.of("Load", visible, "Depot", "true", "User", "true"),
+                Map.of("AT", "true", "OWNS", "true"))
+            .whereMixed(Set.of());
+    List<String> telling = new ArrayList<>();
+    try (Graph graph = new Graph()) {
+      assertThat(graph.apply(0, Commit.of(new Change.Cypher(new Member(GRAPH)))))
+          .isInstanceOf(Committed.class);
+      for (String text : queries()) {
+        for (Tuning tuning : List.of(Tuning.DEFAULT, Tuning.small(1))) {
+          Object above = work(text, 617, policies, tuning, graph);
+          Object below = work(text, 616, policies, tuning, graph);
+          if (!above.equals(below)) {
+            telling.add(text + ": " + above + " and " + below);
+          }
+        }
+      }
+    }
+    assertThat(telling).isEmpty();
+  }
+
+  private static List<String> queries() {
+    List<String> all = new ArrayList<>();
+    WAYS.forEach(way -> USES.forEach(use -> all.add(way + " " + use)));
+    for (String path : PATHS) {
+      USES_OF_PATHS.forEach(use -> all.add("MATCH p = (:Depot {id: 1})" + path + " " + use));
+    }
+    return all;
+  }
+
+  /** That of a read, and that of a view. */
+  private static List<Long> work(
+      String text, long guess, Policies policies, Tuning tuning, Graph graph) {
+    var query =
+        new Member(
+            text.replace("COSTLY", COSTLY),
+            Map.of("auth.sub", "ann", "guess", guess, "text", "x".repeat(1000)));
+    var planner = new Planner(ViewLimits.DEFAULT, tuning, new Interest());
+    var key = planner.key(policies.applyTo(query, Policies.Use.OWN));
+    View read = planner.read(key, graph.pinNewest());
+    Watched.buildIndexes(read, graph);
+    read.begin(null, graph.pinNewest(), 0, Map.of());
+    while (!read.proceed(1000)) {}
+    var watched = new Watched(planner, key, graph);
+    var _ = watched.catchUp();
+    return List.of(read.work(), watched.workWithParts());
+  }
+}
