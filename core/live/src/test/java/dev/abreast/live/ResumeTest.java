@@ -116,6 +116,7 @@ final class ResumeTest {
   private void resumeCrowdOnANodeThatIsBehind() {
     long latest = node.revision() + 1;
     node.cluster.acknowledged = () -> latest;
+    node.cluster.lagMillis = 200;
     IntStream.rangeClosed(1, CROWD).forEach(id -> screen.resume(id, held));
     node.settle();
   }

@@ -25,6 +25,9 @@ final class Opening {
   /** A resume that has waited this long gets a snapshot, at half the work, as does a crowd's. */
   private static final long LATE_MILLIS = 1000;
 
+  /** While a crowd keeps asking, a leader's last answer is seldom older than this. */
+  private static final long PROMPT_MILLIS = 50;
+
   /** A member that takes more to recall is sent whole. */
   private static final long RECALL_WORK = 1_000_000;
 
@@ -71,7 +74,9 @@ final class Opening {
   private void awaitFresh(Roster roster) {
     String fingerprint = roster.fingerprint(context.cluster.clusterId());
     // A crowd that resumes has lost a node. If that was the leader, the wait is for an election.
-    if (request.after() != Protocol.NONE && crowds.isOneArriving()) {
+    if (request.after() != Protocol.NONE
+        && crowds.isOneArriving()
+        && context.cluster.lagMillis() > PROMPT_MILLIS) {
       headStart.accept(roster);
     }
     Runnable fresh = () -> resumeOrStart(roster, fingerprint);
