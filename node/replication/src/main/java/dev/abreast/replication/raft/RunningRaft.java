@@ -230,6 +230,9 @@ final class RunningRaft {
       var _ = barrier();
       return;
     }
+    if (voters().stream().anyMatch(this::isAway)) {
+      schedule.onVoterAway();
+    }
     boolean urgent = snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
     if (schedule.begin(urgent, snapshots.isBeingFetched())) {
       node.snapshot(status -> {
@@ -239,6 +242,10 @@ final class RunningRaft {
         schedule.end(status.isOk());
       });
     }
+  }
+
+  private boolean isAway(Address voter) {
+    return !voter.equals(self) && !transport.isOpen(voter, Transport.Channel.CONTROL);
   }
 
   void onRequest(Address from, Object request, Consumer<Object> reply) {

@@ -38,6 +38,9 @@ public final class CheckpointSchedule {
    */
   private static final int OVERDUE_FACTOR = 4;
 
+  /** A voter that is back needs about this long to load its checkpoint and to copy the log. */
+  private static final long RETURN_NANOS = SECONDS.toNanos(15);
+
   private final Checkpoints checkpoints;
   private final long leastLogBytes;
   private final LongSupplier logicalBytes;
@@ -54,6 +57,7 @@ public final class CheckpointSchedule {
   private long logBytes;
   private long applyNanos;
   private long notBeforeNanos = System.nanoTime();
+  private long unhurriedUntilNanos = System.nanoTime();
   private boolean writing;
   private long written;
 
@@ -80,12 +84,21 @@ public final class CheckpointSchedule {
     stagger = drawStagger();
   }
 
+  /**
+   * Another voter is away. Each checkpoint drops some of the log that it will need, and it would
+   * then have to copy the whole graph. So for a while none comes sooner than it must.
+   */
+  public synchronized void onVoterAway() {
+    unhurriedUntilNanos = System.nanoTime() + RETURN_NANOS;
+  }
+
   /** Whether to begin one now. After true, {@link #end} must follow. */
   public synchronized boolean begin(boolean urgent, boolean beingFetched) {
+    long mostApplyNanos = System.nanoTime() - unhurriedUntilNanos < 0 ? REPLAY_NANOS : replayNanos;
     boolean wanted =
         urgent
             || (hasShrunk() && !beingFetched)
-            || due(replayNanos) >= stagger * (beingFetched ? OVERDUE_FACTOR : 1);
+            || due(mostApplyNanos) >= stagger * (beingFetched ? OVERDUE_FACTOR : 1);
     if (writing || !wanted || System.nanoTime() - notBeforeNanos < 0) {
       return false;
     }

@@ -4,11 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointScheduleTest {
+  @Test
+  void whileAVoterIsAwayNoCheckpointComesEarly(@TempDir Path folder) throws IOException {
+    CheckpointSchedule schedule = new CheckpointSchedule(new Checkpoints(folder), 100, () -> 0);
+    schedule.onApplied(1, Duration.ofSeconds(3).toNanos());
+    assertThat(schedule.begin(false, false)).isTrue();
+    schedule.end(true);
+
+    schedule.onVoterAway();
+    assertThat(schedule.begin(false, false)).isFalse();
+
+    schedule.onApplied(1, Duration.ofSeconds(13).toNanos());
+    assertThat(schedule.begin(false, false)).isTrue();
+  }
+
   @Test
   void aCheckpointIsDueOnceWhenDeletesHaveHalvedTheState(@TempDir Path folder) throws IOException {
     AtomicLong size = new AtomicLong(1000);
