@@ -31,6 +31,14 @@ final class SearchInCommitTest {
   }
 
   @Test
+  void aGuardListsNoPathsThatItDoesNotTest() {
+    store.run("UNWIND range(1, 12) AS i CREATE (:Team {id: i})");
+    store.run("MATCH (a:Team), (b:Team) CREATE (a)-[:IN]->(b)");
+    assertThat(store.hasRows("MATCH (:Team {id: 1})-[:IN*]->()-[:OWNS]->(f) RETURN f")).isFalse();
+    assertThat(store.hasRows("MATCH (:Team {id: 1})-[r:IN*]->(t) RETURN t")).isTrue();
+  }
+
+  @Test
   void aWriteTakesEveryPathUnlessOnlyTheEndsMatter() {
     store.run("MATCH (a:Folder {id: 1}), (b:Folder {id: 4}) CREATE (a)-[:HOLDS]->(b)");
     String count = "MATCH (a)-[:HOLDS*]->(:Folder {id: 8}) %s SET a.n = coalesce(a.n, 0) + 1";

@@ -229,7 +229,7 @@ final class Matcher {
           return !isDone;
         };
     Vertex goal = expand.closes() ? (Vertex) row.get(far.variable()) : null;
-    new PathSearch(run, expand, row, visitor)
+    new PathSearch(run, expand, row, wantsOne && !run.program.isTested(expand.hop()), visitor)
         .find(start(expand), goal, end -> fits(far, end, reader));
   }
 

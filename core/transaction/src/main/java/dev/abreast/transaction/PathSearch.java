@@ -48,6 +48,7 @@ final class PathSearch {
   private final Hop.Length length;
   private final List<? extends @Nullable String> types;
   private final boolean startsLeft;
+  private final boolean listsAll;
   private final long count;
   private final Row row;
   private final Visitor visitor;
@@ -55,7 +56,8 @@ final class PathSearch {
   private final Map<Vertex, List<Step>> stepsLeftwards = new HashMap<>();
   private boolean goesOn = true;
 
-  PathSearch(Run run, Move.Expand expand, Row row, Visitor visitor) {
+  /** With {@code anyWillDo}, it lists only one of all the chains between two ends. */
+  PathSearch(Run run, Move.Expand expand, Row row, boolean anyWillDo, Visitor visitor) {
     this.run = run;
     this.row = row;
     this.visitor = visitor;
@@ -65,13 +67,14 @@ final class PathSearch {
     length = requireNonNull(hop.length());
     types = hop.types().isEmpty() ? Matcher.ANY_TYPE : hop.types();
     startsLeft = expand.startsLeft();
-    long usualCount = search.goal() == Search.Goal.EVERY ? Long.MAX_VALUE : 1;
+    listsAll = search.goal() == Search.Goal.EVERY && !anyWillDo;
+    long usualCount = listsAll ? Long.MAX_VALUE : 1;
     count = search.count() == null ? usualCount : run.count(search.count(), row);
   }
 
   /** Visits the matches that end at {@code goal}, or if that is null, at any vertex that fits. */
   void find(Vertex near, @Nullable Vertex goal, Predicate<Vertex> fits) {
-    if (goal == null && search.goal() == Search.Goal.EVERY) {
+    if (goal == null && listsAll) {
       listAll(near, fits);
     } else if (goal == null) {
       spread(near, fits);

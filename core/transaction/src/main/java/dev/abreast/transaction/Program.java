@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Parts;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Cypher.Source;
@@ -9,6 +11,7 @@ import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
@@ -37,6 +40,7 @@ public final class Program {
   private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
   private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
   private final IdentityHashMap<Block, Clause> decidingMatches = new IdentityHashMap<>();
+  private final Set<Expr.Variable> tested = new HashSet<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
 
   private Program(WritingQuery checked, Edition edition) {
@@ -171,10 +175,20 @@ public final class Program {
         }
       }
     }
-    match.conditions().forEach(this::plan);
+    match.conditions().forEach(this::planTest);
     match.hops().stream()
         .flatMap(hop -> Stream.ofNullable(hop.search()))
-        .forEach(search -> search.tests().forEach(this::plan));
+        .forEach(search -> search.tests().forEach(this::planTest));
+  }
+
+  private void planTest(Expr condition) {
+    plan(condition);
+    tested.addAll(Parts.freeVariables(condition));
+  }
+
+  /** Whether the condition of any match reads a hop's edges. */
+  boolean isTested(Hop hop) {
+    return tested.contains(hop.edge());
   }
 
   private void plan(Clause clause) {

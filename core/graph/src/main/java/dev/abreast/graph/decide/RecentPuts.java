@@ -43,27 +43,38 @@ final class RecentPuts {
     /** What the vertex has afterwards, for each field of the index. */
     final @Nullable Object[] values;
 
+    /** That of the last value, or null if it is unknown. */
+    @Nullable Mark mark;
+
     boolean wasLookedUp;
 
     Put(long number, VertexId vertex, @Nullable Object[] values) {
       this.number = number;
       this.vertex = vertex;
       this.values = values;
+      findMark();
+    }
+
+    void findMark() {
+      Object last = values[values.length - 1];
+      mark = UNKNOWN.equals(last) ? null : Mark.of(last);
     }
 
     boolean mayLieIn(Span span) {
-      int last = values.length - 1;
-      for (int i = 0; i < last; i++) {
+      if (mark != null && !span.contains(mark)) {
+ return false;
+}
+      for (int i = 0; i < values.length - 1; i++) {
         if (!UNKNOWN.equals(values[i]) && !span.hasInGroup(i, values[i])) {
           return false;
         }
       }
-      return UNKNOWN.equals(values[last]) || span.contains(Mark.of(values[last]));
+      return true;
     }
   }
 
   /** The puts into one index. */
-  private static final class Track {
+  private final class Track {
     final Index index;
 
     /** The properties of its fields, which leaves out an id. */
@@ -91,6 +102,9 @@ final class RecentPuts {
         namesAny |= update.set().containsKey(name) || update.add().containsKey(name);
       }
       // One that names none matters only if it makes the vertex, which then has none.
+      if (!namesAny && !update.replace() && !mayMake(number, vertex)) {
+ return;
+}
       Object unnamed = namesAny && !update.replace() ? UNKNOWN : null;
       @Nullable Object[] values = new Object[index.groups().size() + 1];
       values[values.length - 1] = vertex.id();
@@ -109,11 +123,13 @@ final class RecentPuts {
   private final RecentWrites writes;
   private final Map<String, List<Track>> byLabel = new HashMap<>();
 
+  private final Footprint probe = new Footprint();
+
   RecentPuts(RecentWrites writes) {
     this.writes = writes;
   }
 
-  /** Notes the next commit, as {@link RecentWrites#add} does. */
+  /** Notes the commit that {@link RecentWrites#add} has just noted. */
   void add(long number, List<Change> changes, long oldestNeeded) {
     if (byLabel.isEmpty()) {
       return;
@@ -159,6 +175,16 @@ final class RecentPuts {
     return false;
   }
 
+  private boolean mayMake(long number, VertexId vertex) {
+    probe.keys.clear();
+    probe.readVertex(vertex, false);
+    return isProbeWrittenFrom(number);
+  }
+
+  private boolean isProbeWrittenFrom(long number) {
+    return writes.touch(probe.keys, 0, probe.keys.size(), number, List.of());
+  }
+
   private Track trackOf(Index index, long end) {
     if (byLabel.size() > Indexes.MAX_COUNT) {
       byLabel.clear();
@@ -184,12 +210,13 @@ final class RecentPuts {
     put.wasLookedUp = true;
     Vertex vertex = data.find(put.vertex);
     for (int i = 0; vertex != null && i < track.names.size(); i++) {
-      Footprint read = new Footprint();
-      read.readVertex(put.vertex, true);
-      read.readProperty(vertex, track.names.get(i));
-      if (!writes.touch(read.keys, 0, read.keys.size(), Math.min(put.number, dataEnd), List.of())) {
+      probe.keys.clear();
+      probe.readVertex(put.vertex, true);
+      probe.readProperty(vertex, track.names.get(i));
+      if (!isProbeWrittenFrom(Math.min(put.number, dataEnd))) {
         put.values[i] = data.property(vertex, track.names.get(i));
       }
     }
+ put.findMark();
   }
 }

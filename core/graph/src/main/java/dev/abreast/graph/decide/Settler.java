@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Graph;
@@ -312,10 +313,9 @@ final class Settler {
       long oldestNeeded = Math.min(snapshotEnd, longSnapshotEnd);
       if (content.changes() == null) {
         writes.forgetBelow(unnoted.number + 1);
-      } else {
-        puts.add(unnoted.number, content.changes(), oldestNeeded);
       }
       writes.add(unnoted.number, content.writes(), unnoted.premise, oldestNeeded);
+      puts.add(unnoted.number, requireNonNullElse(content.changes(), List.of()), oldestNeeded);
     }
   }
 
