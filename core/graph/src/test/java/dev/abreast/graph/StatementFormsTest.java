@@ -58,6 +58,16 @@ final class StatementFormsTest {
     assertThat(store.run("MATCH (n:N) RETURN n.id")).containsExactlyInAnyOrderElementsOf(ids);
   }
 
+  /** A graph that decides by itself makes up the same UUIDs each time. */
+  @Test
+  void aRandomConditionIsTestedForEachRow() {
+    try (Graph graph = new Graph()) {
+      graph.apply(0, Statements.commitOf("UNWIND range(1, 60) AS i CREATE (:N)"));
+      Commit half = Statements.commitOf("MATCH (n:N) WHERE randomUUID() < '8' DELETE n RETURN 1");
+      assertThat(Statements.column(graph.apply(0, half))).hasSizeBetween(1, 59);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

@@ -10,11 +10,13 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -149,6 +151,7 @@ final class MoveOrder {
     List<Ranked> ready = new ArrayList<>();
     conditions.removeIf(condition ->
         isKnown(condition)
+            && (left.isEmpty() || !isRandom(condition))
             && Collections.disjoint(permission.waitsFor(condition), left)
             && !(isHeld && barrier.rank(condition) > 0)
             && ready.add(
@@ -157,6 +160,14 @@ final class MoveOrder {
                     permission.rank(condition) + rank(condition, barrier, edition))));
     pending.add(left);
     tests.add(ready);
+  }
+
+  /** Such a condition is tested for each whole match. */
+  private boolean isRandom(Expr condition) {
+    return edition.atLeast(Edition.SIXTH)
+        && Parts.of(condition)
+            .anyMatch(part ->
+                part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID);
   }
 
   /** A barrier's ranks, and within each the cheap conditions first. */

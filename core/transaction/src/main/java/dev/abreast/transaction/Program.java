@@ -1,7 +1,5 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Parts;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Cypher.Source;
@@ -12,6 +10,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
@@ -19,6 +18,7 @@ import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

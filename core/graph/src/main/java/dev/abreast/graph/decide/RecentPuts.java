@@ -62,8 +62,8 @@ final class RecentPuts {
 
     boolean mayLieIn(Span span) {
       if (mark != null && !span.contains(mark)) {
- return false;
-}
+        return false;
+      }
       for (int i = 0; i < values.length - 1; i++) {
         if (!UNKNOWN.equals(values[i]) && !span.hasInGroup(i, values[i])) {
           return false;
@@ -103,8 +103,8 @@ final class RecentPuts {
       }
       // One that names none matters only if it makes the vertex, which then has none.
       if (!namesAny && !update.replace() && !mayMake(number, vertex)) {
- return;
-}
+        return;
+      }
       Object unnamed = namesAny && !update.replace() ? UNKNOWN : null;
       @Nullable Object[] values = new Object[index.groups().size() + 1];
       values[values.length - 1] = vertex.id();
@@ -217,6 +217,6 @@ final class RecentPuts {
         put.values[i] = data.property(vertex, track.names.get(i));
       }
     }
- put.findMark();
+    put.findMark();
   }
 }

@@ -1,7 +1,7 @@
 package dev.abreast.graph.decide;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
