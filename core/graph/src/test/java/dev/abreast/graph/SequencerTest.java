@@ -483,6 +483,17 @@ final class SequencerTest {
     }
   }
 
+  @Test
+  void aRangeHasBothAPendingVertexAndANewOneThatTiesWithIt() {
+    leader.submit(cypher("CREATE (:Load {id: 1})"));
+    String tie = "MATCH (l:Load {id: 1}) SET l.kg = 5 CREATE (:Load {id: 2, kg: 5}) WITH l ";
+    List<Outcome> loads =
+        leader.submit(cypher(tie + "MATCH (m:Load) WHERE m.kg > 0 RETURN count(m)"));
+    leader.finish();
+
+    assertThat(returned(loads)).isEqualTo(2L);
+  }
+
   private static Object returned(List<Outcome> answer) {
     return ((Committed) answer.getFirst()).results().getFirst().rows().getFirst().getFirst();
   }

@@ -236,9 +236,14 @@ final class Layer implements Source {
   private Vertex vertexOf(VertexEdit edit) {
     if (edit.vertex == null) {
       Vertex below = base.find(edit.id);
-      edit.vertex = below != null ? below : new Vertex(--lastHandle, edit.id);
+      edit.vertex = below != null ? below : new Vertex(newHandle(), edit.id);
     }
     return edit.vertex;
+  }
+
+  /** The lowest layer gives them out, so that no two layers of one stack use the same. */
+  private int newHandle() {
+    return base instanceof Layer below ? below.newHandle() : --lastHandle;
   }
 
   @Nullable Edge find(EdgeId id) {
@@ -266,7 +271,7 @@ final class Layer implements Source {
   private Edge edgeOf(EdgeEdits.Edit edit, Vertex from, Vertex to) {
     if (edit.edge == null) {
       Edge below = base.find(from, edit.id.type(), to, edit.id.key());
-      edit.edge = below != null ? below : new Edge(--lastHandle, edit.id, from, to);
+      edit.edge = below != null ? below : new Edge(newHandle(), edit.id, from, to);
     }
     return edit.edge;
   }
