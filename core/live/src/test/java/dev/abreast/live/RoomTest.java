@@ -17,6 +17,7 @@ final class RoomTest {
   private double worstLagMillis;
   private double mostBusy = 1;
   private boolean isCold;
+  private int sharers = 1;
   private int shed;
 
   @Test
@@ -67,6 +68,22 @@ final class RoomTest {
   }
 
   @Test
+  void aSlowSharedViewLeavesNoLimitOnANodeWithIdleCores() {
+    wanted = 150;
+    sharers = wanted;
+    mostBusy = 0.15;
+    do {
+      lagMillis += 10_000;
+    } while (!refusesWithin(1));
+
+    lagMillis = 0;
+    mostBusy = 1;
+    wanted = 700;
+    var _ = refusesWithin(3);
+    assertThat(groups).isEqualTo(wanted);
+  }
+
+  @Test
   void aGrowingCrowdIsRefusedBeforeTheGroupsAreStale() {
     for (wanted = 900; !refusesWithin(1); wanted += 10) {
       assertThat(worstLagMillis).isLessThan(1000);
@@ -101,7 +118,7 @@ final class RoomTest {
       worstLagMillis = Math.max(worstLagMillis, lagMillis);
       var tally = new Room.Tally();
       for (int i = 0; i < groups / 5; i++) {
-        tally.add(client, (long) lagMillis);
+        tally.add(client, (long) lagMillis, sharers);
       }
       room.add(tally);
       room.tick(new Room.Effort(Math.min(mostBusy, lagMillis > 0 ? 1 : load), isCold));

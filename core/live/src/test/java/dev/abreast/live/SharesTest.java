@@ -3,6 +3,7 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.console.Console;
 import dev.abreast.live.console.Outlet;
 import dev.abreast.live.terms.Caller;
@@ -81,6 +82,28 @@ final class SharesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBusyNodeEndsLateGroupsUnlessAllWaitForTheSameView(boolean isShared) {
+    try (var node = defined(TestNode.OPTIONS)) {
+      for (long subject = 0; subject < 150; subject++) {
+        var slow =
+            new Member(
+                "MATCH (h:Hub) UNWIND range(h.id, $last) AS i RETURN sum(i)",
+                Map.of("last", 20_000 + (isShared ? 0 : subject)));
+        new Page(node, false).open(1, slow);
+      }
+      fallBehind(node);
+
+      for (int tick = 0; tick < 200; tick++) {
+        node.engine.onTimer(new Room.Effort(0.5, false));
+        node.settle();
+      }
+
+      assertThat(node.engine.stats().groups() == 150).isEqualTo(isShared);
+    }
+  }
+
   private static void fallBehind(TestNode node) {
     node.workers.paused = true;
     node.slowLane.paused = true;
@@ -89,7 +112,7 @@ final class SharesTest {
     node.engine.context.graph.apply(TestNode.START_MILLIS, List.of(change));
     node.engine.onRevision();
     node.settle();
-    node.pass(6000);
+    node.pass(4600);
   }
 
   @Test

@@ -64,13 +64,16 @@ public final class Room {
     private double groups;
     private double slow;
     private double stale;
+    private double causes;
     private double lagMillis;
 
-    public void add(Account client, long millis) {
+    /** Adds a group, whose lag has a cause that so many groups share. */
+    public void add(Account client, long millis, int sharers) {
       double weight = Math.min(1, FEW_GROUPS / 2.0 / client.groups.get());
       groups += weight;
       slow += millis > SLOW_MILLIS ? weight : 0;
       stale += millis > STALE_MILLIS ? weight : 0;
+      causes += millis > SLOW_MILLIS ? weight / sharers : 0;
       lagMillis += weight * millis;
     }
 
@@ -78,6 +81,7 @@ public final class Room {
       groups += other.groups;
       slow += other.slow;
       stale += other.stale;
+      causes += other.causes;
       lagMillis += other.lagMillis;
     }
 
@@ -86,8 +90,16 @@ public final class Room {
     }
   }
 
-  /** The node at one tick: its settled groups, the shares of them that lag, and their mean lag. */
-  private record State(int settled, double slow, double stale, double lagMillis) {
+  /**
+   * The node at one tick: its settled groups, the shares of them that lag, their mean lag, and for
+   * how many different things they wait.
+   */
+  private record State(int settled, double slow, double stale, double lagMillis, double causes) {
+    /** If not, they wait for a few shared views, which would be as slow with fewer groups. */
+    boolean isCrowded() {
+      return causes > FEW_GROUPS / 2.0;
+    }
+
     boolean isBetterThan(State earlier) {
       return stale < 0.95 * earlier.stale || lagMillis < 0.95 * earlier.lagMillis;
     }
@@ -113,7 +125,9 @@ public final class Room {
    */
   private double settledLimit = NO_LIMIT;
 
+  /** It stays 0 while only shared views have been late, which says nothing of the node's room. */
   private double busyWhenFull;
+
   private int ticksUnneeded;
   private volatile double limit = NO_LIMIT;
   private volatile double shareToShed;
@@ -170,11 +184,11 @@ public final class Room {
       strain = Math.max(limit == NO_LIMIT ? 0 : REFUSE_AFTER, strain - 1);
     }
     boolean lacksCores = effort.busy >= HARD_AT_WORK && open > FEW_GROUPS;
-    boolean sheds = isStuck && lacksCores && strain >= SHED_AFTER;
+    boolean sheds = isStuck && lacksCores && now.isCrowded() && strain >= SHED_AFTER;
     shareToShed = !sheds ? 0 : isStale ? SHED_IN_TICK : open > settledLimit ? SHED_IN_TICK / 2 : 0;
     settledLimit = sheds && isStale ? 0 : settledLimit;
     if (isBehind && strain >= REFUSE_AFTER) {
-      lowerLimit(open, effort);
+      lowerLimit(open, now, effort);
     } else if (limit != NO_LIMIT) {
       raiseLimit(now, earlier, effort);
     }
@@ -188,7 +202,9 @@ public final class Room {
     }
     var all = new Tally();
     tallies.forEach(all::add);
-    var now = new State(settled, all.mean(all.slow), all.mean(all.stale), all.mean(all.lagMillis));
+    var now =
+        new State(
+            settled, all.mean(all.slow), all.mean(all.stale), all.mean(all.lagMillis), all.causes);
     keep(states, now, 2 * SECOND);
     return now;
   }
@@ -200,7 +216,7 @@ public final class Room {
     }
   }
 
-  private void lowerLimit(int open, Effort effort) {
+  private void lowerLimit(int open, State now, Effort effort) {
     if (limit == NO_LIMIT) {
       LOG.warn(
           "Refusing new groups: this node has no time for more than its {}. Add replicas or cores",
@@ -208,7 +224,7 @@ public final class Room {
     }
     limit = Math.max(FEW_GROUPS, Math.min(limit, open) * (1 - shareToShed));
     settledLimit = Math.min(settledLimit, limit);
-    busyWhenFull = Math.max(busyWhenFull, effort.busy);
+    busyWhenFull = Math.max(busyWhenFull, now.isCrowded() ? effort.busy : 0);
     ticksUnneeded = 0;
   }
 
@@ -222,7 +238,8 @@ public final class Room {
     } else if (now.slow < 0.25) {
       // The effort is of the recent past, so it says nothing of groups that have only just come.
       int measured = Math.min(now.settled, earlier.settled);
-      double safe = measured * SAFE_EFFORT * busyWhenFull / Math.max(effort.busy, 0.01);
+      double mostBusy = SAFE_EFFORT * (busyWhenFull > 0 ? busyWhenFull : 1);
+      double safe = measured * mostBusy / Math.max(effort.busy, 0.01);
       limit = Math.max(limit * (1 + RISE_IN_TICK), safe);
     }
   }

@@ -472,9 +472,11 @@ final class Subscription {
   void addLagTo(Room.Tally tally) {
     if (mailbox != null && isSettled()) {
       long nowMillis = lane.nowMillis();
-      long ofViews = Math.max(mailbox.behindMillis(nowMillis), lane.stalledMillis());
       long ofLane = blocked || throttle != null ? 0 : mailbox.waitingMillis(nowMillis);
-      tally.add(account, Math.max(ofViews, ofLane));
+      long ofNode = Math.max(ofLane, lane.stalledMillis());
+      long ofViews = mailbox.behindMillis(nowMillis);
+      boolean isMostlyViews = ofViews > 2 * ofNode;
+      tally.add(account, Math.max(ofViews, ofNode), isMostlyViews ? mailbox.sharers : 1);
     }
   }
 

@@ -24,6 +24,9 @@ public final class Mailbox<R> {
   /** The view of a member that the group waits for, while it is behind. It is only a hint. */
   public @Nullable ViewKey awaited;
 
+  /** How many groups use the least shared view that it waits for, or else 1. It is a hint too. */
+  public int sharers = 1;
+
   public Mailbox(Post<R> post, R recipient, long behindSinceMillis) {
     this.post = post;
     this.recipient = recipient;

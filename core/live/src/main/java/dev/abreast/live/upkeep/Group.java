@@ -264,12 +264,26 @@ final class Group {
 
   /** Leaves word of a member that the open cut lacks. In the end, that is the slowest. */
   void noteAwaited() {
+    mailbox.sharers = open == null || emptySlots == 0 ? 1 : fewestSharers(open);
     for (int slot = 0; emptySlots > 0 && open != null && slot < members; slot++) {
       if (open[slot] == null) {
         mailbox.awaited = views[slot].key;
         return;
       }
     }
+  }
+
+  /** Of any view that a cut lacks, apart from the members that may only be waiting for a part. */
+  private int fewestSharers(@Nullable Version[] cut) {
+    int fewest = Integer.MAX_VALUE;
+    boolean lacksPart = false;
+    for (int slot = views.length - 1; slot >= 0 && fewest > 1; slot--) {
+      if (cut[slot] == null && (!lacksPart || views[slot].parts.isEmpty())) {
+        fewest = Math.min(fewest, views[slot].groups.size());
+        lacksPart |= slot >= members;
+      }
+    }
+    return fewest;
   }
 
   boolean awaits(SharedView view) {
