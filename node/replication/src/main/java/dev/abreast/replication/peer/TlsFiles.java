@@ -26,6 +26,8 @@ import java.util.regex.Pattern;
 
 /** Reads a certificate chain and its key. Netty's own reader knows only RSA, DSA and EC keys. */
 public final class TlsFiles {
+  private static final int DIGITAL_SIGNATURE = 0;
+
   private TlsFiles() {}
 
   /**
@@ -51,18 +53,23 @@ public final class TlsFiles {
       var keys = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
       PrivateKey key = keys.generatePrivate(encoded);
       return SslContextBuilder.forServer(key, chain)
-          .sslProvider(providerFor(key))
+          .sslProvider(providerFor(chain.getFirst()))
           .option(OpenSslContextOption.USE_TASKS, false);
     } catch (GeneralSecurityException e) {
       throw notAPair(certificateChain, privateKey);
     }
   }
 
-  /** BoringSSL's handshakes are far cheaper, but Netty gives it only RSA and EC keys. */
-  private static SslProvider providerFor(PrivateKey key) {
-    return OpenSsl.isAvailable() && Set.of("RSA", "EC").contains(key.getAlgorithm())
-        ? SslProvider.OPENSSL
-        : SslProvider.JDK;
+  /**
+   * BoringSSL's handshakes are far cheaper. But Netty gives it only RSA and EC keys, and it may
+   * refuse a certificate whose key usage leaves out signatures, which many clients accept.
+   */
+  private static SslProvider providerFor(X509Certificate own) {
+    boolean[] usage = own.getKeyUsage();
+    boolean suits =
+        Set.of("RSA", "EC").contains(own.getPublicKey().getAlgorithm())
+            && (usage == null || usage[DIGITAL_SIGNATURE]);
+    return suits && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
   }
 
   /** Starts the settings of a client that takes any certificate, with any kind of key. */

@@ -38,6 +38,7 @@ class SocketOutletTest extends WithBackend {
   @CsvSource({
     "ec -pkeyopt ec_paramgen_curve:P-256, TLSv1.3",
     "ec -pkeyopt ec_paramgen_curve:P-521, TLSv1.3",
+    "ec -pkeyopt ec_paramgen_curve:P-256 -addext keyUsage=keyEncipherment, TLSv1.3",
     "rsa:2048, TLSv1.2",
     "ed25519, TLSv1.3"
   })
