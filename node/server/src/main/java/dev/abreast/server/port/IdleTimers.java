@@ -3,6 +3,7 @@ package dev.abreast.server.port;
 import static dev.abreast.server.port.Silences.SWEEP_NANOS;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,10 @@ final class IdleTimers {
     }
     boolean visitAll = thread.lane().isSweepLate();
     silences.startSweep(now);
-    for (int slot = 0; slot < slots; slot++) {
+    // After a stall every connection is due, and some clients are about to give up.
+    int[] order = shares == SWEEPS_A_CALL ? silences.longestFirst() : IntArrays.EMPTY_ARRAY;
+    for (int i = 0; i < slots; i++) {
+      int slot = i < order.length ? order[i] : i;
       boolean due =
           Math.floorMod(phase - slot, SWEEPS_A_CALL) < shares
               && (visitAll || now - calmUntilNanos[slot] >= 0);

@@ -2,7 +2,9 @@ package dev.abreast.server.port;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the connections whose silence a sweep breaks. Each silence lasts as long as it may, since
@@ -47,6 +49,13 @@ final class Silences {
 
   void forget(int slot, long nowNanos) {
     endNanos[slot] = nowNanos + NEVER_NANOS;
+  }
+
+  /** All slots, in the order in which their silences began. */
+  int[] longestFirst() {
+    int[] order = IntStream.range(0, slots).toArray();
+    IntArrays.unstableSort(order, (a, b) -> Long.signum(endNanos[a] - endNanos[b]));
+    return order;
   }
 
   void startSweep(long nowNanos) {

@@ -79,6 +79,28 @@ class IdleTimersTest implements SessionThread {
     assertThat(LongStream.of(spokeMillis)).allMatch(millis -> millis > 4000);
   }
 
+  @Test
+  void afterAStallTheLongestSilencesAreBrokenFirst() {
+    var timers = new IdleTimers(this, () -> 0);
+    List<Integer> broken = new ArrayList<>();
+    for (int slot : List.of(0, 1, 2, 3)) {
+      timers.add(_ -> {
+        broken.add(slot);
+        return 0;
+      });
+    }
+    List<Integer> spoken = List.of(2, 0, 3, 1);
+    for (int slot : spoken) {
+      nanos += MILLISECONDS.toNanos(1);
+      timers.spoke(slot);
+    }
+
+    nanos += MILLISECONDS.toNanos(1000);
+    sweep.run();
+
+    assertThat(broken).isEqualTo(spoken);
+  }
+
   @Override
   public void schedule(long delayNanos, Runnable task) {
     sweep = task;
