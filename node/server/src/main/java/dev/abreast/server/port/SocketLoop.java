@@ -127,9 +127,10 @@ final class SocketLoop extends SingleThreadIoEventLoop {
       }
     }
 
+    /** The stand-in may have taken the task by which Netty announces a shutdown. */
     @Override
     public boolean canBlock() {
-      return !hasTasks();
+      return !hasTasks() && !isShuttingDown();
     }
 
     @Override
