@@ -10,10 +10,14 @@ import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Commit;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.Replication;
+import dev.abreast.replication.feed.Placement;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +26,10 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A console's commits that wait for their turns while its token changes or ends. */
+/** What a console's token decides: its node, and the commits that wait as it changes or ends. */
 class SessionTest extends WithBackend {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Client client = new Client();
@@ -61,6 +67,32 @@ class SessionTest extends WithBackend {
     channel.runPendingTasks();
     assertThat(client.messages).filteredOn(message -> message.contains("committed")).hasSize(30);
     assertThat(session.hasRoom()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({", 7", "depot, depot"})
+  void aClientIsPlacedByItsOwnKeyOrElseByItsTokensClaim(String own, String expected) {
+    InvocationHandler placesAtKey =
+        (_, method, arguments) ->
+            method.getName().equals("place")
+                ? new Placement(false, List.of("http://node-" + arguments[0]))
+                : method.invoke(backend.replication(), arguments);
+    var cluster =
+        (Replication)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Replication.class}, placesAtKey);
+    var placing =
+        new Backend(
+            "test", cluster, engine, backend.gate(), backend.traffic(), backend.background());
+    var placed =
+        new Session(
+            client, client, "cluster", placing, new SocketThread(channel.eventLoop(), placing));
+
+    placed.near = own;
+    placed.accept(
+        new Grant(Role.CONSOLE, "ann", new Caller(Map.of("near", 7L), true), Long.MAX_VALUE));
+
+    assertThat(client.messages).singleElement().asString().contains("http://node-" + expected);
   }
 
   /** Its commits queue as a console's do, and need no definitions. */
