@@ -41,6 +41,7 @@ public final class Node implements AutoCloseable {
   private final PortCounters traffic;
   private final Replication replication;
   private final ClientPort port;
+  private final CrashMark crashMark;
 
   /** Opens the data folder and the ports, and returns. Catching up goes on in the background. */
   public Node(NodeConfig config) throws IOException {
@@ -107,6 +108,7 @@ public final class Node implements AutoCloseable {
           heap.noteDecided(voter == null ? 0 : voter.counts().started.sum());
           heap.fit(engine.stats().memoryBytes());
         });
+    crashMark = new CrashMark(config.data());
     WarmUp warmUp =
         new WarmUp(
             replication,
@@ -116,7 +118,8 @@ public final class Node implements AutoCloseable {
             WarmUp.ROUNDS,
             System::nanoTime,
             ProcessMemory::spareBytes,
-            () -> replication.summary().groups());
+            () -> replication.summary().groups(),
+            crashMark);
     var indexes =
         new KnownIndexes(config.data(), replication, KnownIndexes.LARGE, System::nanoTime);
     threads.every(KnownIndexes.TIMER_MILLIS, indexes::tend);
@@ -179,6 +182,7 @@ public final class Node implements AutoCloseable {
   public void close() {
     LOG.info("Stopping: handing over, and draining {} consoles", traffic.consoles());
     traffic.startDraining();
+    crashMark.clear();
     replication
         .retire()
         .exceptionally(problem -> {

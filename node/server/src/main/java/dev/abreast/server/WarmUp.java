@@ -30,9 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a node rehearse once, as soon as its graph is large enough to draw a crowd. A node that
- * starts with such a graph is not ready until then, or for a shorter time if other nodes have the
- * crowd already. One that was ready before stays so. It stops rehearsing when its first group
- * comes.
+ * starts with such a graph is not ready until then, or for a shorter time if it is back from a
+ * crash. One that was ready before stays so. It stops rehearsing when its first group comes.
  */
 final class WarmUp {
   /** How often {@link #runIfDue} should be called. */
@@ -48,10 +47,11 @@ final class WarmUp {
   static final Duration LONGEST = Duration.ofSeconds(15);
 
   /**
-   * A node that joins a serving cluster is ready after this, and rehearses on. Its consoles will
-   * come a few at a time, while the others carry its share and can ill afford another loss.
+   * A node that rejoins a serving cluster after a crash is ready after this, and rehearses on,
+   * since the others can ill afford another loss. One that was stopped takes its time, since in a
+   * rolling restart it gets the next one's consoles as soon as it is ready.
    */
-  static final Duration LONGEST_BESIDE_OTHERS = Duration.ofSeconds(3);
+  static final Duration LONGEST_AFTER_CRASH = Duration.ofSeconds(3);
 
   /** A rehearsal maps two graphs, and its threads and compiled code take more. */
   static final long LEAST_SPARE_BYTES = 512L << 20;
@@ -67,6 +67,7 @@ final class WarmUp {
   private final LongSupplier nanoTime;
   private final LongSupplier spareBytes;
   private final LongSupplier groupsInCluster;
+  private final CrashMark mark;
   private volatile @Nullable Long startNanos;
   private volatile boolean hasBeenReady;
   private volatile boolean isDone;
@@ -80,7 +81,9 @@ final class WarmUp {
       int rounds,
       LongSupplier nanoTime,
       LongSupplier spareBytes,
-      LongSupplier groupsInCluster) {
+      LongSupplier groupsInCluster,
+      CrashMark mark) {
+    this.mark = mark;
     this.groupsInCluster = groupsInCluster;
     this.spareBytes = spareBytes;
     this.nanoTime = nanoTime;
@@ -99,7 +102,10 @@ final class WarmUp {
     // In this order, since a node that is ready has its graph.
     boolean isReady = replication.ready();
     boolean isMissed =
-        isReady && hasLasted(LONGEST_BESIDE_OTHERS) && groupsInCluster.getAsLong() > 0;
+        isReady
+            && mark.wasLeft
+            && hasLasted(LONGEST_AFTER_CRASH)
+            && groupsInCluster.getAsLong() > 0;
     boolean waits = isGraphLarge() && !isMissed;
     if (isReady && !waits) {
       hasBeenReady = true;
@@ -112,6 +118,7 @@ final class WarmUp {
     if (isDone || !(holdsNodeBack() || isGraphLarge())) {
       return;
     }
+    mark.set();
     long start = nanoTime.getAsLong();
     startNanos = start;
     IntPredicate goesOn = played -> played < rounds && !hasLasted(LONGEST) && !isNeeded();

@@ -12,12 +12,15 @@ import dev.abreast.server.warm.ScratchCluster;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,8 +33,23 @@ class WarmUpTest {
   private final ScratchCluster node = new ScratchCluster(bridge, Runnable::run);
   private final LiveEngine engine =
       bridge.startEngine(node, threads.host(() -> 0), threads.guardThread());
-  private final WarmUp warmUp =
-      new WarmUp(node, engine, traffic, 2, 1, () -> 0, () -> Long.MAX_VALUE, () -> 0);
+  @TempDir private Path folder;
+  private WarmUp warmUp;
+
+  @BeforeEach
+  void start() {
+    warmUp =
+        new WarmUp(
+            node,
+            engine,
+            traffic,
+            2,
+            1,
+            () -> 0,
+            () -> Long.MAX_VALUE,
+            () -> 0,
+            new CrashMark(folder));
+  }
 
   @AfterEach
   void stop() {
@@ -68,9 +86,15 @@ class WarmUpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "1, false"})
-  void aRehearsalHoldsTheNodeBackForALimitedTimeAndForLessBesideServingNodes(
-      long groupsElsewhere, boolean waitsLong) throws InterruptedException {
+  @CsvSource({"0, false, true", "1, true, true", "1, false, false"})
+  void aRehearsalHoldsTheNodeBackForALimitedTimeAndForLessAfterACrashBesideServingNodes(
+      long groupsElsewhere, boolean wasStopped, boolean waitsLong) throws InterruptedException {
+    addVertex(1);
+    var earlier = new CrashMark(folder);
+    new WarmUp(node, engine, traffic, 1, 0, () -> 0, () -> 0, () -> 0, earlier).runIfDue();
+    if (wasStopped) {
+      earlier.clear();
+    }
     Thread tester = Thread.currentThread();
     var nanos = new AtomicLong();
     var readings = new AtomicInteger();
@@ -85,12 +109,20 @@ class WarmUpTest {
           return nanos.get();
         };
     var slow =
-        new WarmUp(node, engine, traffic, 1, 1, clock, () -> Long.MAX_VALUE, () -> groupsElsewhere);
-    addVertex(1);
+        new WarmUp(
+            node,
+            engine,
+            traffic,
+            1,
+            1,
+            clock,
+            () -> Long.MAX_VALUE,
+            () -> groupsElsewhere,
+            new CrashMark(folder));
     Thread rehearsal = Thread.ofPlatform().start(slow::runIfDue);
     stuck.acquire();
     assertThat(slow.holdsNodeBack()).isTrue();
-    nanos.set(WarmUp.LONGEST_BESIDE_OTHERS.toNanos());
+    nanos.set(WarmUp.LONGEST_AFTER_CRASH.toNanos());
     assertThat(slow.holdsNodeBack()).isEqualTo(waitsLong);
     nanos.set(WarmUp.LONGEST.toNanos());
     assertThat(slow.holdsNodeBack()).isFalse();
@@ -100,7 +132,9 @@ class WarmUpTest {
 
   @Test
   void aNodeWithLittleMemoryToSpareIsReadyWithoutARehearsal() {
-    var tight = new WarmUp(node, engine, traffic, 1, 1, () -> 0, () -> 150 << 20, () -> 0);
+    var tight =
+        new WarmUp(
+            node, engine, traffic, 1, 1, () -> 0, () -> 150 << 20, () -> 0, new CrashMark(folder));
     addVertex(1);
     var threadsSoFar = ManagementFactory.getThreadMXBean();
     long before = threadsSoFar.getTotalStartedThreadCount();
