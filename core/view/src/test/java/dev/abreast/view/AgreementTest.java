@@ -100,7 +100,7 @@ class AgreementTest {
   @MethodSource("seeds")
   void theyAgreeOnChainsOfHops(long seed) {
     int relayedEdges = List.of(3, 1, 2, 4, 1000).get(Math.floorMod(seed, 5));
-    Tuning tuning = Tuning.small(relayedEdges, seed % 4 == 3 ? 4 : 1000);
+    Tuning tuning = Tuning.small(seed, relayedEdges, seed % 4 == 3 ? 4 : 1000);
     try (Graph graph = new Graph()) {
       new Trial(seed, graph, AMPLE.work(), AMPLE.memoryBytes(), tuning)
           .run(Stream.generate(new ChainQueries(seed)::next).limit(QUERIES).toList(), CROWD);

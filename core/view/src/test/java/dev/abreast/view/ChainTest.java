@@ -140,6 +140,36 @@ final class ChainTest {
     assertThat(watched.workWithParts() - work).isLessThan(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-[:BY]->(m:Maker) RETURN m.land, count(*)",
+        " WITH DISTINCT i MATCH (i)-[:BY]->(m:Maker) RETURN m.land, count(*)"
+      })
+  void aHubsChangeCostsAsMuchAsTheViewsOwnWaysThere(String rest) {
+    addMakers();
+    var picker = new VertexId("Picker", 1);
+    // Of about a thousand items, three are by the maker that changes.
+    warehouse.commit(put(picker, Map.of()));
+    warehouse.commit(
+        IntStream.range(0, 1000)
+            .filter(i -> i % MAKERS != 3 || i < 3 * MAKERS)
+            .mapToObj(i -> link(picker, "PICKS", item(i)))
+            .toArray(Change[]::new));
+    String query = "MATCH (:Picker {id: 1})-[:PICKS]->(i:Item)" + rest;
+    Watched watched = warehouse.watch(query);
+    warehouse.commit(unlink(picker, "PICKS", item(3 + MAKERS)));
+    watched.catchUp();
+    long work = watched.workWithParts();
+
+    warehouse.commit(put(maker(3), Map.of("land", "south")));
+    watched.catchUp();
+
+    assertAgrees(watched, query);
+    assertThat(watched.workWithParts() - work).isLessThan(100);
+    watched.close();
+  }
+
   @Test
   void aVertexWithManyEdgesBreaksTheChainSoThatEachOfThemStaysCheap() {
     String query = OF_THE_SITE + "-[:IN]->(b:Bin) RETURN sum(i.price * b.size)";

@@ -44,6 +44,7 @@ final class RerunBenchmark {
             3,
             usual.chainDegree(),
             usual.chainEdges(),
+            usual.listedWays(),
             64,
             256);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());

@@ -15,6 +15,7 @@ import java.util.List;
  * @param chainDegree how many edges a hop may find from a typical vertex to follow others in a
  *     chain
  * @param chainEdges how many edges the later hops of a chain may walk for one first element
+ * @param listedWays how many ways to its vertices one link of a chain may keep, to spare searches
  * @param sharedEdges how many edges a typical vertex must have for views to share what follows it
  * @param mostParts how many shared parts one view may take
  */
@@ -27,19 +28,22 @@ public record Tuning(
     int relayedEdges,
     double chainDegree,
     int chainEdges,
+    int listedWays,
     int sharedEdges,
     int mostParts) {
-  public static final Tuning DEFAULT = new Tuning(16, 256, 64, 256, 1024, 3, 1.5, 32, 64, 256);
+  public static final Tuning DEFAULT =
+      new Tuning(16, 256, 64, 256, 1024, 3, 1.5, 32, 4096, 64, 256);
 
   /**
    * Settings that a graph of a dozen vertices meets. They relay nothing, a little or everything.
    */
   public static Tuning small(long seed) {
-    return small(List.of(0, 2, 1000).get(Math.floorMod(seed, 3)), seed % 2 == 0 ? 1000 : 5);
+    return small(seed, List.of(0, 2, 1000).get(Math.floorMod(seed, 3)), seed % 2 == 0 ? 1000 : 5);
   }
 
   /** The same, with these two as given. Any hop may be in a chain. */
-  public static Tuning small(int relayedEdges, int chainEdges) {
-    return new Tuning(1, 2, 8, 1, 1, relayedEdges, 1000, chainEdges, 0, 3);
+  public static Tuning small(long seed, int relayedEdges, int chainEdges) {
+    int listedWays = List.of(0, 1000, 0, 4, 0, 1000, 1000).get(Math.floorMod(seed, 7));
+    return new Tuning(1, 2, 8, 1, 1, relayedEdges, 1000, chainEdges, listedWays, 0, 3);
   }
 }

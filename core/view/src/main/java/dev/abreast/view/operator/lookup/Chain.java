@@ -156,6 +156,11 @@ public final class Chain {
     return (watching & (1 << link)) != 0;
   }
 
+  /** Whether every first edge to a link's vertices that came or went has a touch of its own. */
+  boolean lasts(int link) {
+    return link == 0 && links[0].watchesProperties;
+  }
+
   /** Only for a link that has one. */
   Route route(int link) {
     return requireNonNull(links[link].route);

@@ -3,12 +3,12 @@ package dev.abreast.view.operator.lookup;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.Shelf;
 import dev.abreast.view.watch.Route;
-import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -20,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * row whose key is the vertex. Once they are a large share of their label, or very many, it trades
  * them for one watch on the label and keeps nothing, at the price of being touched for vertices
  * that it hasn't found.
+ *
+ * <p>When a vertex changes, the lookup needs the first elements that lead there. A vertex's row
+ * tells a sole one, and {@link WayLists} tell the others. A view with very many of those gives the
+ * lists up, and has {@link Origins} search the graph.
  */
 final class FoundVertices extends FlatTable {
   /** From {@link #soleElement}: any number of first elements may lead to the vertex. */
   static final long UNKNOWN = -1;
 
-  private static final int WAYS_PER_UNIT = 16;
   private static final int LABEL_SHARE = 4;
   private static final int VERY_MANY = 100_000;
 
@@ -38,6 +41,9 @@ final class FoundVertices extends FlatTable {
 
   /** The XOR of the first elements of those ways. */
   private static final int ELEMENTS = 1;
+
+  /** The head of the list of those ways, from the time that there are two. */
+  private static final int LIST = 2;
 
   // Its modes.
   private static final int UNUSED = 0;
@@ -52,12 +58,12 @@ final class FoundVertices extends FlatTable {
   private final Places places;
   private final long mask;
 
-  /**
-   * Behind a ranking's bound, the ways are few and a search for them would be long. So each is
-   * kept, with its vertex as the key and its first element as the value, unless the label is
-   * watched.
-   */
-  private @Nullable FlatTable listed;
+  private @Nullable WayLists listed;
+
+  /** A way that has just gone and is still counted, since it mostly comes back at once. */
+  private int leavingVertex = Snapshot.NONE;
+
+  private long leavingElement;
 
   /** The rows whose watch may have to begin or end when the advance does. */
   private int[] unsettled = IntArrays.EMPTY_ARRAY;
@@ -88,7 +94,7 @@ final class FoundVertices extends FlatTable {
   }
 
   FoundVertices(ViewState state, LookupStep step, int link, long mask) {
-    super(state, requireNonNull(step.foundAt).vertices, 0, 2);
+    super(state, requireNonNull(step.foundAt).vertices, 0, 3);
     this.state = state;
     this.step = step;
     this.places = requireNonNull(step.foundAt);
@@ -101,6 +107,11 @@ final class FoundVertices extends FlatTable {
     Places places = requireNonNull(step.foundAt);
     return run.state.intAt(places.mode) == BY_LABEL
         && run.state.longAt(places.ways) < limit(run, step) / LABEL_SHARE;
+  }
+
+  @Override
+  protected boolean isRare(int word) {
+    return word == LIST;
   }
 
   /** Whether it has a row for each vertex found. */
@@ -139,49 +150,50 @@ final class FoundVertices extends FlatTable {
         : elements * ways() / Math.max(1, allElements);
   }
 
-  /** Visits the first elements of the ways to a vertex, or returns false if it hasn't kept them. */
-  boolean forEachElement(Run run, int vertex, LongConsumer visitor) {
-    if (mode() != LISTING) {
-      return false;
+  /** Suspects the first elements that lead to a vertex, or returns false if it hasn't kept them. */
+  boolean suspectWaysTo(Run run, int vertex, Lookup lookup, Suspects suspects) {
+    countLeaving(run);
+    int row = find(vertex);
+    if (row == NONE) {
+      return knowsAll();
     }
-    FlatTable listed = listed();
-    run.charge(listed.size() / WAYS_PER_UNIT);
-    for (int way = listed.after(NONE); way != NONE; way = listed.after(way)) {
-      if (listed.key(way) == vertex) {
-        visitor.accept(listed.bits(way, 0));
-      }
+    LongConsumer visitor = each -> lookup.suspect(run, each, lookup.chain.lasts(link), suspects);
+    if (word(row, STATE) >> COUNT_SHIFT == 1) {
+      visitor.accept(word(row, ELEMENTS));
+      return true;
     }
-    return true;
+    if (mode() == LISTING && suspects.isNewHub(link, vertex)) {
+      run.charge(word(row, STATE) >> COUNT_SHIFT);
+      listed().forEach((int) word(row, LIST), visitor);
+    }
+    return mode() == LISTING;
   }
 
   /** One more or one fewer way leads from a first element of a lookup to a vertex. */
   void count(Run run, int vertex, long element, int change, Lookup lookup) {
     if (mode() == UNUSED) {
-      long bound = lookup.bound(run);
       if (lookup.chain.links[link].watchesProperties()) {
-        state.setInt(places.sieve, watches().hold(step.sifterOfFound().sieve(run, bound)));
+        state.setInt(
+            places.sieve, watches().hold(step.sifterOfFound().sieve(run, lookup.bound(run))));
       }
-      state.setInt(places.mode, link > 0 && bound != Sieve.NO_BOUND ? LISTING : BY_VERTEX);
+      state.setInt(places.mode, link > 0 || lookup.findsEdges() ? LISTING : BY_VERTEX);
     }
-    state.setLong(places.ways, ways() + change);
-    if (mode() == LISTING) {
-      int[] scratch = lookup.chain.head.sourceOnly;
-      run.setInteger(scratch[0], element);
-      int way = listed().findOrAdd(vertex, run, scratch);
-      if (listed().addToWord(way, 0, change) == 0) {
-        listed().remove(way);
-      }
+    if (change > 0 && vertex == leavingVertex && element == leavingElement) {
+      leavingVertex = Snapshot.NONE;
+      return;
     }
-    if (mode() != BY_LABEL) {
-      countWay(findOrAdd(vertex), element, change);
-      if (size() > state.intAt(places.limit)) {
-        reviewLimit(run);
-      }
+    countLeaving(run);
+    if (change > 0) {
+      countNow(run, vertex, element, 1);
+    } else {
+      leavingVertex = vertex;
+      leavingElement = element;
     }
   }
 
   /** Begins and ends watches for the net change of the advance. */
-  void settle() {
+  void settle(Run run) {
+    countLeaving(run);
     for (int i = 0; i < unsettledCount; i++) {
       int row = unsettled[i];
       long word = word(row, STATE);
@@ -207,6 +219,46 @@ final class FoundVertices extends FlatTable {
     }
     if (sieve() != Watches.NO_SIEVE) {
       watches().release(sieve());
+    }
+  }
+
+  private void countLeaving(Run run) {
+    if (leavingVertex != Snapshot.NONE) {
+      countNow(run, leavingVertex, leavingElement, -1);
+      leavingVertex = Snapshot.NONE;
+    }
+  }
+
+  private void countNow(Run run, int vertex, long element, int change) {
+    state.setLong(places.ways, ways() + change);
+    if (mode() == BY_LABEL) {
+      return;
+    }
+    int row = findOrAdd(vertex);
+    if (mode() == LISTING) {
+      listWay(row, vertex, element, change);
+    }
+    countWay(row, element, change);
+    if (size() > state.intAt(places.limit)) {
+      reviewLimit(run);
+    }
+  }
+
+  /** It comes before the way is counted in the vertex's row. */
+  private void listWay(int row, int vertex, long element, int change) {
+    int head = (int) word(row, LIST);
+    if (head == WayLists.EMPTY) {
+      int ways = (int) (word(row, STATE) >> COUNT_SHIFT);
+      long sole = word(row, ELEMENTS);
+      if (ways == 0 || (ways == -change && sole == element)) {
+        return;
+      }
+      head = listed().count(head, vertex, sole, ways);
+    }
+    setWord(row, LIST, listed().count(head, vertex, element, change));
+    if (listed().size() > state.setting.tuning().listedWays()) {
+      state.setInt(places.mode, BY_VERTEX);
+      listed().clear();
     }
   }
 
@@ -247,8 +299,8 @@ final class FoundVertices extends FlatTable {
     }
   }
 
-  private FlatTable listed() {
-    listed = listed == null ? new FlatTable(state, places.listed, 1, 1) : listed;
+  private WayLists listed() {
+    listed = listed == null ? new WayLists(state, places.listed) : listed;
     return listed;
   }
 

@@ -229,7 +229,7 @@ abstract class Lookup {
   final void endAdvance(Run run, int needlessTouches) {
     for (int link = 0; found != null && link < found.length; link++) {
       if (found[link] != null) {
-        found(link).settle();
+        found(link).settle(run);
       }
     }
     if (wakesToBear() > 0 && state.get(chain.head.hearingAt) != null) {

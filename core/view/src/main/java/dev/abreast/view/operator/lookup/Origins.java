@@ -53,19 +53,10 @@ final class Origins {
 
   /** Adds them to the suspects, or breaks the chain if that takes more than its rows would. */
   static void suspect(Run run, Lookup lookup, FoundVertices found, int vertex, Suspects suspects) {
-    long sole = found.soleElement(vertex);
-    if (sole != FoundVertices.UNKNOWN) {
-      lookup.suspect(run, sole, lasts(lookup.chain, found.link), suspects);
-    } else if (!found.forEachElement(
-            run, vertex, each -> lookup.suspect(run, each, false, suspects))
+    if (!found.suspectWaysTo(run, vertex, lookup, suspects)
         && lookup.chain.links[found.link].step().admits(run.graph(), vertex)) {
       new Origins(run, lookup, found.link, vertex, suspects).search(found);
     }
-  }
-
-  /** Whether every first edge to such a vertex that came or went has had a touch of its own. */
-  private static boolean lasts(Chain chain, int link) {
-    return link == 0 && chain.links[0].watchesProperties();
   }
 
   /** Most vertices have few such edges. Only one that has more is worth asking the degree of. */
@@ -181,7 +172,7 @@ final class Origins {
   /** Takes a first edge, whose source is known by its number if the lookup has it. */
   private void add(int source, long edge, int first) {
     if (source != NONE && (admitsAll || chain.head.admits(graph, first))) {
-      suspects.add(run, source, first, edge, lasts(chain, link));
+      suspects.add(run, source, first, edge, chain.lasts(link));
     }
   }
 
