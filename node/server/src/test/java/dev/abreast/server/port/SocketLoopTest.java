@@ -4,10 +4,15 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -73,6 +78,51 @@ class SocketLoopTest {
       });
 
       assertThat(fired.get()).isTrue();
+    }
+  }
+
+  @Test
+  void aShutdownEndsTheSleepThoughTheStandInHasTakenEveryTask() {
+    var sockets = new ShutdownBeforeSleep();
+    sockets.loop.execute(() -> {});
+
+    assertThat(sockets.wouldSleep.join()).isFalse();
+  }
+
+  /** Has the stand-in work just before each wait, and at last the loop shut down too. */
+  private static final class ShutdownBeforeSleep implements IoHandler {
+    final CompletableFuture<Boolean> wouldSleep = new CompletableFuture<>();
+    final SocketLoop loop =
+        new SocketLoop(null, Thread.ofPlatform().daemon()::start, _ -> this, Runnable::run);
+
+    /** A stand-in whose code is cold comes too late to work. */
+    private int rehearsals = 100;
+
+    @Override
+    public int run(IoHandlerContext context) {
+      if (context.canBlock()) {
+        if (--rehearsals == 0) {
+          var _ = loop.shutdownGracefully(0, 0, HOURS);
+        }
+        loop.execute(() -> {});
+        if (rehearsals == 0) {
+          wouldSleep.complete(context.canBlock());
+        }
+      }
+      return 0;
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void wakeup() {}
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> type) {
+      return false;
     }
   }
 }
