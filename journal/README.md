@@ -1,0 +1,139 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time,
+and [the manual](../README.md#manual) describes today's.
+
+[bugs/](bugs/) has a short file for each fixed bug.
+
+## The job and its shape
+
+- [The job and the target](job-and-target.md): whom Abreast serves, and how fast it has to be.
+- [Full replicas](full-replicas.md): why every node holds the whole graph.
+- [The group cut](group-cut.md): how members of any cost meet at one revision.
+- [Switches](switches.md): what is off by default, and why.
+
+## The log and the cluster
+
+- [The consensus library](consensus-library.md): which Raft keeps the log.
+- [The log store](log-store.md): how entries reach the disk.
+- [The feed's tree](feed-tree.md): how blocks reach many replicas.
+- [Checkpoints](checkpoints.md): saving a large graph without slowing the log.
+- [The feature level](feature-level.md): how two releases agree during an upgrade.
+- [The order of commits](commit-order.md): keeping a writer's order through retries.
+- [What a commit costs](commit-cost.md): where a cluster's cores go.
+- [The way of a commit](commit-way.md): where the time to an acknowledgement goes.
+- [Commits across sites](distant-voters.md): committing in one round trip.
+
+## Failures and recovery
+
+- [The restart rules](restart-rules.md): why a voter distrusts its own disk.
+- [A clean stop](clean-stop.md): rejoining while another voter is down.
+- [Changes of voters](changing-voters.md): the restart rules with checkpoints and new members.
+- [Refused changes of voters](refused-changes-of-voters.md): keeping old disks from leading.
+- [Growing from one voter](growing-from-one-voter.md): why that makes a new cluster.
+- [One history](one-history.md): how nodes notice that they differ.
+- [Keeping histories](keeping-histories.md): never deleting what may be a last copy.
+- [Recovery](recovery.md): choosing the folder to go on from.
+- [Setting an entry aside](set-aside.md): getting past an entry that halts every voter.
+- [A slow leader](slow-leader.md): yielding when its link is bad.
+- [Failover](failover.md): when consoles move, and what they pay.
+- [A failure at peak](failure-at-peak.md): kills, freezes and restarts at full size.
+
+## The graph
+
+- [The store](store.md): versioned cells and an undo log.
+- [Bounds in the store](store-bounds.md): keeping any commit from halting the voters.
+- [Indexes](indexes.md): long keys, boxes, and fences for the clock.
+- [Several labels](several-labels.md): storing further labels as hidden properties.
+
+## Cypher in commits
+
+- [The leader decides](deciding-on-the-leader.md): why the log holds only a statement's effects.
+- [Where queries ran before](transactions.md): the design of feature levels 2 to 6.
+- [Cypher at the full rate](cypher-at-the-full-rate.md): what limited the leader.
+- [Ranges, limits and searches](natural-writes.md): what commits may use, and how they avoid phantoms.
+- [Editions of Cypher](cypher-editions.md): replaying a commit as it first ran.
+- ["Event exists"](event-exists.md): why a suspected double commit was none.
+
+## What queries mean
+
+- [The front end](query-front-end.md): one small tree, with every tie and error decided.
+- [Row order](row-order.md): sort keys that are kept only where they can be seen.
+- [Times](times.md): zone rules that ship with the release.
+- [Negative costs](negative-costs.md): why one fails every search that may take it.
+
+## Planning and paths
+
+- [Planning again](planning-again.md): sampling the graph, and changing a running view's plan.
+- [Rewriting queries](rewriting-queries.md): making all spellings cost about the same.
+- [Semi-joins](semi-joins.md): starting a subquery or a search from its narrower side.
+- [Subqueries and windows](subqueries-and-windows.md): doing once what is the same for many rows.
+- [Query cliffs](query-cliffs.md): queries that were far slower than their neighbours.
+- [Bounded paths](path-steps.md): reading each part where it is found.
+- [Searches](path-search.md): distances that show a change to be harmless.
+- [Many routes](many-routes.md): watching 10,000 cheapest paths.
+
+## Views
+
+- [The view engine](view-engine.md): keeping one result up to date.
+- [A view's state](view-state.md): what it keeps, and what an advance costs.
+- [Registers](registers.md): passing rows without objects.
+- [Chains](chains.md): hops that keep nothing.
+- [Shelves](shelves.md): one array for each view.
+- [Sharing parts of views](sharing-views.md): what unequal views have in common.
+- [Sharing by key](sharing-by-key.md): one total or ranking for all who reach a hub.
+- [Starting over](rerun-or-delta.md): when a fresh evaluation beats a delta.
+- [Shortcuts](shortcuts.md): what each one has to be sure of.
+
+## From a commit to its consoles
+
+- [Routing](routing.md): waking a view only when it will change.
+- [The crew](crew.md): routing beside the coordinator, on one pool of threads.
+- [The hot commit](hot-commit.md): one commit that changes most groups.
+- [Bursts](bursts.md): taking such a commit in slices, without shards.
+- [The expensive member](expensive-member.md): keeping one costly query from delaying others.
+- [Slow consoles](slow-consoles.md): stalled readers and reconnect storms.
+- [Room](room.md): refusing groups, and placing consoles.
+- [From a cut to the wire](cut-to-wire.md): sockets, TLS and heartbeats.
+- [One core](one-core.md): putting pushes first on a small replica.
+- [The collector and the compiler](collector.md): how the JVM is set up.
+- [Warming up](warm-up.md): compiling the code before a crowd comes.
+
+## Security and tenants
+
+- [Who may connect](client-port.md): secrets, tokens and safe defaults.
+- [Names and claims](names.md): giving each tenant its own rows.
+- [Policies](policies.md): declared permissions, and one barrier that protects them.
+- [The permission comes first](permission-first.md): the earlier design, which old logs still replay.
+
+## Clients and tools
+
+- [The client](client.md): how it knows that a state is live.
+- [JavaScript's numbers](javascript-numbers.md): one kind of number against Cypher's two.
+- [React](react-provider.md): one group for a whole page.
+- [The node's page](node-page.md): the schema, and notices of unknown names.
+- [Import and export](import-and-export.md): going on after an interruption.
+- [Following PostgreSQL](following-postgres.md): showing only states that the database had.
+
+## Testing
+
+- [The simulation](simulation.md): what it runs, and what it found.
+- [The fault suite](fault-suite.md): checking every push while nodes fail.
+- [The soak](soak.md): finding what fills up over time.
+- [The known issues' suite](known-issues.md): a failing script for each open bug.
+- [Test rigs](test-rigs.md): which of them share code.
+- [Parallel tests](parallel-ci.md): running the jobs side by side.
+- [Testing the engine](testing-the-flat-engine.md): registers, chains and bursts.
+- [Testing the leader's decisions](testing-the-leaders-decisions.md): looking for missed conflicts.
+- [Testing the rewrites](testing-the-rewrites.md): checking code that reads and views share.
+- [Replaced tests](checking-the-replaced-tests.md): whether those of 0.8.0 are as strict.
+
+## Measuring
+
+- [The load generator](load-generator.md): how it times pushes.
+- [A control room as it runs](bench-scenes.md): names, tokens, TLS and churn in the bench.
+- [Finding cliffs](cliff-finder.md): generated workloads.
+- [Peers](peers.md): the comparison with Zero and PostgreSQL.
+- [The baseline](baseline.md): the first build that ran the whole job.
+- The figures of [0.2.0](figures-0.2.0.md), [0.3.0](figures-0.3.0.md) and [0.8.0](figures-0.8.0.md).
+- What the changes of [0.4.0](cost-of-0.4.0.md), [0.5.0](cost-of-0.5.0.md), [0.6.0](cost-of-0.6.0.md) and [0.7.0](cost-of-0.7.0.md) cost.
