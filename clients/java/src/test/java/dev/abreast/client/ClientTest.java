@@ -36,6 +36,15 @@ class ClientTest {
   }
 
   @Test
+  void aClientThatGoesOnToAHintedNodeKeepsOnlyThatSocket() {
+    var world = new FakeEnvironment(1);
+    Client.builder(List.of("a:1")).environment(world).connect();
+    greet(world.accept(), HINTS);
+    greet(world.accept(), HINTS);
+    assertThat(world.sockets).map(socket -> socket.closed).containsExactly(true, false);
+  }
+
+  @Test
   void aKeyGoesToTheNodeAsText() {
     var world = new FakeEnvironment(1);
     Client.builder(List.of("a:1/live")).near("a&b=$1 é").environment(world).connect();
