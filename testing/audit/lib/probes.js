@@ -35,7 +35,7 @@ const REFUSALS = {
     ["bad syntax", "query", group("MATCH (n)\nRETURN n n"), "bad_query", 400, "line 2"],
     ["a missing parameter", "query", group("RETURN $gone"), "bad_query", 400, "gone"],
     ["a write", "query", group("CREATE (n:A)"), "unsupported", 400, "CREATE"],
-    ["no bounds", "query", group("MATCH (a)-[*]->()-[*]->() RETURN a"), "unsupported", 400, "bound"],
+    ["no bound", "query", group("MATCH (a)-[*]-()-[*]-() RETURN a"), "unsupported", 400, "bound"],
     ["rand()", "query", group("RETURN rand()"), "unsupported", 400, "rand"],
     ["a far revision", "query", { min: 1e12, wait_ms: 10, ...trivial(1) }, "behind", 503],
   ],
