@@ -95,6 +95,30 @@ final class ClockTest {
   }
 
   @Test
+  void aRareChangeByTimeWaitsOnlyForItsOwnGroupsSecond() {
+    node.commit(due(1, 2450), due(2, 2650));
+    node.connect().subscribe(1, Map.of("now", NOW));
+    screen.subscribe(1, Map.of("late", LATE));
+    commitUntil(2400);
+    screen.read();
+
+    commitUntil(2500);
+    assertThat(screen.readOnly(Response.Delta.class).first()).isEqualTo(node.revision());
+    commitUntil(3400);
+    assertThat(screen.rows(1, "late")).hasSize(1);
+    commitUntil(3600);
+    assertThat(screen.rows(1, "late")).hasSize(2);
+  }
+
+  private void commitUntil(long millis) {
+    for (int fuel = 0; node.wallMillis < TestNode.START_MILLIS + millis; fuel++) {
+      node.pass(100);
+      node.commit(truck(1, fuel));
+      node.settle();
+    }
+  }
+
+  @Test
   void timeAlonePushesOnceASecondHoweverOftenOthersCommit() {
     var age = new Member("MATCH (t:Truck {id:1}) WHERE t.fuel > 0 RETURN timestamp() AS now");
     node.commit(truck(1, 1));

@@ -4,16 +4,19 @@ import dev.abreast.live.context.Context;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.Host;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * The views that time alone will change, in the order in which it will. Coordinator only.
  *
- * <p>All alarms ring together, at most once a second, so time alone pushes no group more often than
- * that. A cut made for another reason brings its own members up to its time; the other groups of
- * such a member hear of that at the next ring.
+ * <p>An alarm that was set well ahead rings as soon as it is due. The others ring together, at most
+ * once a second. A group that was rung less than a second ago is rung when that second ends, so time
+ * alone pushes no group more often than that. A cut made for another reason brings its own members
+ * up to its time; the other groups of such a member hear of that at the next ring.
  */
 final class Alarms {
   private static final long PAUSE_MILLIS = 1000;
@@ -25,6 +28,14 @@ final class Alarms {
       new TreeSet<>(
           Comparator.<SharedView>comparingLong(view -> view.thresholdMillis)
               .thenComparingInt(view -> view.id));
+
+  /** The views whose threshold has passed, until they advance. */
+  private final Set<SharedView> due = new ObjectLinkedOpenHashSet<>();
+
+  private final TreeSet<Group> postponed =
+      new TreeSet<>(
+          Comparator.<Group>comparingLong(group -> group.quietUntilMillis)
+              .thenComparingLong(group -> group.serial));
   private final Set<SharedView> unannounced = new ObjectLinkedOpenHashSet<>();
   private long quietUntilMillis;
 
@@ -39,7 +50,9 @@ final class Alarms {
   void advanced(SharedView view, long thresholdMillis, boolean changedByTime) {
     if (thresholdMillis != view.thresholdMillis) {
       byThreshold.remove(view);
+      due.remove(view);
       view.thresholdMillis = thresholdMillis;
+      view.ringsAlone = thresholdMillis >= frontier.newest.timeMillis() + PAUSE_MILLIS;
       track(view);
     }
     if (changedByTime && !view.rung && !view.groups.isEmpty()) {
@@ -52,6 +65,7 @@ final class Alarms {
   void track(SharedView view) {
     if (view.groups.isEmpty()) {
       byThreshold.remove(view);
+      due.remove(view);
       unannounced.remove(view);
     } else if (view.thresholdMillis != Long.MAX_VALUE) {
       byThreshold.add(view);
@@ -60,18 +74,25 @@ final class Alarms {
 
   void ringIfDue() {
     long timeMillis = frontier.newest.timeMillis();
-    if (frontier.turnMillis < quietUntilMillis || (unannounced.isEmpty() && !isDue(timeMillis))) {
-      return;
-    }
-    quietUntilMillis = frontier.turnMillis + PAUSE_MILLIS;
-    unannounced.forEach(this::ring);
-    unannounced.clear();
-    for (SharedView view : byThreshold) {
-      if (view.thresholdMillis > timeMillis) {
-        break;
+    boolean isQuiet = frontier.turnMillis < quietUntilMillis;
+    while (isDue(timeMillis)) {
+      SharedView view = byThreshold.removeFirst();
+      if (due.add(view) && isQuiet && view.ringsAlone) {
+        announce(view);
       }
-      view.rung = !view.away && !view.awaited;
-      ring(view);
+    }
+    if (!isQuiet && !(unannounced.isEmpty() && due.isEmpty())) {
+      quietUntilMillis = frontier.turnMillis + PAUSE_MILLIS;
+      unannounced.forEach(this::ring);
+      unannounced.clear();
+      due.forEach(this::announce);
+    }
+    if (firstPostponedMillis() <= frontier.turnMillis) {
+      List<Group> rested = new ArrayList<>();
+      while (firstPostponedMillis() <= frontier.turnMillis) {
+        rested.add(postponed.removeFirst());
+      }
+      cutter.enqueueGroups(rested, group -> !group.closed && ring(group));
     }
   }
 
@@ -81,7 +102,7 @@ final class Alarms {
     long timeMillis = frontier.newest.timeMillis();
     boolean quiet = clockMillis - timeMillis >= 2 * Host.TIMER_MILLIS;
     // More than one tick, so that ticks of uneven length can't step over it.
-    boolean mayRingSoon = frontier.turnMillis >= quietUntilMillis - Host.TIMER_MILLIS * 3 / 2;
+    boolean mayRingSoon = frontier.turnMillis >= Math.min(quietUntilMillis, firstPostponedMillis()) - Host.TIMER_MILLIS * 3 / 2;
     if (quiet && mayRingSoon && firstThresholdAfter(timeMillis) <= clockMillis) {
       context.requestRevision(frontier.revision() + 1);
     }
@@ -101,10 +122,32 @@ final class Alarms {
     return !byThreshold.isEmpty() && byThreshold.first().thresholdMillis <= timeMillis;
   }
 
+  private long firstPostponedMillis() {
+    return postponed.isEmpty() ? Long.MAX_VALUE : postponed.first().quietUntilMillis;
+  }
+
+  /** Rings for the change that time will make in a view's next advance. */
+  private void announce(SharedView view) {
+    view.rung = !view.away && !view.awaited;
+    ring(view);
+  }
+
   private void ring(SharedView view) {
-    for (Group group : view.groups) {
-      group.rungAt = Math.min(group.rungAt, frontier.revision());
+    cutter.enqueueGroups(view.groups, this::ring);
+  }
+
+  /** Returns false if the group has to wait. */
+  private boolean ring(Group group) {
+    if (group.rungAt == frontier.revision()) {
+      return true;
     }
-    cutter.enqueueGroups(view, _ -> true);
+    if (frontier.turnMillis < group.quietUntilMillis) {
+      postponed.add(group);
+      return false;
+    }
+    postponed.remove(group);
+    group.quietUntilMillis = frontier.turnMillis + PAUSE_MILLIS;
+    group.rungAt = Math.min(group.rungAt, frontier.revision());
+    return true;
   }
 }

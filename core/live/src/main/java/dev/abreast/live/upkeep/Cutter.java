@@ -69,10 +69,10 @@ final class Cutter {
     }
   }
 
-  /** Calls {@link #enqueue} for those of a view's groups that pass a test. Many make a burst. */
-  void enqueueGroups(SharedView view, Predicate<Group> test) {
-    List<Group> burst = view.groups.size() > 2 * bursts.few ? new ArrayList<>() : null;
-    for (Group group : view.groups) {
+  /** Calls {@link #enqueue} for the groups that pass a test. Many make a burst. */
+  void enqueueGroups(List<Group> groups, Predicate<Group> test) {
+    List<Group> burst = groups.size() > 2 * bursts.few ? new ArrayList<>() : null;
+    for (Group group : groups) {
       if (test.test(group)) {
         enqueue(group, burst == null ? toReview : burst);
       }
@@ -104,7 +104,7 @@ final class Cutter {
 
   /** Has a view's groups open cuts, since it may be behind for long. */
   void fellBehind(SharedView view) {
-    enqueueGroups(view, group -> !group.hasOpenCut());
+    enqueueGroups(view.groups, group -> !group.hasOpenCut());
   }
 
   /**
@@ -127,7 +127,7 @@ final class Cutter {
     if (changed || wasLate || view.awaited) {
       view.awaited = false;
       enqueueGroups(
-          view,
+          view.groups,
           group ->
               group.hasOpenCut()
                   ? completes(view, group)

@@ -96,6 +96,9 @@ final class Group {
   /** A cut at this revision or later is sent even if only time changed it. */
   long rungAt = NEVER;
 
+  /** It is not rung again before this time of the monotonic clock. */
+  long quietUntilMillis = Long.MIN_VALUE;
+
   boolean queued;
   boolean closed;
 

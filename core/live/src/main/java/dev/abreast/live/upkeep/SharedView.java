@@ -94,6 +94,9 @@ final class SharedView extends Standing {
   /** Whether its groups have already been told of the change that time will make next. */
   boolean rung;
 
+  /** Whether that change was far enough ahead not to wait for the alarms of other views. */
+  boolean ringsAlone;
+
   /** How many advances in a row ended because their revision left history. */
   int setbacks;
 
