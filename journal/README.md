@@ -80,6 +80,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Registers](registers.md): passing rows without objects.
 - [Chains](chains.md): hops that keep nothing.
 - [Shelves](shelves.md): one array for each view.
+- [Ways and alarms](ways-and-alarms.md): two causes of hot commits that took seconds.
 - [Sharing parts of views](sharing-views.md): what unequal views have in common.
 - [Sharing by key](sharing-by-key.md): one total or ranking for all who reach a hub.
 - [Starting over](rerun-or-delta.md): when a fresh evaluation beats a delta.

@@ -14,9 +14,9 @@ import java.util.TreeSet;
  * The views that time alone will change, in the order in which it will. Coordinator only.
  *
  * <p>An alarm that was set well ahead rings as soon as it is due. The others ring together, at most
- * once a second. A group that was rung less than a second ago is rung when that second ends, so time
- * alone pushes no group more often than that. A cut made for another reason brings its own members
- * up to its time; the other groups of such a member hear of that at the next ring.
+ * once a second. A group that was rung less than a second ago is rung when that second ends, so
+ * time alone pushes no group more often than that. A cut made for another reason brings its own
+ * members up to its time; the other groups of such a member hear of that at the next ring.
  */
 final class Alarms {
   private static final long PAUSE_MILLIS = 1000;
@@ -102,7 +102,9 @@ final class Alarms {
     long timeMillis = frontier.newest.timeMillis();
     boolean quiet = clockMillis - timeMillis >= 2 * Host.TIMER_MILLIS;
     // More than one tick, so that ticks of uneven length can't step over it.
-    boolean mayRingSoon = frontier.turnMillis >= Math.min(quietUntilMillis, firstPostponedMillis()) - Host.TIMER_MILLIS * 3 / 2;
+    boolean mayRingSoon =
+        frontier.turnMillis
+            >= Math.min(quietUntilMillis, firstPostponedMillis()) - Host.TIMER_MILLIS * 3 / 2;
     if (quiet && mayRingSoon && firstThresholdAfter(timeMillis) <= clockMillis) {
       context.requestRevision(frontier.revision() + 1);
     }
