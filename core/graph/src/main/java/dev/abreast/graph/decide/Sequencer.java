@@ -75,6 +75,11 @@ public final class Sequencer {
     /** Runs a task soon, and never inside the call, on a stack that any query fits. */
     void execute(Runnable task);
 
+    /** The same, but always on one thread if there are several, whose cache then keeps its data. */
+    default void executeSettling(Runnable task) {
+      execute(task);
+    }
+
     /** Runs a short task after about this long, and never inside the call. */
     void schedule(long delayMillis, Runnable task);
 
@@ -128,7 +133,7 @@ public final class Sequencer {
     if (!enqueue(commits, submission)) {
       submission.finish();
     }
-    proceed(false);
+    proceed();
   }
 
   /** Returns whether any of them is left to be answered. */
@@ -204,7 +209,7 @@ public final class Sequencer {
       leaveLog(entry);
     }
     answered.forEach(Submission::finish);
-    proceed(false);
+    proceed();
   }
 
   /** A commit that is out of order only because the one before it was void is void as well. */
@@ -239,7 +244,7 @@ public final class Sequencer {
       leaveLog(entry);
     }
     answered.forEach(Submission::finish);
-    proceed(false);
+    proceed();
   }
 
   /** Gives this failure to every commit that is in no entry, as when the voter doesn't lead. */
@@ -286,11 +291,10 @@ public final class Sequencer {
   }
 
   /**
-   * Does what can be done now. Only a worker settles commits whose queries may have to run. A
-   * thread that wakes another may lose its core to it, so it first gives up the lock and its turn
-   * to settle.
+   * Does what can be done now. A thread that wakes another may lose its core to it, so it first
+   * gives up the lock.
    */
-  private void proceed(boolean isWorker) {
+  private void proceed() {
     for (boolean isFirst = true; ; isFirst = false) {
       List<Runnable> tasks = new ArrayList<>();
       Plan current;
@@ -302,13 +306,8 @@ public final class Sequencer {
         admit(current, tasks);
       }
       tasks.forEach(host::execute);
-      if (!isFirst) {
+      if (!moveLine(current, isFirst)) {
         tellSettled();
-      }
-      if (!settleSome(current, isWorker, isFirst)) {
-        if (isFirst) {
-          tellSettled();
-        }
         return;
       }
     }
@@ -378,16 +377,18 @@ public final class Sequencer {
     }
   }
 
-  /** The commits that can be settled now. */
-  private List<Attempt> finished(Plan current) {
-    if (current.isSettling) {
+  /** The commits that can be settled now, which the caller must see to. */
+  private List<Attempt> takeFinished(Plan current) {
+    if (current.isSettling || current.isOver) {
       return List.of();
     }
     if (current.settler != null) {
       current.settler.trim(current.undecided > 0);
     }
     boolean mustWait = current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES;
-    return mustWait ? List.of() : current.finished();
+    List<Attempt> finished = mustWait ? List.of() : current.finished();
+    current.isSettling = !finished.isEmpty();
+    return finished;
   }
 
   private void workAside(Plan of, Aside aside, Attempt attempt) {
@@ -401,22 +402,22 @@ public final class Sequencer {
       leadMillis = of.isOver ? 0 : of.appoint(aside, nowMillis, tookMillis);
     }
     if (leadMillis == 0) {
-      rejoin(of, aside, true);
+      rejoin(of, aside);
       return;
     }
     // Both clocks round down, and no commit may have a time that is yet to come.
     long dueMillis = host.steadyMillis() + leadMillis + 1;
     settler.runLong(attempt);
-    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside, false));
+    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside));
   }
 
-  private void rejoin(Plan of, Aside aside, boolean isWorker) {
+  private void rejoin(Plan of, Aside aside) {
     synchronized (this) {
       if (!of.isOver) {
         of.endAside(aside, host.clockMillis());
       }
     }
-    proceed(isWorker);
+    proceed();
   }
 
   private void work(Plan of, List<Attempt> attempts) {
@@ -429,16 +430,15 @@ public final class Sequencer {
     synchronized (this) {
       attempts.forEach(attempt -> attempt.isRunning = false);
     }
-    proceed(true);
+    proceed();
   }
 
   /**
-   * Returns whether the line has moved. Other threads than workers settle plain commits once, and
-   * leave the rest to a worker.
+   * Has the first commits in line settled, and returns whether the line has moved already. This
+   * thread settles them only if they are plain, and only once.
    */
-  private boolean settleSome(Plan of, boolean isWorker, boolean isFirst) {
+  private boolean moveLine(Plan of, boolean isFirst) {
     List<Attempt> attempts;
-    boolean settles;
     boolean isShorter;
     Aside aside;
     Attempt slow;
@@ -447,12 +447,8 @@ public final class Sequencer {
         return false;
       }
       int before = of.inLine();
-      attempts = finished(of);
+      attempts = takeFinished(of);
       isShorter = of.inLine() < before;
-      settles =
-          !attempts.isEmpty()
-              && (isWorker || (isFirst && attempts.stream().noneMatch(each -> each.isDecidedHere)));
-      of.isSettling |= settles;
       aside = of.startAside();
       slow = aside == null ? null : aside.attempts.getFirst();
     }
@@ -462,12 +458,26 @@ public final class Sequencer {
     if (attempts.isEmpty()) {
       return isShorter;
     }
-    if (settles) {
+    if (isFirst && attempts.stream().noneMatch(each -> each.isDecidedHere)) {
       settle(of, attempts);
-    } else {
-      host.execute(() -> proceed(true));
+      return true;
     }
-    return settles;
+    host.executeSettling(() -> keepSettling(of, attempts));
+    return isShorter;
+  }
+
+  /** Settling is the one serial step, so while there is more of it, workers do all else. */
+  private void keepSettling(Plan of, List<Attempt> first) {
+    for (List<Attempt> attempts = first; !attempts.isEmpty(); ) {
+      settle(of, attempts);
+      synchronized (this) {
+        attempts = takeFinished(of);
+      }
+      if (!attempts.isEmpty()) {
+        host.execute(this::proceed);
+      }
+    }
+    proceed();
   }
 
   private void settle(Plan of, List<Attempt> attempts) {

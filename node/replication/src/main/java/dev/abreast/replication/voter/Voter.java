@@ -36,6 +36,7 @@ public final class Voter implements AutoCloseable {
   private final RaftNode raft;
   private final StampRules rules;
   private final DeepStack deciders;
+  private final DeepStack settler = new DeepStack("settler", 1);
   private final Sequencer sequencer;
   private final Batcher batcher;
   private final LongGuards longGuards;
@@ -104,6 +105,7 @@ public final class Voter implements AutoCloseable {
     Voter voter = new Voter(config, options, listener);
     voter.raft.start();
     voter.deciders.start();
+    voter.settler.start();
     voter.rules.start();
     return voter;
   }
@@ -208,6 +210,7 @@ public final class Voter implements AutoCloseable {
   public void close() {
     raft.close();
     deciders.close();
+    settler.close();
     sequencer.refuseUnlogged(RaftNode.NOT_LEADER);
     machine.close();
   }
@@ -238,6 +241,11 @@ public final class Voter implements AutoCloseable {
     @Override
     public void execute(Runnable task) {
       deciders.execute(task);
+    }
+
+    @Override
+    public void executeSettling(Runnable task) {
+      settler.execute(task);
     }
 
     @Override
