@@ -75,11 +75,6 @@ public final class Sequencer {
     /** Runs a task soon, and never inside the call, on a stack that any query fits. */
     void execute(Runnable task);
 
-    /** The same, but always on one thread if there are several, whose cache then keeps its data. */
-    default void executeSettling(Runnable task) {
-      execute(task);
-    }
-
     /** Runs a short task after about this long, and never inside the call. */
     void schedule(long delayMillis, Runnable task);
 
@@ -133,7 +128,7 @@ public final class Sequencer {
     if (!enqueue(commits, submission)) {
       submission.finish();
     }
-    proceed();
+    proceed(false);
   }
 
   /** Returns whether any of them is left to be answered. */
@@ -209,7 +204,7 @@ public final class Sequencer {
       leaveLog(entry);
     }
     answered.forEach(Submission::finish);
-    proceed();
+    proceed(false);
   }
 
   /** A commit that is out of order only because the one before it was void is void as well. */
@@ -244,7 +239,7 @@ public final class Sequencer {
       leaveLog(entry);
     }
     answered.forEach(Submission::finish);
-    proceed();
+    proceed(false);
   }
 
   /** Gives this failure to every commit that is in no entry, as when the voter doesn't lead. */
@@ -291,10 +286,11 @@ public final class Sequencer {
   }
 
   /**
-   * Does what can be done now. A thread that wakes another may lose its core to it, so it first
-   * gives up the lock.
+   * Does what can be done now. Only a worker settles commits whose queries may have to run. A
+   * thread that wakes another may lose its core to it, so it first gives up the lock and its turn
+   * to settle.
    */
-  private void proceed() {
+  private void proceed(boolean isWorker) {
     for (boolean isFirst = true; ; isFirst = false) {
       List<Runnable> tasks = new ArrayList<>();
       Plan current;
@@ -306,8 +302,13 @@ public final class Sequencer {
         admit(current, tasks);
       }
       tasks.forEach(host::execute);
-      if (!moveLine(current, isFirst)) {
+      if (!isFirst) {
         tellSettled();
+      }
+      if (!settleSome(current, isWorker, isFirst)) {
+        if (isFirst) {
+          tellSettled();
+        }
         return;
       }
     }
@@ -377,18 +378,16 @@ public final class Sequencer {
     }
   }
 
-  /** The commits that can be settled now, which the caller must see to. */
-  private List<Attempt> takeFinished(Plan current) {
-    if (current.isSettling || current.isOver) {
+  /** The commits that can be settled now. */
+  private List<Attempt> finished(Plan current) {
+    if (current.isSettling) {
       return List.of();
     }
     if (current.settler != null) {
       current.settler.trim(current.undecided > 0);
     }
     boolean mustWait = current.awaitsQuiet || current.settledBytes >= MOST_SETTLED_BYTES;
-    List<Attempt> finished = mustWait ? List.of() : current.finished();
-    current.isSettling = !finished.isEmpty();
-    return finished;
+    return mustWait ? List.of() : current.finished();
   }
 
   private void workAside(Plan of, Aside aside, Attempt attempt) {
@@ -402,22 +401,22 @@ public final class Sequencer {
       leadMillis = of.isOver ? 0 : of.appoint(aside, nowMillis, tookMillis);
     }
     if (leadMillis == 0) {
-      rejoin(of, aside);
+      rejoin(of, aside, true);
       return;
     }
     // Both clocks round down, and no commit may have a time that is yet to come.
     long dueMillis = host.steadyMillis() + leadMillis + 1;
     settler.runLong(attempt);
-    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside));
+    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside, false));
   }
 
-  private void rejoin(Plan of, Aside aside) {
+  private void rejoin(Plan of, Aside aside, boolean isWorker) {
     synchronized (this) {
       if (!of.isOver) {
         of.endAside(aside, host.clockMillis());
       }
     }
-    proceed();
+    proceed(isWorker);
   }
 
   private void work(Plan of, List<Attempt> attempts) {
@@ -430,15 +429,16 @@ public final class Sequencer {
     synchronized (this) {
       attempts.forEach(attempt -> attempt.isRunning = false);
     }
-    proceed();
+    proceed(true);
   }
 
   /**
-   * Has the first commits in line settled, and returns whether the line has moved already. This
-   * thread settles them only if they are plain, and only once.
+   * Returns whether the line has moved. Other threads than workers settle plain commits once, and
+   * leave the rest to a worker.
    */
-  private boolean moveLine(Plan of, boolean isFirst) {
+  private boolean settleSome(Plan of, boolean isWorker, boolean isFirst) {
     List<Attempt> attempts;
+    boolean settles;
     boolean isShorter;
     Aside aside;
     Attempt slow;
@@ -447,8 +447,12 @@ public final class Sequencer {
         return false;
       }
       int before = of.inLine();
-      attempts = takeFinished(of);
+      attempts = finished(of);
       isShorter = of.inLine() < before;
+      settles =
+          !attempts.isEmpty()
+              && (isWorker || (isFirst && attempts.stream().noneMatch(each -> each.isDecidedHere)));
+      of.isSettling |= settles;
       aside = of.startAside();
       slow = aside == null ? null : aside.attempts.getFirst();
     }
@@ -458,26 +462,12 @@ public final class Sequencer {
     if (attempts.isEmpty()) {
       return isShorter;
     }
-    if (isFirst && attempts.stream().noneMatch(each -> each.isDecidedHere)) {
+    if (settles) {
       settle(of, attempts);
-      return true;
+    } else {
+      host.execute(() -> proceed(true));
     }
-    host.executeSettling(() -> keepSettling(of, attempts));
-    return isShorter;
-  }
-
-  /** Settling is the one serial step, so while there is more of it, workers do all else. */
-  private void keepSettling(Plan of, List<Attempt> first) {
-    for (List<Attempt> attempts = first; !attempts.isEmpty(); ) {
-      settle(of, attempts);
-      synchronized (this) {
-        attempts = takeFinished(of);
-      }
-      if (!attempts.isEmpty()) {
-        host.execute(this::proceed);
-      }
-    }
-    proceed();
+    return settles;
   }
 
   private void settle(Plan of, List<Attempt> attempts) {

@@ -36,7 +36,6 @@ public final class Voter implements AutoCloseable {
   private final RaftNode raft;
   private final StampRules rules;
   private final DeepStack deciders;
-  private final DeepStack settler = new DeepStack("settler", 1);
   private final Sequencer sequencer;
   private final Batcher batcher;
   private final LongGuards longGuards;
@@ -105,7 +104,6 @@ public final class Voter implements AutoCloseable {
     Voter voter = new Voter(config, options, listener);
     voter.raft.start();
     voter.deciders.start();
-    voter.settler.start();
     voter.rules.start();
     return voter;
   }
@@ -210,7 +208,6 @@ public final class Voter implements AutoCloseable {
   public void close() {
     raft.close();
     deciders.close();
-    settler.close();
     sequencer.refuseUnlogged(RaftNode.NOT_LEADER);
     machine.close();
   }
@@ -241,11 +238,6 @@ public final class Voter implements AutoCloseable {
     @Override
     public void execute(Runnable task) {
       deciders.execute(task);
-    }
-
-    @Override
-    public void executeSettling(Runnable task) {
-      settler.execute(task);
     }
 
     @Override
