@@ -22,4 +22,4 @@ That revision no longer moves once a member's threshold has passed, until a cut 
 
 ## Cost
 
-After a threshold has passed, `first` may be earlier than it need be. Speed was not measured.
+After a threshold had passed, `first` was [up to 4 s earlier than it need be](first-too-early-with-clock.md). Speed was not measured.

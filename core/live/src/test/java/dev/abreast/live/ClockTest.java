@@ -79,16 +79,34 @@ final class ClockTest {
   void firstIsNoLaterThanAChangeByTimeThatWasHeldBack() {
     node.commit(due(1, 100), due(2, 500));
     screen.subscribe(1, Map.of("late", LATE));
-    node.pass(300);
-    screen.read();
-    long lastUnchanged = node.revision();
 
-    for (int fuel = 0; fuel < 15; fuel++) {
-      node.commit(truck(1, fuel));
-      lastUnchanged =
-          node.wallMillis <= TestNode.START_MILLIS + 500 ? node.revision() : lastUnchanged;
-      node.pass(100);
+    long lastUnchanged = commitPast(500);
+
+    assertThat(screen.readOnly(Response.Delta.class).first())
+        .isLessThanOrEqualTo(lastUnchanged + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 60000", "false, 750", "true, 60000"})
+  void firstIsWhereTimeChangedTheGroup(boolean isSharedWithBusyGroup, long nextDueMillis) {
+    node.commit(due(1, 100), due(2, 550), due(3, nextDueMillis));
+    screen.subscribe(1, Map.of("late", LATE));
+    if (isSharedWithBusyGroup) {
+      node.connect().subscribe(1, Map.of("late", LATE, "fuel", fuelOf(1)));
     }
+
+    long lastUnchanged = commitPast(550);
+
+    assertThat(screen.readOnly(Response.Delta.class).first()).isEqualTo(lastUnchanged + 1);
+  }
+
+  @Test
+  void firstIsNoLaterThanTwoChangesByTimeThatAnotherGroupSawEarlier() {
+    node.commit(due(1, 100), due(2, 550), due(3, 750));
+    screen.subscribe(1, Map.of("late", LATE));
+    node.connect().subscribe(1, Map.of("late", LATE, "fuel", fuelOf(1)));
+
+    long lastUnchanged = commitPast(550);
 
     assertThat(screen.readOnly(Response.Delta.class).first())
         .isLessThanOrEqualTo(lastUnchanged + 1);
@@ -219,6 +237,19 @@ final class ClockTest {
     node.pass(5000);
 
     assertThat(node.revision()).isEqualTo(revision);
+  }
+
+  /** Commits ten times a second from 300 ms on, and returns the last revision by a time. */
+  private long commitPast(long millis) {
+    node.pass(300);
+    screen.read();
+    long last = node.revision();
+    for (int fuel = 0; fuel < 15; fuel++) {
+      node.commit(truck(1, fuel));
+      last = node.wallMillis <= TestNode.START_MILLIS + millis ? node.revision() : last;
+      node.pass(100);
+    }
+    return last;
   }
 
   private String due(int load, long inMillis) {

@@ -194,10 +194,7 @@ public final class Coordinator {
       frontier.newest = newest;
       return true;
     }
-    frontier.graph = graph;
-    frontier.previous = frontier.newest;
-    frontier.newest = newest;
-
+    frontier.moveTo(graph, newest);
     context.counters.batches.increment();
     if (replaced || !(views.isEmpty() || scheduler.route())) {
       context.counters.resyncs.add(context.counters.groups.get());

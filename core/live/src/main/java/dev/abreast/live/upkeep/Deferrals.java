@@ -45,8 +45,7 @@ final class Deferrals {
   private int waitingViews;
 
   /** The views that one revision has added, and where its batch began. */
-  private record Crowd(
-      long revision, IntArrayList ids, long currentAt, long currentTimeMillis, long learntMillis) {}
+  private record Crowd(long revision, IntArrayList ids, long currentAt, long learntMillis) {}
 
   Deferrals(LiveOptions options, Frontier frontier, Views views, Backlog backlog, Bursts bursts) {
     this.frontier = frontier;
@@ -67,11 +66,7 @@ final class Deferrals {
     if (crowds.size() == crowdsInBursts || crowds.getLast().revision != revision) {
       crowds.add(
           new Crowd(
-              revision,
-              new IntArrayList(),
-              frontier.previous.revision(),
-              frontier.previous.timeMillis(),
-              frontier.learntMillis));
+              revision, new IntArrayList(), frontier.previous.revision(), frontier.learntMillis));
     }
     lastEntries = IntArrays.grow(lastEntries, id + 1);
     if (lastEntries[id] == 0) {
@@ -162,7 +157,7 @@ final class Deferrals {
     Crowd oldest = crowds.get((int) entries[at + CROWD]);
     for (int i = 0; i < view.groups.size(); i++) {
       Group group = view.groups.get(i);
-      group.becomeLate(oldest.currentAt, oldest.currentTimeMillis, oldest.learntMillis);
+      group.becomeLate(oldest.currentAt, oldest.learntMillis);
       group.awaitReturn(view);
     }
     lastEntries[view.id] = 0;

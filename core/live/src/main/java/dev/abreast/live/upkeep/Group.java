@@ -82,8 +82,6 @@ final class Group {
   /** While it is late: a revision at which all its views were current. Otherwise {@link #NEVER}. */
   private long currentAt = NEVER;
 
-  private long currentTimeMillis;
-
   /** Whether the open cut has already been moved to a later revision. */
   boolean moved;
 
@@ -190,14 +188,13 @@ final class Group {
 
   /** Must be called before the next batch if a view may not be current, or has changed. */
   void becomeLate(Frontier frontier) {
-    becomeLate(frontier.previous.revision(), frontier.previous.timeMillis(), frontier.learntMillis);
+    becomeLate(frontier.previous.revision(), frontier.learntMillis);
   }
 
   /** It does nothing to a group that has been late for longer, or has an open cut. */
-  void becomeLate(long afterRevision, long timeMillis, long learntMillis) {
+  void becomeLate(long afterRevision, long learntMillis) {
     if (open == null && afterRevision < currentAt) {
       currentAt = afterRevision;
-      currentTimeMillis = timeMillis;
       dueSinceMillis = learntMillis;
     }
   }
@@ -228,16 +225,22 @@ final class Group {
     for (SharedView view : views) {
       same = Math.min(same, view.unchangedFrom(start));
     }
-    if (!mayHaveLapsed(frontier.newest.timeMillis())) {
+    long lapseMillis = firstLapseMillis();
+    if (frontier.newest.timeMillis() < lapseMillis) {
       sameThrough = Math.max(start, same);
-    } else if (!mayHaveLapsed(currentTimeMillis)) {
-      sameThrough = start;
+    } else if (sameThrough >= openRevision) {
+      // Its last cut held nothing back, so it was the same at each batch's end until it was late.
+      // Inside a batch, a change may have come and gone.
+      sameThrough = Math.clamp(frontier.batchEndBefore(lapseMillis), sameThrough, start);
     }
   }
 
-  private boolean mayHaveLapsed(long timeMillis) {
-    return readsClock
-        && Arrays.stream(views).anyMatch(view -> view.mayHaveLapsed(sameThrough, timeMillis));
+  private long firstLapseMillis() {
+    long millis = Long.MAX_VALUE;
+    for (int slot = 0; readsClock && slot < views.length; slot++) {
+      millis = Math.min(millis, views[slot].firstLapseMillis(sameThrough));
+    }
+    return millis;
   }
 
   /** Opens a cut at the node's revision, in place of any that is open. */

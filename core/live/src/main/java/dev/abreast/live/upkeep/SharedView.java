@@ -62,6 +62,12 @@ final class SharedView extends Standing {
   /** The end of the last advance that passed its threshold. */
   private long lapsedAt = -1;
 
+  /** That threshold. */
+  private long lapsedMillis;
+
+  /** The end of the last such advance before that one. */
+  private long lapsedEarlierAt = -1;
+
   /** While it is behind: results of the parts for which the version is exact. */
   Map<ViewKey, Result> partResults = Map.of();
 
@@ -155,9 +161,12 @@ final class SharedView extends Standing {
     dropped = next == ViewState.DROPPED;
   }
 
-  /** Whether the clock may have changed it after a revision, and by a time. */
-  boolean mayHaveLapsed(long afterRevision, long timeMillis) {
-    return lapsedAt > afterRevision || timeMillis >= thresholdMillis;
+  /** The earliest time at which the clock may change it, or may have, after a revision. */
+  long firstLapseMillis(long afterRevision) {
+    if (lapsedAt <= afterRevision) {
+      return thresholdMillis;
+    }
+    return lapsedEarlierAt <= afterRevision ? lapsedMillis : Long.MIN_VALUE;
   }
 
   /**
@@ -203,7 +212,11 @@ final class SharedView extends Standing {
       earlierThrough = knownThrough;
     }
     advancedTo = advance.to.revision();
-    lapsedAt = advance.to.timeMillis() >= thresholdMillis ? advancedTo : lapsedAt;
+    if (advance.to.timeMillis() >= thresholdMillis) {
+      lapsedEarlierAt = lapsedAt;
+      lapsedAt = advancedTo;
+      lapsedMillis = thresholdMillis;
+    }
     scannedThrough = Math.max(scannedThrough, advance.checkedThrough);
     if (state != ViewState.FOLLOWING
         || partsMoved
