@@ -89,6 +89,42 @@ final class ObjectionTest {
     assertThat(asSomeGuard(test)).isNull();
   }
 
+  /** A bay has no policy, but it may be a load too. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (b:Bay {id: $b}) WHERE b.kg > $x",
+        "MATCH (b:Bay {open: true})",
+        "MATCH (b:Bay {id: $b}) WITH collect(b) AS bs WHERE bs[0].kg > $x",
+        "MATCH (b:Bay {id: $b}) WHERE b[$name] > $x",
+        "MATCH (b:Bay {id: $b}) WHERE properties(b) = $x",
+        "MATCH (b:Bay {id: $b}) WHERE b {.*} = $x",
+        "MATCH (b:Bay {id: $b}) WHERE $x IN keys(b)",
+        "MATCH (:Bay {id: $b})-[e:IN]->(:Yard) WHERE e.rent > $x",
+        "WITH 1 AS one WHERE head(COLLECT { MATCH (b:Bay) RETURN b }).kg > $x"
+      })
+  void aGuardThatReadsWhatAFurtherLabelMayHideHasToSeeAll(String rows) {
+    assertThat(asNoneGuard(rows + " RETURN 1").message()).contains("Load", "\"sees\": \"all\"");
+    assertThat(asSomeGuard("CALL () { " + rows + " RETURN count(*) AS n } WITH n WHERE n = 0"))
+        .isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (b:Bay {id: $bay.key}) RETURN b",
+        "MATCH (:Yard {id: $auth.yard})<-[:IN]-(b:Bay) WHERE b.id IN $bays RETURN b.id"
+      })
+  void oneThatReadsOnlyIdsAndEdgesNeedNot(String text) {
+    assertThat(asNoneGuard(text)).isNull();
+    assertThat(asSomeGuard("WHERE d.kg > $x AND NOT EXISTS { " + text + " } WITH d.kg AS n"))
+        .isNull();
+  }
+
+  private static Objection asNoneGuard(String text) {
+    return Cypher.parse(LOADS.applyTo(new Member(text), Policies.Use.OTHER_GUARD)).objection();
+  }
+
   private static Objection asSomeGuard(String middle) {
     var guard = new Member("MATCH (d:Depot {id: $d}) " + middle + " RETURN n");
     return Cypher.parse(LOADS.applyTo(guard, Policies.Use.SOME_GUARD)).objection();

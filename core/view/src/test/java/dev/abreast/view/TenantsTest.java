@@ -207,6 +207,42 @@ final class TenantsTest {
     }
   }
 
+  static Stream<String> storedValuesBesidePermissions() {
+    return Stream.of(
+            "%s AND any(c IN $auth.carriers WHERE c = toLower(l.carrier))",
+            "%s AND (l)<-[:OWNS]-(:Carrier {id: $auth.sub})",
+            "%s AND l.carrier CONTAINS $auth.sub",
+            "%s AND l.carrier = u.carrier",
+            "%s AND any(c IN [u.carrier] WHERE c = toLower(l.carrier))",
+            "(%s AND l.carrier = $auth.sub) OR $auth.sub = 'root'")
+        .flatMap(form ->
+            Stream.of(
+                    "l.sealed = saved.active",
+                    "l.sealed >= saved.active",
+                    "any(x IN [saved.active] WHERE x = l.sealed)")
+                .map(form::formatted));
+  }
+
+  /** The loads are found along edges, since an index would tell how many have the value. */
+  @ParameterizedTest
+  @MethodSource("storedValuesBesidePermissions")
+  void aValueThatTheCallerHasStoredWaitsForThePermission(String condition) {
+    var query =
+        new Member(
+            "MATCH (u:User {id: $auth.sub}), (saved:Carrier {id: 'bolt'})"
+                + " MATCH (:Depot {id: 'acme'})<-[:AT]-(l) WHERE %s RETURN count(*)"
+                    .formatted(condition),
+            Map.of("auth.sub", "bolt", "auth.carriers", List.of("bolt")));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      var unrelated = new Policies(Map.of("Secret", "false"), Map.of());
+      for (Member each : List.of(query, unrelated.applyTo(query, Policies.Use.NAMED))) {
+        same(each, one, other, world -> world.read(each));
+        same(each, one, other, world -> world.stepsLeftAfter(each));
+      }
+    }
+  }
+
   /** No load has an agent, so that permission gives null. */
   @ParameterizedTest
   @ValueSource(strings = {"carrier", "agent"})

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * @param permissions the conditions that reject a row for which they fail. This alone changes
  *     results, and a clause that hides nothing may have some too
  * @param first the conditions that may see any element
- * @param second those that wait, and then go before all others
+ * @param inTurn those that wait, and then go one after another
+ * @param second those that follow them, before all others
  * @param witnesses for each variable that may hold a hidden element, those that have to be bound
  *     before that is known. An edge counts as bound once its hop has been followed
  * @param sealed the variables under a declared policy. No index finds or orders them, except by an
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
 public record Barrier(
     List<Expr> permissions,
     List<Expr> first,
+    List<Expr> inTurn,
     List<Expr> second,
     Map<Variable, Set<Variable>> witnesses,
     Set<Variable> sealed,
@@ -42,12 +44,12 @@ public record Barrier(
 
   public static final Barrier NONE = rejecting(List.of());
 
-  /** The rank of a condition that is neither first nor second. */
-  public static final int LAST = 2;
+  /** The rank of a condition that goes after all that a barrier lists. */
+  public static final int LAST = 1 << 20;
 
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
-    return new Barrier(permissions, List.of(), List.of(), Map.of(), Set.of(), false);
+    return new Barrier(permissions, List.of(), List.of(), List.of(), Map.of(), Set.of(), false);
   }
 
   public boolean hidesAny() {
@@ -58,9 +60,18 @@ public record Barrier(
     return witnesses.containsKey(variable);
   }
 
+  /** Whether a condition goes before the second ones. */
+  public boolean leads(Expr condition) {
+    return first.contains(condition) || inTurn.contains(condition);
+  }
+
   /** A condition is tested only on rows that those of lower ranks have not rejected. */
   public int rank(Expr condition) {
-    return (!hidesAny() || first.contains(condition)) ? 0 : second.contains(condition) ? 1 : LAST;
+    if (!hidesAny() || first.contains(condition)) {
+      return 0;
+    }
+    int turn = inTurn.indexOf(condition);
+    return turn >= 0 ? 1 + turn : second.contains(condition) ? 1 + inTurn.size() : LAST;
   }
 
   /**
@@ -109,7 +120,7 @@ public record Barrier(
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, all, second, witnesses, sealed, failsAtOnce);
+    return new Barrier(permissions, all, inTurn, second, witnesses, sealed, failsAtOnce);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -119,7 +130,7 @@ public record Barrier(
     Map<Variable, Set<Variable>> others = new HashMap<>();
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
-    return new Barrier(permissions, first, second, others, all.apply(sealed), failsAtOnce);
+    return new Barrier(permissions, first, inTurn, second, others, all.apply(sealed), failsAtOnce);
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
@@ -128,6 +139,7 @@ public record Barrier(
         : new Barrier(
             change.apply(permissions),
             change.apply(first),
+            change.apply(inTurn),
             change.apply(second),
             witnesses,
             sealed,

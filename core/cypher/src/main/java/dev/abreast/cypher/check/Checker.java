@@ -137,8 +137,7 @@ public final class Checker {
       }
       if (policies != null) {
         addsPolicies = true;
-        shape =
-            new Sealing(this, applied, syntax, shape, !writes.isEmpty()).statement(shape, writes);
+        shape = new Sealing(this, applied, syntax, shape, !writes.isEmpty()).seal(shape, writes);
       }
     }
     return new CheckedQuery(

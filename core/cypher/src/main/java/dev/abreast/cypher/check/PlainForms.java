@@ -18,6 +18,7 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -190,7 +191,10 @@ final class PlainForms extends Traversal {
       return part;
     }
     Expr next = part.mapOperands(this::withBoundsLast);
-    List<Expr> bounds = filter(next.children(), this::mayBeStoredBound);
+    List<Expr> bounds =
+        filter(next.children(), this::comparesElements).stream()
+            .sorted(Comparator.comparing(each -> !isEquality(each)))
+            .toList();
     if (next instanceof Expr.Or || bounds.isEmpty()) {
       return next;
     }
@@ -203,14 +207,13 @@ final class PlainForms extends Traversal {
     return new Expr.And(concat(first, bounds));
   }
 
-  /**
-   * Whether it compares two elements. The caller may have stored one side, as in a saved search. An
-   * equality doesn't count, since it may be what finds the rows.
-   */
-  private boolean mayBeStoredBound(Expr condition) {
-    return !origins.readsClaim(condition)
-        && !(condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL)
-        && Parts.of(condition).anyMatch(Forms::comparesVariables);
+  /** The caller may have stored one side of such a condition, as in a saved search. */
+  private boolean comparesElements(Expr condition) {
+    return !origins.readsClaim(condition) && Parts.of(condition).anyMatch(Forms::comparesVariables);
+  }
+
+  private static boolean isEquality(Expr condition) {
+    return condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL;
   }
 
   @Override
@@ -312,9 +315,10 @@ final class PlainForms extends Traversal {
     // So the error is left to that condition, unless it would tell what a filter has found.
     Predicate<Expr> rejects =
         each -> !isStrict && (depth == 0 || !filters.isEmpty()) && checker.typing.mayFail(each);
-    List<Expr> bounds = storedBounds(match.conditions(), permissions);
+    List<Expr> costly = filter(permissions, Forms::isCostly);
+    List<Expr> early = filter(match.conditions(), each -> mayOvertake(each, costly));
     if (!isSteered
-        && bounds.isEmpty()
+        && early.isEmpty()
         && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
       return Barrier.rejecting(filter(permissions, rejects));
     }
@@ -333,8 +337,13 @@ final class PlainForms extends Traversal {
         Witnesses.of(
             hidden, withDeadEnds(anchors, match, filtered), match.hops(), permissions, filtered);
     List<Expr> fixed = filter(others, each -> !filters.contains(each) && !Forms.isCostly(each));
+    List<Expr> bounds = filter(early, each -> !isEquality(each) && !Forms.isCostly(each));
     List<Expr> pure = filter(permissions, each -> !origins.probes(each) && !bounds.contains(each));
-    List<Expr> first = concat(pure.isEmpty() ? permissions : pure, filter(fixed, this::thinsRows));
+    List<Expr> inTurn = inTurn(pure);
+    List<Expr> first =
+        concat(
+            pure.isEmpty() ? permissions : filter(pure, each -> !inTurn.contains(each)),
+            filter(fixed, this::thinsRows));
     List<Expr> onTheWay =
         filter(
             fixed,
@@ -349,22 +358,35 @@ final class PlainForms extends Traversal {
             concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses))),
             rejects),
         first,
+        inTurn,
         filter(concat(permissions, onTheWay), each -> !first.contains(each)),
         witnesses,
         failsAtOnce ? hidden : Set.of(),
         failsAtOnce);
   }
 
-  /** Those that would else go before a costly permission. */
-  private List<Expr> storedBounds(List<Expr> conditions, List<Expr> permissions) {
-    Set<Variable> undecided = new HashSet<>();
-    filter(permissions, Forms::isCostly).forEach(each -> undecided.addAll(origins.storedIn(each)));
-    return filter(
-        conditions,
-        each ->
-            mayBeStoredBound(each)
-                && !(permissions.contains(each) && Forms.isCostly(each))
-                && !Collections.disjoint(origins.storedIn(each), undecided));
+  /** Whether it is a comparison that, with no barrier, may go before a costly permission. */
+  private boolean mayOvertake(Expr condition, List<Expr> costly) {
+    if (!comparesElements(condition)) {
+      return false;
+    }
+    Set<Variable> reads = origins.storedIn(condition);
+    return costly.stream()
+        .filter(each -> !each.equals(condition))
+        .anyMatch(each -> !Collections.disjoint(origins.storedIn(each), reads));
+  }
+
+  /**
+   * The comparisons among some permissions, which are listed from the claims outwards. Each may be
+   * a filter on the rows that those before it have accepted. A costly one that has no other to wait
+   * for stays first, so that it can find the rows.
+   */
+  private List<Expr> inTurn(List<Expr> permissions) {
+    List<Expr> line = filter(permissions, each -> comparesElements(each) || Forms.isCostly(each));
+    return line.stream()
+        .skip(!line.isEmpty() && Forms.isCostly(line.getFirst()) ? 1 : 0)
+        .filter(this::comparesElements)
+        .toList();
   }
 
   /**

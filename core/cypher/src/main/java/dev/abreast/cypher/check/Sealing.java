@@ -1,6 +1,7 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
@@ -14,9 +15,11 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sealing extends Traversal {
   private static final int MOST_KNOWN_PATTERNS = 32;
+  private static final String MARK =
+      "Add \"sees\": \"all\" to it, and put it after the guards that check permission";
 
   private record Test(Variable element, Expr condition) {}
 
@@ -51,6 +56,12 @@ final class Sealing extends Traversal {
 
   /** Whether the current clause could make a guard hold by finding less. */
   private boolean gainsByHiding;
+
+  /** Whether any such clause has a pattern. */
+  private boolean findsHidden;
+
+  /** The vertices and edges that the other patterns find. */
+  private final Set<Variable> visible = new HashSet<>();
 
   /**
    * The outer clauses that take the rows of the current block, if it is that of a CALL or UNION.
@@ -78,6 +89,30 @@ final class Sealing extends Traversal {
     return checker.parameters.isGiven(part)
         || Forms.loopsOverData(part)
         || Forms.comparesVariables(part);
+  }
+
+  /** As {@link #statement}, and objects to a guard whose verdict could tell a hidden value. */
+  Block seal(Block shape, List<WritingQuery.Step> steps) {
+    Block sealed = statement(shape, steps);
+    String label = policies.restrictedLabel(null);
+    if (findsHidden && label != null && Parts.of(shape).anyMatch(this::mayReadHidden)) {
+      checker.objections.note(
+          "it could tell the values of a row that a further label, such as %s, hides. %s"
+              .formatted(Literals.quote(label), MARK));
+    }
+    return sealed;
+  }
+
+  /** Whether this very expression reads more than the id of what is not known to be visible. */
+  private boolean mayReadHidden(Expr part) {
+    boolean reads =
+        switch (part) {
+          case Expr.Property property -> !property.name().equals(Entities.ID);
+          case Expr.Call call -> call.function().readsProperties();
+          default -> false;
+        };
+    return reads
+        && Parts.of(part).anyMatch(each -> each instanceof Variable && !visible.contains(each));
   }
 
   @Override
@@ -152,11 +187,13 @@ final class Sealing extends Traversal {
     Clause.Match match = super.match(written);
     if (gainsByHiding) {
       requireAllVisible(match);
+      findsHidden = true;
       return match;
     }
     List<Test> tests = new ArrayList<>();
     for (PatternVertex node : match.nodes()) {
       if (!node.bound()) {
+        visible.add(node.variable());
         add(node.variable(), policies.ofVertex(node.variable(), node.label()), tests);
       }
     }
@@ -165,6 +202,9 @@ final class Sealing extends Traversal {
     for (Hop hop : match.hops()) {
       List<Expr> own = hop.search() != null || hop.bound() ? List.of() : testsOf(hop);
       add(hop.edge(), own, tests);
+      if (!hop.bound()) {
+        visible.add(hop.edge());
+      }
       hops.add(hop.search() == null ? hop : hop.with(sealed(hop.search(), hop.types())));
       if (!own.isEmpty()
           || !hops.getLast().equals(hop)
@@ -311,7 +351,10 @@ final class Sealing extends Traversal {
     return new Barrier(
         concat(tests.stream().filter(checker.typing::mayFail).toList(), own.permissions()),
         first,
-        concat(own.first(), own.second()),
+        concat(
+            own.first().stream().sorted(Comparator.comparing(Forms::isCostly)).toList(),
+            own.inTurn()),
+        own.second(),
         all,
         Set.copyOf(witnesses.keySet()),
         own.failsAtOnce());
@@ -341,7 +384,8 @@ final class Sealing extends Traversal {
       checker.objections.note(
           "it could hold because the policy for "
               + Literals.quote(restricted)
-              + " hides a row. Add \"sees\": \"all\" to it, and put it after the guards that check permission");
+              + " hides a row. "
+              + MARK);
     }
   }
 

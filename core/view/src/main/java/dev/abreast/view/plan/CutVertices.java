@@ -309,9 +309,7 @@ final class CutVertices {
     // The head alone has to decide whether its rows may be seen.
     boolean keepsBarrier =
         barrier.awaited(beyond).isEmpty()
-            && conditions.tail.stream()
-                .filter(barrier.first()::contains)
-                .allMatch(isBeyond.or(Forms::isFlag));
+            && conditions.tail.stream().filter(barrier::leads).allMatch(isBeyond.or(Forms::isFlag));
     boolean mayReuseEdge =
         hops.head.stream()
             .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));

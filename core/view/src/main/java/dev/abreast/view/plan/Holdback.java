@@ -121,8 +121,7 @@ final class Holdback {
   boolean mayNarrow(Variable variable, List<Expr> untested) {
     return !barrier.sealed().contains(variable)
         && !awaitsAny(pending)
-        && untested.stream()
-            .noneMatch(each -> barrier.first().contains(each) && Forms.isCostly(each));
+        && untested.stream().filter(barrier::leads).noneMatch(Forms::isCostly);
   }
 
   /** Begins a chain, and says whether the caller may see all that it comes to. */

@@ -1,12 +1,16 @@
-// An = with a saved search counts as part of a written permission, and runs before the rest of it.
+// Among many loads, an index finds those with a price before a permission in the query can reject them.
 // A console that saves a price and fills the write's budget learns whether a hidden load has that price.
 // Good: the answer doesn't depend on it. CONTROL=1 declares a policy too.
+// Depends on timing.
 const A = require("../lib/tenants");
 A.run(async () => {
   const [node] = await A.cluster();
-  await (await A.connect(node, A.token("write"))).must([
-    { put: ["Load", 1], set: { carrier: "acme", price: 500 } },
-  ]);
+  await (await A.connect(node, A.token("write"))).must(
+    Array.from({ length: 3000 }, (_, id) => ({
+      put: ["Load", id],
+      set: { carrier: "acme", price: 2 * id },
+    })),
+  );
   const save = "MERGE (s:Search {id: 1}) SET s.price = $price";
   const filler = "RETURN reduce(s = 0, x IN range(1, $n) | s + 1)";
   const cypher = `MATCH (s:Search {id: 1}) MATCH (l:Load)
