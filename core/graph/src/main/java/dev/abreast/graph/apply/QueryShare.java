@@ -43,10 +43,22 @@ public final class QueryShare {
     this.subjects = subjects;
   }
 
+  /** One that gives every commit only the free steps. */
+  public static QueryShare usedUp() {
+    var share = new QueryShare();
+    share.spend(Envelope.NO_SUBJECT, 2 * MOST_DEBT);
+    return share;
+  }
+
   /** Lets time pass, for a leader's own. */
   public synchronized void pass(long millis) {
     share.notePause(millis);
     subjects.pay(millis);
+  }
+
+  /** Whether no subject's long commit may run now. */
+  public synchronized boolean isUsedUp() {
+    return share.isUsedUp();
   }
 
   /**

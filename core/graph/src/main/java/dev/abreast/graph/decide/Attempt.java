@@ -24,6 +24,9 @@ final class Attempt {
   /** Whether it has gone back to the workers, which it does only once. */
   boolean wasRenewed;
 
+  /** Whether it is long, and the share was used up while it waited behind another. */
+  boolean isHeldBack;
+
   /** A worker may read it while it is given a later one. */
   volatile long timeMillis;
 

@@ -53,7 +53,11 @@ public final class Decider {
    * @param newStem as in {@link Transaction}
    */
   record Shared(
-      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid) {}
+      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid) {
+    Shared with(QueryShare other) {
+      return new Shared(indexes, other, newStem, newUuid);
+    }
+  }
 
   private final Shared shared;
   private final CommitParts parts = new CommitParts();

@@ -151,6 +151,15 @@ final class Plan {
     return line.size();
   }
 
+  /** How many have stepped aside, as a long commit or behind one. */
+  int setAside() {
+    int count = 0;
+    for (Aside aside : asides.values()) {
+      count += aside.attempts.size();
+    }
+    return count;
+  }
+
   /** The first commits in line that can be settled now. No others may be under way. */
   List<Attempt> finished() {
     while (!line.isEmpty() && mustStepAside(line.element())) {
@@ -217,8 +226,12 @@ final class Plan {
             || (line.isEmpty() && settled.isEmpty()));
   }
 
-  /** Puts a long commit that has run at the end of the line, and all of its origin behind it. */
-  void endAside(Aside aside, long nowMillis) {
+  /**
+   * Puts a long commit that has run at the end of the line, and all of its origin behind it.
+   *
+   * @param isShareUsedUp then workers refuse the other long ones, which would each take an entry
+   */
+  void endAside(Aside aside, long nowMillis, boolean isShareUsedUp) {
     for (Iterator<Attempt> rest = line.iterator(); rest.hasNext(); ) {
       Attempt attempt = rest.next();
       if (CommitFormat.originOf(attempt.sent) == aside.origin) {
@@ -233,19 +246,22 @@ final class Plan {
     enterLine(first, keepsItsTime ? timeMillis : nowMillis);
     for (Attempt attempt : aside.attempts) {
       enterLine(attempt, nowMillis);
-      renew(attempt);
+      renew(attempt, isShareUsedUp);
     }
   }
 
   /** The log has caught up with a line that had to wait for it. */
   void endWait() {
     awaitsQuiet = false;
-    line.stream().skip(1).forEach(this::renew);
+    line.stream().skip(1).forEach(attempt -> renew(attempt, false));
   }
 
   /** Has a worker run a commit again that was held up, or the settling thread would have to. */
-  private void renew(Attempt attempt) {
-    if (!attempt.isRunning && attempt.ruling != null && !attempt.wasAside && !attempt.wasRenewed) {
+  private void renew(Attempt attempt, boolean isShareUsedUp) {
+    boolean turnsHeldBack = isShareUsedUp && attempt.isLong() && !attempt.isHeldBack;
+    boolean isStale = attempt.ruling != null && !attempt.wasRenewed;
+    if (!attempt.isRunning && !attempt.wasAside && (isStale || turnsHeldBack)) {
+      attempt.isHeldBack = turnsHeldBack;
       attempt.wasRenewed = true;
       attempt.isRunning = true;
       attempt.ruling = null;

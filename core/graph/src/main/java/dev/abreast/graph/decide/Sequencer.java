@@ -353,10 +353,12 @@ public final class Sequencer {
     if (current.awaitsQuiet && requireNonNull(current.settler).isQuiet()) {
       current.endWait();
     }
+    // What one connection has behind a long commit must leave the others their room.
+    int mostOpen = MOST_LEAD + Math.min(current.setAside(), MOST_LEAD);
     long nowMillis = 0;
     for (Attempt next; (next = waiting.peek()) != null; ) {
       if (current.settler != null && CommitFormat.hasQueries(next.sent)) {
-        if (current.open >= MOST_LEAD || current.inLine() >= MOST_IN_LINE) {
+        if (current.open >= mostOpen || current.inLine() >= MOST_IN_LINE) {
           break;
         }
         nowMillis = nowMillis == 0 ? host.clockMillis() : nowMillis;
@@ -413,7 +415,7 @@ public final class Sequencer {
   private void rejoin(Plan of, Aside aside, boolean isWorker) {
     synchronized (this) {
       if (!of.isOver) {
-        of.endAside(aside, host.clockMillis());
+        of.endAside(aside, host.clockMillis(), share.isUsedUp());
       }
     }
     proceed(isWorker);

@@ -127,7 +127,8 @@ final class Settler {
       }
       attempt.snapshotEnd = numberAt(newest);
       if (attempt.snapshotEnd >= 0) {
-        attempt.ruling = own.decide(attempt.sent, footing, attempt.timeMillis, true);
+        Decider judge = attempt.isHeldBack ? new Decider(shared.with(QueryShare.usedUp())) : own;
+        attempt.ruling = judge.decide(attempt.sent, footing, attempt.timeMillis, true);
         announce(attempt);
       }
     }
@@ -195,11 +196,7 @@ final class Settler {
     // Its own first run may have used up the share, and would at every attempt.
     boolean hasPaid =
         attempt.wasAside && attempt.ruling != null && !attempt.ruling.content().isRefused();
-    var payer =
-        hasPaid
-            ? new Decider.Shared(
-                shared.indexes(), new QueryShare(), shared.newStem(), shared.newUuid())
-            : shared;
+    var payer = hasPaid ? shared.with(new QueryShare()) : shared;
     synchronized (shared) {
       return new Decider(payer).decide(attempt.sent, footing, attempt.timeMillis, false);
     }
