@@ -27,6 +27,12 @@ final class Priorities {
   static final int NICE = 10;
 
   /**
+   * Where cores are short, views get a third of what the way of a commit does. Late views catch up
+   * in one batch, but commits that wait only pile up.
+   */
+  static final int ENGINE_NICE = 5;
+
+  /**
    * An overloaded lone core has several such others, and all its views end up in the background.
    */
   static final int ONE_CORE_NICE = 5;
@@ -51,14 +57,14 @@ final class Priorities {
   static ThreadFactory lowered(ThreadFactory factory) {
     return task ->
         factory.newThread(() -> {
-          lowerThisThread();
+          lowerThisThread(NICE);
           task.run();
         });
   }
 
-  private static void lowerThisThread() {
+  static void lowerThisThread(int nice) {
     try {
-      lower(Path.of("/proc/thread-self").toRealPath(), NICE);
+      lower(Path.of("/proc/thread-self").toRealPath(), nice);
     } catch (IOException notLinux) {
       // It keeps its priority.
     }
