@@ -120,7 +120,6 @@ final class Crew {
 
     @Override
     public void run() {
-      Priorities.lowerThisThread(Priorities.ENGINE_NICE);
       while (runNext()) {
         while (isAsleep) {
           LockSupport.park(Crew.this);

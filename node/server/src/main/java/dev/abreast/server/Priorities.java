@@ -27,12 +27,6 @@ final class Priorities {
   static final int NICE = 10;
 
   /**
-   * Where cores are short, views get a third of what the way of a commit does. Late views catch up
-   * in one batch, but commits that wait only pile up.
-   */
-  static final int ENGINE_NICE = 5;
-
-  /**
    * An overloaded lone core has several such others, and all its views end up in the background.
    */
   static final int ONE_CORE_NICE = 5;
@@ -57,14 +51,14 @@ final class Priorities {
   static ThreadFactory lowered(ThreadFactory factory) {
     return task ->
         factory.newThread(() -> {
-          lowerThisThread(NICE);
+          lowerThisThread();
           task.run();
         });
   }
 
-  static void lowerThisThread(int nice) {
+  private static void lowerThisThread() {
     try {
-      lower(Path.of("/proc/thread-self").toRealPath(), nice);
+      lower(Path.of("/proc/thread-self").toRealPath(), NICE);
     } catch (IOException notLinux) {
       // It keeps its priority.
     }
