@@ -70,6 +70,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Subqueries and windows](subqueries-and-windows.md): doing once what is the same for many rows.
 - [Query cliffs](query-cliffs.md): queries that were far slower than their neighbours.
 - [Bounded paths](path-steps.md): reading each part where it is found.
+- [Listing paths](listing-paths.md): chains with no bound, and quantified steps.
 - [Searches](path-search.md): distances that show a change to be harmless.
 - [Many routes](many-routes.md): watching 10,000 cheapest paths.
 

@@ -35,12 +35,28 @@ So a longer line made it worse. Three changes shorten the chains.
   since a statement may reuse what its guard got from one.
 - The forecast keeps eight writers of a key, and not two. A second run that comes to the same changes keeps its premise.
 
-No quiet run of the last build has been made, so **30,000 a second with all consoles is not shown yet**. One voter with one console ran on six cores of the overloaded host, and used about 4.5:
+[Quiet runs](#on-a-quiet-machine) follow. One voter with one console ran on six cores of the overloaded host, and used about 4.5:
 
 | Load | Commits/s | Run again by the settling thread |
 | --- | ---: | ---: |
 | the control room, with 2,000 in flight | 31,358 | 1.8% |
 | the same, offered 30,000, where 5% add to one counter, half of the guarded commits check it, and events read the clock | 26,837 | 12% |
+
+## On a quiet machine
+
+With names and TLS, the nodes use 21 of their 24 cores and take about 31,000 commits a second. **That leaves too little slack to work off the backlog of the first seconds**, when the leader took only
+11,000 to 24,000 a second in a run on the busy host. So the p99 is mostly that backlog. Two changes were raced, at `SECURE=1 WARMUP=12 MEASURE=20`. The cells give each run's `fresh` p99 in ms, in turn.
+
+| Change | Without | With | Verdict |
+| --- | --- | --- | --- |
+| one thread that only settles (`75cfb7bc`) | 4,280, 1,357, 371 | 2,339, 1,068, 1,553 | no gain, and taken out |
+| the engine's threads at nice 5 (`a1ae2904`) | 9,511, 2,255, 1,857 | 2,722, 1,645, 851 | not shown, and taken out |
+
+The host took 12 and 50 s of CPU from the two first runs. The second change won each pair, but it always ran second while the host grew quieter, and the engine's cores did not fall. It is worth a race in the other order.
+
+A probe on the busy host showed the line always full, and a thread settling for 70 to 85% of the time. Half of that is the overlay, and nearly all of it cache misses. We guessed that they came from the job's moving
+between cores. A thread of its own still took 18 µs a commit, so they are probably the changes themselves, which workers have just made. There it also waited 7.7 s for a core, against 11.4 s of running.
+The next things to try are an overlay that takes in only the vertices that a second run asks for, an evaluator with less garbage, and a warm-up with statements of more forms.
 
 ## Long statements
 

@@ -4,6 +4,29 @@ Three voters and a replica shared 24 cores of a quiet 32-core AMD EPYC virtual m
 30,000 commits/s. Retail has a tenth of the edges and consoles, on 16 cores. Bookings has 2M edges, one console and no replica. The control room, the help desk, the arena and
 bookings come from generators that are not in the repository. Times are in ms. No run that gave a report had a violation.
 
+## A survey of `56970f32`
+
+These are single runs at `WARMUP=12 MEASURE=20 PATIENCE=45`. No console was refused or lost. Wealth, on-call, the document space and the academy were written by a model from the manual alone, and the planner has been tuned on them since.
+
+| Workload | `fresh` p50 | `fresh` p99 | `ack` p99 | Worst hot | Cores | GiB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| control room, Cypher, with names and TLS | 2,054 | 2,867 | 2,861 | 2,521 | 21.3 | 5.5 |
+| control room, Cypher | 49 | 644 | 644 | 553 | 20.8 | 5.6 |
+| help desk, with names and TLS | 10 | 412 | 74 | 1,439 | 19.3 | 5.1 |
+| help desk | 8.7 | 411 | 51 | 1,689 | 18.2 | 4.9 |
+| retail | 91 | 338 | 120 | 500 | 15.3 | 1.9 |
+| academy, Cypher | 8.7 | 307 | 281 | 1,069 | 18.4 | 5.5 |
+| control room, plain, with churn | 17 | 91 | 49 | 871 | 20.6 | 4.7 |
+| document space, Cypher | 6.8 | 81 | 76 | 441 | 16.6 | 6.8 |
+| wealth | 6.2 | 49 | 23 | 4,223 | 15.3 | 5.7 |
+| social | 3.4 | 43 | 9 | 82 | 5.5 | 3.0 |
+| on-call | 4.5 | 20 | 15 | 4,366 | 10.7 | 4.0 |
+| arena | 5.3 | 13 | 9.4 | 77 | 10.2 | 3.4 |
+
+With churn, a changed panel had a p99 of 177. The hot commits of the academy, wealth and on-call were [mended afterwards](ways-and-alarms.md). The help desk's was not explained.
+
+The sections below are of earlier builds.
+
 ## In turn, without names or TLS
 
 The builds took turns at `WARMUP=10 MEASURE=20 PATIENCE=35 bench/run`, on a graph that 0.7.0 had loaded. Every run is listed, in each build's order.
