@@ -4,6 +4,21 @@ Three voters and a replica shared 24 cores of a quiet 32-core AMD EPYC virtual m
 30,000 commits/s. Retail has a tenth of the edges and consoles, on 16 cores. Bookings has 2M edges, one console and no replica. The control room, the help desk, the arena and
 bookings come from generators that are not in the repository. Times are in ms. No run that gave a report had a violation.
 
+## `74cb5e1c` in turn with 0.7.0
+
+These ran without names or TLS, at `WARMUP=12 MEASURE=20 PATIENCE=30`. A cell lists the three runs in order. No console was refused or lost.
+
+| Workload | Build | `fresh` p50 | `fresh` p99 | `ack` p99 | Worst hot | Untouched p99 | Cores | GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| freight | 0.7.0 | 4.8, 4.9, 4.6 | 16.3, 16.0, 15.6 | 12.1, 11.2, 11.0 | 154, 136, 175 | 107, 109, 151 | 11.5, 11.2, 10.6 | 3.2, 3.2, 3.2 |
+| | new | 4.7, 4.7, 4.5 | 12.1, 12.0, 11.2 | 10.2, 10.0, 9.5 | 139, 158, 137 | 53, 53, 43 | 10.2, 10.0, 9.5 | 3.2, 3.2, 3.3 |
+| retail | 0.7.0 | 136, 75, 121 | 441, 258, 387 | 106, 54, 124 | 633, 225, 525 | | 15.2, 15.0, 14.8 | 2.8, 2.9, 2.7 |
+| | new | 186, 66, 126 | **556, 370, 467** | 326, 165, 136 | 607, 217, 524 | | 15.3, 15.2, 15.4 | 1.9, 1.8, 1.9 |
+| control room, Cypher | new | 758, 8307, 14 | **1295, 8872, 85** | 1292, 8872, 78 | 1623, 9019, 201 | 1355, 8905, 107 | 21.3, 17.8, 20.0 | 5.7, 5.5, 5.7 |
+
+**Retail's p99 is 21 to 43% worse than 0.7.0's in each pair.** Its cores are full and its acknowledgements are slower too, so we suspect that the engine's threads now crowd out the commits. It was not profiled.
+The control room took 31,915, 25,799 and 30,133 commits/s, and 13, 100 and 1 commits failed. Each report's example was an `Event` that exists. The host took 324 s of CPU from the new build's second round, and at most 18 from the others.
+
 ## A survey of `56970f32`
 
 These are single runs at `WARMUP=12 MEASURE=20 PATIENCE=45`. No console was refused or lost. Wealth, on-call, the document space and the academy were written by a model from the manual alone, and the planner has been tuned on them since.
