@@ -20,8 +20,8 @@ class InstalledTest extends InShell {
 
   @BeforeEach
   void unpack() throws Exception {
-    shell.start("tar", "xzf", Shell.ROOT.resolve("tools/cli/target/abreast-0.8.0.tar.gz")).result();
-    home = shell.folder.resolve("abreast-0.8.0");
+    shell.start("tar", "xzf", Shell.ROOT.resolve("tools/cli/target/abreast-0.9.0.tar.gz")).result();
+    home = shell.folder.resolve("abreast-0.9.0");
   }
 
   @Test
@@ -175,7 +175,7 @@ class InstalledTest extends InShell {
     requireJavaScriptTools();
     Files.writeString(shell.folder.resolve("package.json"), "{}");
     shell.start("npm", "pack", JS).result();
-    shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.8.0.tgz").result();
+    shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.9.0.tgz").result();
   }
 
   static void requireJavaScriptTools() {
