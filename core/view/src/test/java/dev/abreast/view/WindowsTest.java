@@ -11,7 +11,9 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -108,6 +110,33 @@ final class WindowsTest {
           .isInstanceOfSatisfying(
               AbreastException.class,
               refusal -> assertThat(refusal.failure().code()).isEqualTo(ErrorCode.TOO_EXPENSIVE))
+          .hasMessageContaining("a value is too large");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN p.id, size(%s)",
+        "OPTIONAL MATCH (p)<-[:WROTE]-(u) WITH p, collect(%s) AS all RETURN p.id, size(head(all))"
+      })
+  void aPageThatMissesAValueThatIsTooLargeStillHasTheRightRows(String middle) {
+    try (Graph graph = posts()) {
+      var bulky = new VertexId("Post", POSTS / 2);
+      graph.apply(POSTS, Commit.of(put(bulky, Map.of("text", "x".repeat(500_000)))));
+      String query =
+          "MATCH (:User {id: 0})-[:WROTE]->(p:Post) "
+              + middle.replace("%s", Collections.nCopies(40, "p.text").toString())
+              + " ORDER BY p.at LIMIT 2";
+      ViewKey key = planner.key(new Member(query));
+      Watched view = watch(query, graph);
+      assertThat(view.catchUp().rows())
+          .containsExactly(List.of(0L, 40L), List.of(1L, 40L))
+          .isEqualTo(Watched.read(planner, key, graph.pinNewest()).rows());
+
+      graph.apply(POSTS, Commit.of(put(bulky, Map.of("at", -1L))));
+      assertThatThrownBy(view::catchUp).hasMessageContaining("a value is too large");
+      assertThatThrownBy(() -> Watched.read(planner, key, graph.pinNewest()))
           .hasMessageContaining("a value is too large");
     }
   }
