@@ -18,7 +18,6 @@ import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -295,13 +294,7 @@ final class Expressions {
   }
 
   private @Nullable Object quantify(Expr.Quantified loop, List<?> list, Row row) {
-    int[] counts = new int[3];
-    for (Iterator<?> rest = list.iterator();
-        rest.hasNext() && !loop.quantifier().isDecided(counts[0], counts[1]); ) {
-      Boolean truth = Logic.truth(eval(loop.test(), row.set(loop.element(), rest.next())));
-      counts[truth == null ? 2 : truth ? 0 : 1]++;
-    }
-    return loop.quantifier().result(counts[0], counts[1], counts[2]);
+    return loop.quantifier().over(list, each -> eval(loop.test(), row.set(loop.element(), each)));
   }
 
   private @Nullable Object reduce(Expr.Reduce loop, Row row) {

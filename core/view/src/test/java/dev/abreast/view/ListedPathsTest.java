@@ -4,15 +4,21 @@ import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Paths with no bound, repeated steps and sizes of patterns, each against a plainer spelling. */
 class ListedPathsTest {
@@ -77,6 +83,42 @@ class ListedPathsTest {
       }
       assertThat(seen).hasSizeGreaterThan(4);
       watched.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a)-[r*2..#]->(b) WHERE all(e IN r WHERE 2 / e.km > 1)",
+        "(a)<-[r*2..# WHERE 2 / r.km > 1]-(b {id: 0})",
+        "p = (a {id: 0})-[*2..#]->(b) WHERE none(e IN relationships(p) WHERE 2 / e.km < 2)",
+        "p = (a {id: 0})-[*2..#]->(b) WHERE all(d IN nodes(p) WHERE 2 / d.km > 1)",
+        "(a {id: 0}) ((x)-->() WHERE 2 / x.km > 1){2,#} (b)"
+      })
+  void aBoundThatNoPathReachesChangesNoError(String pattern) {
+    // These pass, are rejected, are unknown, and fail in two ways.
+    List<Map<String, Object>> steps =
+        List.of(
+            Map.of("km", 1L), Map.of("km", 2L), Map.of(), Map.of("km", 0L), Map.of("km", "far"));
+    String query = "MATCH " + pattern + " RETURN a.id, b.id";
+    for (Map<String, Object> first : steps) {
+      for (Map<String, Object> second : steps) {
+        List<Commit> line =
+            List.of(
+                Commit.of(
+                    Warehouse.put(depot(0), first),
+                    Warehouse.put(depot(1), second),
+                    Warehouse.put(depot(2), steps.getFirst()),
+                    new Change.Link(new EdgeId(depot(0), "ROAD", depot(1)), Update.setting(first)),
+                    new Change.Link(
+                        new EdgeId(depot(1), "ROAD", depot(2)), Update.setting(second))));
+        var unbounded = ThreeWays.results(new Member(query.replace("#", "")), line);
+        var bounded = ThreeWays.results(new Member(query.replace("#", "5")), line);
+        assertThat(bounded)
+            .as("%s, then %s", first, second)
+            .isEqualTo(unbounded)
+            .containsOnly(unbounded.getFirst());
+      }
     }
   }
 

@@ -10,8 +10,10 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
+import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -138,6 +140,9 @@ final class Values {
     if (list == null) {
       return null;
     }
+    if (expr.quantifier() == Quantifier.EACH) {
+      return acceptsEach(expr, list, row);
+    }
     int trues = 0;
     int falses = 0;
     int nulls = 0;
@@ -152,6 +157,22 @@ final class Values {
       }
     }
     return expr.quantifier().result(trues, falses, nulls);
+  }
+
+  private boolean acceptsEach(Expr.Quantified expr, List<?> list, Row row) {
+    List<QueryError> errors = new ArrayList<>();
+    boolean accepts = true;
+    for (Object element : list) {
+      try {
+        accepts &= Logic.accepts(of(expr.test(), row.with(expr.element(), element)));
+      } catch (QueryError error) {
+        errors.add(error);
+      }
+    }
+    if (accepts && !errors.isEmpty()) {
+      throw Collections.min(errors);
+    }
+    return accepts;
   }
 
   private @Nullable Object reduce(Expr.Reduce expr, Row row) {

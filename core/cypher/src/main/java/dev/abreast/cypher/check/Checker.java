@@ -139,6 +139,7 @@ public final class Checker {
         addsPolicies = true;
         shape = new Sealing(this, applied, syntax, shape, !writes.isEmpty()).seal(shape, writes);
       }
+      shape = StepTests.alsoWithoutSearch(shape, writes);
     }
     return new CheckedQuery(
         shape,

@@ -1,6 +1,9 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
@@ -48,18 +51,13 @@ final class StepTests {
   List<Expr> takeFrom(List<Expr> conditions, Barrier barrier) {
     List<Expr> rest = new ArrayList<>();
     for (Expr condition : conditions) {
-      if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
-          && (quantifier == Quantifier.ALL || quantifier == Quantifier.NONE)
-          && roleOf(list) != null
-          && !readsChain(List.of(test))) {
-        Search.Role role = Objects.requireNonNull(roleOf(list));
-        roles.put(element, role);
-        Expr step = quantifier == Quantifier.ALL ? test : new Expr.Unary(UnaryOperator.NOT, test);
+      if (ofEachStep(condition) instanceof Expr.Quantified(_, var element, var list, var step)) {
+        roles.put(element, Objects.requireNonNull(roleOf(list)));
         boolean isPermission = barrier.permissions().contains(condition);
         tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
         if (list.equals(vertices())) {
-          Expr start =
-              new Expr.Quantified(quantifier, element, new Expr.ListOf(List.of(hop.left())), test);
+          Expr first = new Expr.ListOf(List.of(hop.left()));
+          Expr start = condition.mapOperands(operand -> operand.equals(list) ? first : operand);
           rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);
           if (barrier.first().contains(condition)) {
             firstOfStart.add(rest.getLast());
@@ -70,6 +68,41 @@ final class StepTests {
       }
     }
     return rest;
+  }
+
+  /**
+   * Has the conditions on the steps of chains that are not searched fail as those of a search do:
+   * only for a chain of which no step is rejected. It replaces each of the writes in their list.
+   */
+  static Block alsoWithoutSearch(Block query, List<WritingQuery.Step> writes) {
+    return new Traversal() {
+      @Override
+      Clause.Match match(Clause.Match match) {
+        Clause.Match stepwise = super.match(match);
+        for (Hop hop : match.hops()) {
+          if (hop.length() != null && hop.search() == null) {
+            var steps = new StepTests(hop, match.hops());
+            stepwise =
+                stepwise.mapConditions(
+                    each -> Objects.requireNonNullElse(steps.ofEachStep(each), each));
+          }
+        }
+        return stepwise;
+      }
+    }.statement(query, writes);
+  }
+
+  /** An all() or none() of the hop's edges or vertices as what each must pass, or else null. */
+  private @Nullable Expr ofEachStep(Expr condition) {
+    if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
+        && quantifier != Quantifier.ANY
+        && quantifier != Quantifier.SINGLE
+        && roleOf(list) != null
+        && !readsChain(List.of(test))) {
+      Expr step = quantifier == Quantifier.NONE ? new Expr.Unary(UnaryOperator.NOT, test) : test;
+      return new Expr.Quantified(Quantifier.EACH, element, list, step);
+    }
+    return null;
   }
 
   boolean readsChain(List<Expr> expressions) {

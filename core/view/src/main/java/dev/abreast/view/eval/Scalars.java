@@ -141,16 +141,12 @@ public final class Scalars {
       if (values == null) {
         return null;
       }
-      int trues = 0;
-      int falses = 0;
-      int tested = 0;
-      for (; tested < values.size() && !quantifier.isDecided(trues, falses); tested++) {
-        frame.set(element, values.get(tested));
-        Boolean truth = Logic.truth(test.eval(frame));
-        trues += truth != null && truth ? 1 : 0;
-        falses += truth != null && !truth ? 1 : 0;
-      }
-      return quantifier.result(trues, falses, tested - trues - falses);
+      return quantifier.over(
+          values,
+          value -> {
+            frame.set(element, value);
+            return test.eval(frame);
+          });
     };
   }
 

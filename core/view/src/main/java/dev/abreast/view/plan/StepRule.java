@@ -51,7 +51,7 @@ record StepRule(
 
   /** What must be true of each element. */
   Expr test() {
-    return loop.quantifier() == Quantifier.ALL
+    return loop.quantifier() != Quantifier.NONE
         ? loop.test()
         : new Expr.Unary(UnaryOperator.NOT, loop.test());
   }
@@ -71,7 +71,7 @@ record StepRule(
   private static Expr.@Nullable Quantified asLoop(Expr condition) {
     return switch (condition) {
       case Expr.Quantified loop
-          when loop.quantifier() == Quantifier.ALL || loop.quantifier() == Quantifier.NONE ->
+          when loop.quantifier() != Quantifier.ANY && loop.quantifier() != Quantifier.SINGLE ->
           loop;
       case Expr.Unary(var operator, Expr.Quantified any)
           when operator == UnaryOperator.NOT && any.quantifier() == Quantifier.ANY ->

@@ -171,6 +171,7 @@ final class Idioms {
     BinaryOperator wanted =
         loop.quantifier() == Quantifier.ALL ? BinaryOperator.NOT_EQUAL : BinaryOperator.EQUAL;
     if (loop.quantifier() == Quantifier.SINGLE
+        || loop.quantifier() == Quantifier.EACH
         || !(loop.test() instanceof Expr.Binary(var operator, var left, var right))
         || operator != wanted
         || !loop.test().children().contains(loop.element())) {
