@@ -18,7 +18,7 @@ The bounds of `Forwarder`, `Batcher` and JRaft's log in memory were fixed, whate
 
 ## Fix
 
-**It is fixed only in part, and remains a known issue.** `CommitRoom` derives the three bounds from the heap, and each admits one commit of any size.
+It took three releases. First, `CommitRoom` derives the three bounds from the heap, and each admits one commit of any size.
 `Batcher` also waits while unapplied entries take a sixty-fourth of the heap.
 
 | Flood | Runs that held |
@@ -44,13 +44,20 @@ of heap, and an encoder 40 MB. These runs have five voters and take 30 s each:
 | 20 writers of 8 MB, 256 MiB | 1 of 1 |
 | 20 writers of 10.5 MB, 256 MiB | 0 of 1 |
 
-So there is still no bound. The last heap held about twenty copies: those being decoded, arriving from other nodes, in the log, on their way to each follower and in a checkpoint.
-A cure must reserve all of those from one account before the leader reads a commit, which means that it must be able to make another node wait. That was not built.
+The last heap held about twenty copies: those being decoded, arriving from other nodes, in the log, on their way to each follower and in a checkpoint.
+In 0.9.0, their number no longer grows with the nodes or the writers.
+
+- A node reserves a forwarded message of over 1 MiB from its pending bytes once it knows the length. With no room, it reads past the message and answers `overloaded`.
+  Making the sender wait would have stopped that link's heartbeats too.
+- The appends of an entry of over 4 MiB share the leader's own array, where JRaft kept a copy for each follower.
+- The log and a checkpoint write a long value without copying it whole, and the entry that was last read is held softly.
+
+With 20 writers of 10.5 MB and 256 MiB, this build held in 4 of 4 runs. Release 0.8.0 took turns with three of them, and held in 1.
 
 ## Test
 
 `VoterTest.aSmallLeaderLogsLargeCommitsInTurnAndRefusesThoseThatDoNotFit` and `FeedTest.aSmallHeapHoldsFewerBytesOfCommitsButOneOfAnySize` fail without the bounds. `LargeCommitTest` fails if the buffers are kept.
-`testing/known-issues/staying-up/flood-of-commits-kills-the-leader.js` shows what is left.
+`FeedTest.aLeaderWithNoRoomRefusesALongCommitWithoutReadingIt` and `AppendWindowTest.theAppendsOfALongEntryShareItsBytes` cover the last step.
 
 ## Cost
 

@@ -209,7 +209,7 @@ public final class Checkpoint implements AutoCloseable {
     Cells cells = tables.get(table);
     for (int cell = 1; cell < limits[table]; ) {
       Bytes frame = frames.start(Frames.CELLS);
-      for (; cell < limits[table] && frame.length < Frames.TARGET_BYTES; cell++) {
+      for (; cell < limits[table] && !frames.isFull(); cell++) {
         if ((parent == null || cells.changedSince(cell, parent.position()))
             && cells.readIfUnchanged(cell, position, value.clear())) {
           writeCell(table, cell, frame);
@@ -230,7 +230,7 @@ public final class Checkpoint implements AutoCloseable {
     UndoLog undo = store.undo;
     while (undoRead < end) {
       Bytes frame = frames.start(Frames.CELLS);
-      while (undoRead < end && frame.length < Frames.TARGET_BYTES) {
+      while (undoRead < end && !frames.isFull()) {
         int table = undo.table(undoRead);
         int cell = undo.cell(undoRead);
         int length = undo.length(undoRead);
@@ -255,7 +255,8 @@ public final class Checkpoint implements AutoCloseable {
       value.clear();
     }
     if (parent != null || value.length > 0) {
-      frame.writeVarint((long) cell << 2 | table).writeVarint(value.length).write(value);
+      frame.writeVarint((long) cell << 2 | table).writeVarint(value.length);
+      frames.append(value);
     }
   }
 

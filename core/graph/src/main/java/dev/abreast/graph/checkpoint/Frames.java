@@ -53,6 +53,9 @@ public final class Frames {
   private final CRC32C checksum = new CRC32C();
   private final Bytes frame = new Bytes();
 
+  /** The end of the frame that is being written, if that is too long to copy. */
+  private ByteBuffer tail = ByteBuffer.allocate(0);
+
   private FeatureLevel level = FeatureLevel.ONE;
 
   public void writeStart(WritableByteChannel channel, FeatureLevel level, boolean isIncrement)
@@ -67,11 +70,28 @@ public final class Frames {
     return frame.writeByte(kind);
   }
 
+  /** Adds to a frame. If it is then full, these bytes must stay as they are until it is written. */
+  public void append(Bytes content) {
+    if (content.length < TARGET_BYTES) {
+      frame.write(content);
+    } else {
+      tail = ByteBuffer.wrap(content.data, 0, content.length);
+    }
+  }
+
+  public boolean isFull() {
+    return frame.length + tail.remaining() >= TARGET_BYTES;
+  }
+
   public void write(WritableByteChannel channel) throws IOException {
     checksum.update(frame.data, PREFIX_BYTES, frame.length - PREFIX_BYTES);
-    frame.setInt(0, frame.length - PREFIX_BYTES);
+    checksum.update(tail.duplicate());
+    frame.setInt(0, frame.length - PREFIX_BYTES + tail.remaining());
     frame.setInt(Integer.BYTES, checksum());
     send(channel);
+    while (tail.hasRemaining()) {
+      channel.write(tail);
+    }
   }
 
   /** Starts on the next envelope, and returns whether it is an increment's. */

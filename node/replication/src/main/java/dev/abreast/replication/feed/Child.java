@@ -150,8 +150,18 @@ final class Child implements Connection.Handler {
   }
 
   @Override
-  public void onMessage(Message message) {
+  public boolean reserve(int bytes) {
+    return feed.forwarder.reserve(this, bytes);
+  }
 
+  @Override
+  public void onSkipped(long id, int commits) {
+    connection.send(new Outcomes(id, feed.forwarder.refuse(commits)));
+  }
+
+  @Override
+  public void onMessage(Message message) {
+    feed.forwarder.release(this);
     switch (message) {
       case Forward(long id, List<byte[]> commits) -> {
         if (isServed()) {
@@ -177,6 +187,7 @@ final class Child implements Connection.Handler {
 
   @Override
   public void onClose(String reason) {
+    feed.forwarder.release(this);
     feed.downstream.remove(this);
   }
 

@@ -13,6 +13,14 @@ final class Connection implements Link.Listener {
   interface Handler {
     void onMessage(Message message);
 
+    /** As {@link Link.Listener#reserve}. Only a {@link Message.Forward} may be passed over. */
+    default boolean reserve(int bytes) {
+      return true;
+    }
+
+    /** There was no room for so many forwarded commits. */
+    default void onSkipped(long id, int commits) {}
+
     /** The last event, whichever end closed it. */
     void onClose(String reason);
   }
@@ -81,6 +89,19 @@ final class Connection implements Link.Listener {
     if (handler != null) {
       heard();
       handler.onMessage(MessageReader.decode(message));
+    }
+  }
+
+  @Override
+  public boolean reserve(int bytes) {
+    return handler != null && handler.reserve(bytes);
+  }
+
+  @Override
+  public void onSkipped(byte[] start) {
+    if (handler != null) {
+      heard();
+      MessageReader.decodeStartOfForward(start, handler::onSkipped);
     }
   }
 

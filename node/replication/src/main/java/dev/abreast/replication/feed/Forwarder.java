@@ -3,11 +3,14 @@ package dev.abreast.replication.feed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.replication.peer.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,7 @@ final class Forwarder {
   private final RateLimitedAction pacer;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
+  private final Map<Child, Long> arriving = new HashMap<>();
   private @Nullable Upstream upstream;
   private @Nullable Upstream routeOfFlights;
   private long routeChangedNanos;
@@ -81,15 +85,42 @@ final class Forwarder {
     routeChangedNanos = environment.nanoTime();
   }
 
-  void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
-    if (pendingCommits >= MAX_PENDING_COMMITS || pendingBytes >= maxPendingBytes) {
-      refused += commits.size();
-      answer.accept(Collections.nCopies(commits.size(), OVERLOADED));
-      return;
+  /**
+   * Makes room for long commits that a child has begun to send, if there is any. Only other long
+   * ones have to leave that free, since the child may stall.
+   */
+  boolean reserve(Child sender, long bytes) {
+    boolean fits = hasRoomFor(bytes);
+    if (fits) {
+      arriving.put(sender, bytes);
     }
+    return fits;
+  }
+
+  /** They have arrived, or never will. */
+  void release(Child sender) {
+    arriving.remove(sender);
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    long reserved =
+        bytes < Link.LONG_MESSAGE_BYTES ? 0 : arriving.values().stream().reduce(0L, Long::sum);
+    return pendingCommits < MAX_PENDING_COMMITS && pendingBytes + reserved < maxPendingBytes;
+  }
+
+  List<Outcome> refuse(int commits) {
+    refused += commits;
+    return Collections.nCopies(commits, OVERLOADED);
+  }
+
+  void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     long bytes = 0;
     for (byte[] commit : commits) {
       bytes += commit.length;
+    }
+    if (!hasRoomFor(bytes)) {
+      answer.accept(refuse(commits.size()));
+      return;
     }
     pendingCommits += commits.size();
     pendingBytes += bytes;

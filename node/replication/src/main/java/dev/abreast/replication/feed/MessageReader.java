@@ -38,6 +38,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Decodes what {@link MessageWriter} wrote. */
@@ -191,6 +192,15 @@ final class MessageReader {
 
   private Head head() {
     return new Head(number(), number(), number());
+  }
+
+  /** Gives the id and the number of commits of a {@link Forward} that has only its first bytes. */
+  static void decodeStartOfForward(byte[] start, BiConsumer<Long, Integer> taker) {
+    ByteBuffer in = ByteBuffer.wrap(start);
+    if (in.get() != 'W') {
+      throw new IllegalArgumentException("only forwarded commits may be so long");
+    }
+    taker.accept(in.getLong(), in.getInt());
   }
 
   private Address address() {

@@ -2,6 +2,7 @@ package dev.abreast.replication.peer;
 
 import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,16 @@ import org.jspecify.annotations.Nullable;
  * own array, so a long one is copied once, and the limit may change between messages.
  */
 final class FrameReader {
+  private final IntPredicate reserve;
   private int lengthBytesRead;
   private int length;
   private byte @Nullable [] message;
-  private int filled;
+  private int passed;
+
+  /** It keeps only the start of a long message, unless {@code reserve} accepts its length. */
+  FrameReader(IntPredicate reserve) {
+    this.reserve = reserve;
+  }
 
   /** Reads up to the end of the next message and returns it, or null if it needs more input. */
   byte @Nullable [] read(ByteBuf input, int maxBytes) throws ProtocolException {
@@ -26,18 +33,28 @@ final class FrameReader {
       if (length < 0 || length > maxBytes) {
         throw new ProtocolException("it is not an Abreast node, or only one end uses TLS");
       }
-      message = new byte[length];
+      boolean isWanted = length < Link.LONG_MESSAGE_BYTES || reserve.test(length);
+      message = new byte[isWanted ? length : Link.KEPT_BYTES];
     }
-    int count = Math.min(input.readableBytes(), length - filled);
-    input.readBytes(message, filled, count);
-    filled += count;
-    if (filled < length) {
+    int count = Math.min(input.readableBytes(), length - passed);
+    if (passed < message.length) {
+      input.getBytes(
+          input.readerIndex(), message, passed, Math.min(count, message.length - passed));
+    }
+    input.skipBytes(count);
+    passed += count;
+    if (passed < length) {
       return null;
     }
-    byte[] whole = message;
+    byte[] kept = message;
     message = null;
     lengthBytesRead = 0;
-    filled = 0;
-    return whole;
+    passed = 0;
+    return kept;
+  }
+
+  /** Whether what it has just returned is only the start of a message. */
+  boolean isCutShort(byte[] returned) {
+    return returned.length < length;
   }
 }

@@ -7,6 +7,12 @@ public interface Link {
   /** The longest message. */
   int MAX_MESSAGE_BYTES = 512 << 20;
 
+  /** A message of this length is read only if its listener has room for it. */
+  int LONG_MESSAGE_BYTES = 1 << 20;
+
+  /** How much is kept of one that is not read. */
+  int KEPT_BYTES = 32;
+
   /** A link with this much still unsent when another message is added is closed. */
   long MAX_QUEUED_BYTES = 256L << 20;
 
@@ -41,6 +47,14 @@ public interface Link {
 
     /** The next message, in an array that the listener may keep. */
     void onMessage(Link link, byte[] message);
+
+    /** Whether to read a long message that has begun to arrive. It is the next event either way. */
+    default boolean reserve(int bytes) {
+      return true;
+    }
+
+    /** The first few bytes of a message for which there was no room. */
+    default void onSkipped(byte[] start) {}
 
     /** The last event, which a dial that never opened gets too. */
     void onClose(Link link, String reason);

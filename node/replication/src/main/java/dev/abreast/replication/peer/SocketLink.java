@@ -42,7 +42,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final boolean dialling;
   private final String remote;
   private final Function<Link, Listener> listenerOnOpen;
-  private final FrameReader frames = new FrameReader();
+  private final FrameReader frames = new FrameReader(this::reserve);
   private final Queue<byte[][]> unsent = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -242,8 +242,14 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             });
   }
 
+  private boolean reserve(int bytes) {
+    return Objects.requireNonNull(listener).reserve(bytes);
+  }
+
   private void receive(byte[] message) throws GeneralSecurityException {
-    if (open) {
+    if (frames.isCutShort(message)) {
+      Objects.requireNonNull(listener).onSkipped(message);
+    } else if (open) {
       requireSameCluster();
       Objects.requireNonNull(listener).onMessage(this, message);
     } else if (Objects.requireNonNull(handshake).receive(message)) {

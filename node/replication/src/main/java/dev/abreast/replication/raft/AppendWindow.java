@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds the bytes of a leader's unanswered appends, each of which holds its own copy of its
+ * Bounds the bytes of a leader's unanswered appends, each of which may hold its own copy of its
  * entries. While they fill their room, a follower gets an append only once it has answered all its
  * earlier ones. So none waits for another follower, and heartbeats and votes wait for nothing. Any
  * thread may call it.

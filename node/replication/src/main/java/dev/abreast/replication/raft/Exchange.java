@@ -152,6 +152,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private void sendEntries(
       Address to, AppendEntriesRequest append, long timeoutMillis, InvokeCallback callback) {
     timeout.note(append);
+    overrides.shareBytes(append, callback);
     InvokeCallback charged = window.charge(append.getData().size(), callback);
     Consumer<Object> onAnswer = answer -> workers.execute(() -> charged.complete(answer, null));
     if (append.getPrevLogIndex() >= append.getCommittedIndex() - 1) {

@@ -8,10 +8,13 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.util.ByteBufferCollector;
+import com.google.protobuf.ZeroByteStringHelper;
 import dev.abreast.replication.peer.Address;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
@@ -72,9 +75,11 @@ final class JraftOverrides {
       open(() -> LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class));
   private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
   private static final Field BALLOT_LISTENER = field(BallotBox.class, "waiter");
+  private static final Field APPEND_DATA = field(AppendEntriesRequest.class, "data_");
 
   private final Address self;
   private final NodeImpl node;
+  private final LongEntries longEntries = new LongEntries();
 
   private interface Reflection<T> {
     T get() throws ReflectiveOperationException;
@@ -111,6 +116,9 @@ final class JraftOverrides {
   void appendNow(Task task) {
     LogEntry entry = new LogEntry();
     entry.setData(task.getData());
+    if (LongEntries.isLong(task.getData().remaining())) {
+      var _ = longEntries.intern(task.getData().array());
+    }
     reach(() -> {
       Object queued = NEW_QUEUED_TASK.newInstance();
       QUEUED_ENTRY.set(queued, entry);
@@ -118,6 +126,25 @@ final class JraftOverrides {
       QUEUED_TERM.setLong(queued, task.getExpectedTerm());
       return APPEND_QUEUED.invoke(node, List.of(queued));
     });
+  }
+
+  /**
+   * Swaps the bytes of a long append for equal ones that are on the heap anyway. JRaft makes a copy
+   * for each follower, which the request and its callback keep until that has answered.
+   *
+   * <p>Test: {@code AppendWindowTest.theAppendsOfALongEntryShareItsBytes}.
+   */
+  void shareBytes(AppendEntriesRequest append, InvokeCallback callback) {
+    if (LongEntries.isLong(append.getData().size())) {
+      byte[] shared = longEntries.intern(ZeroByteStringHelper.getByteArray(append.getData()));
+      reach(() -> {
+        APPEND_DATA.set(append, ZeroByteStringHelper.wrap(shared));
+        Object closure = field(callback.getClass(), "val$done").get(callback);
+        Object copy = field(closure.getClass(), "val$recyclable").get(closure);
+        ((ByteBufferCollector) copy).setBuffer(null);
+        return append;
+      });
+    }
   }
 
   /**

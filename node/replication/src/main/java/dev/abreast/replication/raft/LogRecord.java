@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,19 +77,13 @@ final class LogRecord {
     return entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION;
   }
 
-  static void put(ByteBuffer into, LogEntry entry, ByteBuffer payload, int unflushed) {
-    put(
-        into,
-        LogPosition.of(entry),
-        unflushed,
-        isConfiguration(entry) ? CONFIGURATION : DATA,
-        payload);
+  static ByteBuffer header(LogEntry entry, ByteBuffer payload, int unflushed) {
+    return header(
+        LogPosition.of(entry), unflushed, isConfiguration(entry) ? CONFIGURATION : DATA, payload);
   }
 
   static ByteBuffer seal(long nextIndex) {
-    ByteBuffer seal = ByteBuffer.allocate(HEADER_BYTES);
-    put(seal, new LogPosition(0, nextIndex), 0, SEAL, ByteBuffer.allocate(0));
-    return seal.flip();
+    return header(new LogPosition(0, nextIndex), 0, SEAL, ByteBuffer.allocate(0));
   }
 
   int length() {
@@ -129,12 +124,15 @@ final class LogRecord {
     return entry;
   }
 
-  private static void put(
-      ByteBuffer into, LogPosition position, int unflushed, byte kind, ByteBuffer payload) {
-    int start = into.position();
-    into.putInt(0).putInt(payload.remaining()).putLong(position.index()).putLong(position.term());
-    into.putInt(unflushed).put(kind).put(payload);
-    into.putInt(start, checksum(into.slice(start, into.position() - start)));
+  private static ByteBuffer header(
+      LogPosition position, int unflushed, byte kind, ByteBuffer payload) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(0).putInt(payload.remaining()).putLong(position.index()).putLong(position.term());
+    header.putInt(unflushed).put(kind);
+    CRC32C checksum = new CRC32C();
+    checksum.update(header.array(), LENGTH_AT, HEADER_BYTES - LENGTH_AT);
+    checksum.update(payload.duplicate());
+    return header.putInt(0, (int) checksum.getValue()).flip();
   }
 
   private static int checksum(ByteBuffer record) {

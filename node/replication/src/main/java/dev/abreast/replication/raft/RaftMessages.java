@@ -37,9 +37,6 @@ final class RaftMessages {
 
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
-  /** Longer entries are sent from JRaft's own buffer. It never uses one of that size again. */
-  private static final int SHARED_BYTES = 4 << 20;
-
   /** A kind is a place in this list, so add only at its end. */
   private static final List<Form<?>> FORMS =
       List.of(
@@ -205,7 +202,7 @@ final class RaftMessages {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         header.put((byte) kind).putLong(frame.call()).putLong(frame.clockMillis());
         return frame.message() instanceof AppendEntriesRequest append
-                && append.getData().size() > SHARED_BYTES
+                && LongEntries.isLong(append.getData().size())
             ? new byte[][] {
               header.array(), upToData(append), ZeroByteStringHelper.getByteArray(append.getData())
             }

@@ -144,23 +144,20 @@ final class Segment implements Closeable {
   /**
    * Adds entries, and returns once they are durable.
    *
-   * @param scratch a buffer to build the records in, if they fit
+   * @param scratch a buffer for the records to pass through
    */
   void append(List<LogEntry> entries, ByteBuffer scratch) throws IOException {
-    List<ByteBuffer> payloads = entries.stream().map(LogRecord::payload).toList();
-    int length = 0;
-    for (ByteBuffer payload : payloads) {
-      length += LogRecord.HEADER_BYTES + payload.remaining();
-    }
-    ByteBuffer records =
-        length <= scratch.capacity() ? scratch.clear() : ByteBuffer.allocate(length);
     int start = take();
+    int written = start;
     int[] ends = new int[entries.size()];
+    scratch.clear();
     for (int i = 0; i < ends.length; i++) {
-      LogRecord.put(records, entries.get(i), payloads.get(i), i);
-      ends[i] = start + records.position();
+      ByteBuffer payload = LogRecord.payload(entries.get(i));
+      written = gather(LogRecord.header(entries.get(i), payload, i), scratch, written);
+      written = gather(payload, scratch, written);
+      ends[i] = written + scratch.position();
     }
-    Disk.write(channel, records.flip(), start);
+    Disk.write(channel, scratch.flip(), written);
     channel.force(false);
     synchronized (this) {
       if (start == START) {
@@ -168,6 +165,21 @@ final class Segment implements Closeable {
       }
       offsets.addElements(offsets.size(), ends);
     }
+  }
+
+  /**
+   * Adds to a buffer that belongs at an offset, and writes it when full. Returns its new offset.
+   */
+  private int gather(ByteBuffer bytes, ByteBuffer buffer, int offset) throws IOException {
+    while (bytes.remaining() > buffer.remaining()) {
+      int count = buffer.remaining();
+      buffer.put(bytes.slice(bytes.position(), count));
+      bytes.position(bytes.position() + count);
+      Disk.write(channel, buffer.flip(), offset);
+      offset += buffer.clear().capacity();
+    }
+    buffer.put(bytes);
+    return offset;
   }
 
   /** Writes after the last entry that it is durable. */

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ final class SegmentLog implements LogStorage {
   private final NavigableMap<Long, LogEntry> configurations = new TreeMap<>();
   private final NavigableMap<Long, LogEntry> recent = new TreeMap<>();
   private final List<Segment> dropped;
-  private @Nullable LogEntry lastRead;
+  private SoftReference<@Nullable LogEntry> lastRead = new SoftReference<>(null);
   private long truncations;
   private long recentBytes;
   private long nextNumber;
@@ -144,8 +145,9 @@ final class SegmentLog implements LogStorage {
     long truncationsBefore;
     synchronized (this) {
       truncationsBefore = truncations;
-      if (lastRead != null && lastRead.getId().getIndex() == index) {
-        return lastRead;
+      LogEntry known = lastRead.get();
+      if (known != null && known.getId().getIndex() == index) {
+        return known;
       }
       LogEntry entry = recent.get(index);
       if (entry != null) {
@@ -155,7 +157,7 @@ final class SegmentLog implements LogStorage {
     }
     LogEntry entry = holder == null ? null : holder.getValue().read(index);
     synchronized (this) {
-      lastRead = truncations == truncationsBefore ? entry : null;
+      lastRead = new SoftReference<>(truncations == truncationsBefore ? entry : null);
     }
     return entry;
   }
@@ -312,7 +314,7 @@ final class SegmentLog implements LogStorage {
     synchronized (this) {
       recent.clear();
       recentBytes = 0;
-      lastRead = null;
+      lastRead.clear();
       truncations++;
     }
     endAt(index);

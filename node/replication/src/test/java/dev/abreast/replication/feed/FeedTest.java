@@ -2,14 +2,22 @@ package dev.abreast.replication.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import dev.abreast.replication.peer.Link;
 import dev.abreast.replication.raft.CommitRoom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -200,6 +208,29 @@ class FeedTest {
     replica.feed.submit(List.of(new byte[24 << 20]), answers::addAll);
     assertThat(answers).isEmpty();
     assertThat(cluster.clients.commit(replica).failedWith(ErrorCode.OVERLOADED)).isTrue();
+  }
+
+  @Test
+  void aLeaderWithNoRoomRefusesALongCommitWithoutReadingIt() {
+    cluster.pendingBytes = Link.LONG_MESSAGE_BYTES;
+    settle(0);
+    String text = "x".repeat(Link.LONG_MESSAGE_BYTES);
+    byte[] commit =
+        CommitCodec.encode(
+            Commit.of(
+                new Change.Put(new VertexId("Note", 1), Update.setting(Map.of("text", text)))));
+    SimNode follower =
+        cluster.nodes.stream().filter(node -> !node.equals(cluster.leader())).findFirst().get();
+    cluster.raft.beBusy(500);
+    cluster.leader().feed.submit(List.of(commit), _ -> {});
+    List<Outcome> answers = new ArrayList<>();
+    follower.feed.submit(List.of(commit, commit), answers::addAll);
+    cluster.network.run(300);
+
+    assertThat(cluster.network.skippedMessages).isOne();
+    assertThat(answers)
+        .extracting(answer -> ((Failure) answer).code())
+        .containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
   }
 
   @Test

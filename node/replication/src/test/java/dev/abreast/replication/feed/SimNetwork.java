@@ -35,6 +35,7 @@ public final class SimNetwork {
   /** Names that lead to another node's address, for the links that are dialled from now on. */
   final Map<Address, Address> misdirected = new HashMap<>();
 
+  int skippedMessages;
   private long now;
   private long order;
 
@@ -217,7 +218,12 @@ public final class SimNetwork {
     private void receive(byte[] message) {
       if (!closed) {
         receivedBytes += message.length;
-        listener.onMessage(this, message);
+        if (message.length < LONG_MESSAGE_BYTES || listener.reserve(message.length)) {
+          listener.onMessage(this, message);
+        } else {
+          skippedMessages++;
+          listener.onSkipped(Arrays.copyOf(message, KEPT_BYTES));
+        }
       }
     }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -29,6 +30,7 @@ class PeerNetworkTest {
   private final List<PeerNetwork> networks = new ArrayList<>();
   private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
   private volatile String joined;
+  private volatile boolean hasRoom = true;
   @TempDir Path folder;
 
   @AfterEach
@@ -47,6 +49,18 @@ class PeerNetworkTest {
     assertThat(events.take()).isEqualTo(new byte[] {1, 2, 3});
     assertThat(events.take()).isEqualTo(large);
     assertThat(events.take()).isEqualTo(new byte[0]);
+  }
+
+  @Test
+  void ofALongMessageThatHasNoRoomOnlyTheStartIsKept() throws Exception {
+    hasRoom = false;
+    Link link = dial(SECRET, "a", echo(SECRET, "a"));
+    byte[] large = new byte[5 << 20];
+    new Random(1).nextBytes(large);
+    link.send(large);
+    link.send(new byte[] {7});
+    assertThat(events.take()).isEqualTo(Arrays.copyOf(large, 32));
+    assertThat(events.take()).isEqualTo(new byte[] {7});
   }
 
   @Test
@@ -189,6 +203,16 @@ class PeerNetworkTest {
                   @Override
                   public void onMessage(Link link, byte[] message) {
                     link.send(message);
+                  }
+
+                  @Override
+                  public boolean reserve(int bytes) {
+                    return hasRoom;
+                  }
+
+                  @Override
+                  public void onSkipped(byte[] start) {
+                    events.add(start);
                   }
 
                   @Override

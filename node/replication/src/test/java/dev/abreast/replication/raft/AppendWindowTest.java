@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.abreast.model.Failure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
@@ -38,6 +39,30 @@ class AppendWindowTest extends PlayedVotersTestBase {
     Played silent = leadWithASilentFollower(4L << 30);
 
     await(() -> largeAppendsTo(silent).size() == ENTRIES);
+  }
+
+  @Test
+  void theAppendsOfALongEntryShareItsBytes() throws Exception {
+    room = new CommitRoom(4L << 30);
+    Played silent = play(2);
+    startAsLeader();
+    silent.obeys = request -> !isLarge(request);
+    ByteBuffer entry = entry(0);
+    long before = liveBytes();
+    for (int number = 0; number < ENTRIES; number++) {
+      commit(entry.duplicate());
+      silent.await(AppendWindowTest::isLarge);
+    }
+
+    await(() -> {
+      others.forEach(follower -> follower.requests.clear());
+      return liveBytes() - before < ENTRIES / 2 * ENTRY_BYTES;
+    });
+  }
+
+  private static long liveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   /** Commits large entries with the other follower, and returns the one that answers none. */
