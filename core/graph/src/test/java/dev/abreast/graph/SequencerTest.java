@@ -375,6 +375,60 @@ final class SequencerTest {
   }
 
   @Test
+  void aLongStatementThatConflictsHoldsUpOnlyTheOriginsThatWriteWhatItReads() {
+    Commit addTen = Commit.of(Graphs.add(truck(1), "km", 10L));
+    List<Outcome> slow =
+        leader.submit(cypher("UNWIND range(1, 60000) AS a WITH count(a) AS n " + COUNT), 1);
+    leader.tasks.removeFirst().run();
+    leader.submit(addTen, 2);
+    leader.runTasks();
+    leader.logSettled();
+    Runnable secondRun = leader.tasks.removeFirst();
+    List<Outcome> rival = leader.submit(cypher(COUNT), 2);
+    List<Outcome> behindRival = leader.submit(Commit.of(), 2);
+    List<Outcome> other = leader.submit(cypher("MATCH (t:Truck {id: 1}) SET t.seen = t.km"), 3);
+    leader.finish();
+    assertThat(other.getFirst()).isInstanceOf(Committed.class);
+    assertThat(List.of(slow, rival, behindRival)).allMatch(List::isEmpty);
+
+    secondRun.run();
+    leader.finish();
+    assertThat(returned(slow)).isEqualTo(11L);
+    assertThat(returned(rival)).isEqualTo(12L);
+    assertThat(((Committed) behindRival.getFirst()).revision()).isEqualTo(6);
+  }
+
+  @Test
+  void aStatementThatAPendingCommitMakesLongRunsAside() {
+    leader.submit(Commit.of(put(truck(1), "km", 60_000L)), 2);
+    List<Outcome> slow =
+        leader.submit(cypher("MATCH (t:Truck) UNWIND range(1, t.km) AS a RETURN count(a)"), 1);
+    leader.finish();
+
+    assertThat(returned(slow)).isEqualTo(60_000L);
+    assertThat(counts.secondRuns.sum()).isZero();
+  }
+
+  @Test
+  void aLongStatementGetsThroughThoughEachRunReadsSomethingElseThatIsThenWritten() {
+    leader.submit(cypher("UNWIND range(2, 30) AS i CREATE (:Truck {id: i, km: 0})"));
+    leader.finish();
+    String firstIdle =
+        "UNWIND range(1, 60000) AS a WITH count(a) AS n UNWIND range(1, 30) AS i"
+            + " MATCH (t:Truck {id: i}) WHERE t.km = 0 WITH t LIMIT 1 RETURN t.id";
+    List<Outcome> slow = leader.submit(cypher(firstIdle), 1);
+    leader.tasks.removeFirst().run();
+    for (long id = 1; id < 20 && slow.isEmpty(); id++) {
+      leader.submit(Commit.of(put(truck(id), "km", 1L)), 100 + id);
+      leader.runTasks();
+      leader.logSettled();
+    }
+
+    // Each revision between the second and its own has taken one truck.
+    assertThat(returned(slow)).isEqualTo(((Committed) slow.getFirst()).revision() - 2);
+  }
+
+  @Test
   void nothingPassesALongStatementWhoseGuardsTheViewsHaveDecided() {
     Guard isFree =
         new Guard.None(new Member("UNWIND range(1, 30000) AS a WITH a WHERE a < 0 RETURN a"));

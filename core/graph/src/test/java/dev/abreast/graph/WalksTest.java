@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -97,6 +98,26 @@ final class WalksTest {
       store.leader.finish();
     }
     assertThat(store.leader.sequencer.counts.secondRuns.sum()).isEqualTo(secondRuns);
+  }
+
+  @Test
+  void aWalkSeesWhereAPendingCommitHasMovedAVertexThatItsOwnCommitBringsIntoTheGroup() {
+    store.run(CLAIM);
+    store.leader.submit(Commit.of());
+    store.leader.submit(Statements.commitOf(CLAIM));
+    store.leader.finish();
+    store.leader.submit(Commit.of(Graphs.put(new VertexId("Job", JOBS), "due", 10L * JOBS)));
+    store.leader.finish();
+
+    store.leader.submit(Commit.of(Graphs.put(new VertexId("Job", JOBS), "due", 0L)));
+    String open = "MATCH (o:Job {id: " + JOBS + "}) SET o.state = 'open'";
+    List<Outcome> answer =
+        store.leader.submit(
+            Commit.of(new Change.Cypher(new Member(open)), new Change.Cypher(new Member(CLAIM))));
+    store.leader.finish();
+
+    assertThat(((Committed) answer.getFirst()).results().getLast().rows())
+        .containsExactly(List.of((long) JOBS));
   }
 
   @Test

@@ -1,10 +1,16 @@
 package dev.abreast.graph.decide;
 
-import java.util.List;
+import dev.abreast.graph.Verdicts;
 import org.jspecify.annotations.Nullable;
 
 /** One try at giving a commit its place in the log. If that is void, the commit gets another. */
 final class Attempt {
+  /** A commit that has been void so often no longer runs on a guess, but waits for the log. */
+  private static final int MOST_GUESSES = 2;
+
+  /** A long commit that has run aside so often, and still conflicts, runs while all others wait. */
+  private static final int MOST_RUNS_ASIDE = 4;
+
   final Submission submission;
   final int index;
   final byte[] sent;
@@ -18,8 +24,19 @@ final class Attempt {
   /** Whether its queries are the leader's to run. */
   boolean isDecidedHere;
 
-  /** Whether it has stepped out of line for a long run. */
-  boolean wasAside;
+  /** How often it has stepped out of line for a long run. */
+  int runsAside;
+
+  /** Whether it was found at its turn to need such a run, or another. */
+  boolean needsRunAside;
+
+  /** What the last such run has read, and how long it took. */
+  @Nullable Claim claim;
+
+  long tookMillis;
+
+  /** Whether it would write what a long commit has claimed, and so has to wait for that. */
+  boolean givesWay;
 
   /** Whether it has gone back to the workers, which it does only once. */
   boolean wasRenewed;
@@ -35,11 +52,16 @@ final class Attempt {
 
   long snapshotEnd;
 
-  /** The earlier commits that the worker laid over that snapshot, in order. */
-  List<Premise> premises = List.of();
+  Premises premises = Premises.NONE;
 
-  /** Its ruling, as later commits may take it for granted. */
-  @Nullable Premise own;
+  /**
+   * The forecast that its worker told, its {@linkplain Forecast#mark mark} then, and what it
+   * expects.
+   */
+  @Nullable Forecast forecast;
+
+  long forecastMark;
+  Content expected = Content.REFUSED;
 
   /** Its place in line, for the {@link Forecast}. */
   long order;
@@ -57,9 +79,66 @@ final class Attempt {
     logged = sent;
   }
 
-  /** Whether a worker has found that it needs a long run, which it has not had. */
+  boolean mayGuess() {
+    return voids < MOST_GUESSES;
+  }
+
+  boolean wasAside() {
+    return runsAside > 0;
+  }
+
+  /** Whether it has been found to need a long run, which it has not had. */
   boolean isLong() {
-    return isDecidedHere && !isRunning && ruling == null && snapshotEnd >= 0 && !wasAside;
+    return needsRunAside
+        || (isDecidedHere && !isRunning && ruling == null && snapshotEnd >= 0 && !wasAside());
+  }
+
+  /**
+   * Returns whether it gets one aside. Verdicts count only at their revision, so nothing may pass a
+   * commit that has them. Nor could anything pass one that rests on all the data.
+   */
+  boolean askForLongRun() {
+    needsRunAside =
+        wasAside() ? claim != null && runsAside < MOST_RUNS_ASIDE : !Verdicts.areIn(sent);
+    if (needsRunAside && !wasAside()) {
+      dropRuling();
+    }
+    return needsRunAside;
+  }
+
+  /** Takes a ruling, and tells the forecast. */
+  void setRuling(@Nullable Ruling next) {
+    ruling = next;
+    if (forecast != null && next != null) {
+      forecast.expect(this, next.content());
+    }
+  }
+
+  /** Tells the forecast that it has left its place. */
+  void withdraw() {
+    if (forecast != null) {
+      forecast.expect(this, Content.REFUSED);
+      forecast = null;
+    }
+  }
+
+  void dropRuling() {
+    withdraw();
+    ruling = null;
+    premises = Premises.NONE;
+  }
+
+  /** Takes its last ruling, if it has any, and lets go of all that the log doesn't need. */
+  void settleWith(@Nullable Ruling last) {
+    if (last != null) {
+      setRuling(last);
+      logged = last.logged();
+      needsItsTime = last.timeMillis().isPresent();
+    }
+    forecast = null;
+    dropRuling();
+    expected = Content.REFUSED;
+    claim = null;
   }
 
   /** Whether a worker's ruling holds only at the time that it was made for. */

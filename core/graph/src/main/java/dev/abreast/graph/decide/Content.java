@@ -5,6 +5,7 @@ import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Stage;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes null if they are too many to follow, or are not all in this commit
  * @param writes the keys of those changes
+ * @param writeEnds where the keys of each change end
  * @param guards those that the log checks
  * @param isChecked whether the changes were made on the data that they will meet
  * @param isRefused whether its decision is a refusal
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 record Content(
     @Nullable List<Change> changes,
     LongArrayList writes,
+    IntList writeEnds,
     List<Guard> guards,
     long deadlineMillis,
     boolean isChecked,
@@ -30,8 +33,10 @@ record Content(
 
   private static final LongArrayList NO_KEYS = new LongArrayList(0);
 
-  static final Content REFUSED = new Content(List.of(), NO_KEYS, List.of(), 0, true, true);
-  static final Content OPAQUE = new Content(null, NO_KEYS, List.of(), 0, false, false);
+  static final Content REFUSED =
+      new Content(List.of(), NO_KEYS, IntList.of(), List.of(), 0, true, true);
+  static final Content OPAQUE =
+      new Content(null, NO_KEYS, IntList.of(), List.of(), 0, false, false);
 
   static boolean isTooLong(byte[] logged) {
     return logged.length > MOST_BYTES;
@@ -53,6 +58,12 @@ record Content(
       return OPAQUE;
     }
     return new Content(
-        changes, writes.keys, parts.plainGuards(), parts.deadlineMillis(), false, false);
+        changes,
+        writes.keys,
+        writes.writeEnds,
+        parts.plainGuards(),
+        parts.deadlineMillis(),
+        false,
+        false);
   }
 }

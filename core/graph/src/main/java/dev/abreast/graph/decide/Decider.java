@@ -189,19 +189,25 @@ public final class Decider {
     }
   }
 
-  /** Whether some of a ruling's {@linkplain Ruling#guardEnds guards} hold on other data too. */
-  boolean confirms(Attempt attempt, Ruling ruling, IntPredicate isInDoubt, Footing footing) {
+  /**
+   * Checks some of a ruling's {@linkplain Ruling#guardEnds guards} on other data. If they hold, it
+   * returns the ruling with just what they read there.
+   */
+  @Nullable Ruling confirm(
+      Attempt attempt, Ruling ruling, IntPredicate isInDoubt, Footing footing) {
     EncodedCommit commit = parts.open(attempt.sent).commit;
     long bytes = QueryRun.bytesFor(footing.heapBytes()) / SHORT_SHARE_OF_MEMORY;
     boolean isHeldBack = shared.share().isHeldBack(parts.subject(), true);
     QueryRun run = new QueryRun(commit, QueryShare.SHORT_STEPS, bytes, isHeldBack);
-    start(
-        run, new Draft(footing.data(), body, run.budget, run.budget), footing, attempt.timeMillis);
+    Draft draft = new Draft(footing.data(), body, run.budget, run.budget);
+    start(run, draft, footing, attempt.timeMillis);
     try {
       run.checkGuards(guards, isInDoubt);
-      return !readClock || ruling.timeMillis().isPresent();
+      return readClock && ruling.timeMillis().isEmpty()
+          ? null
+          : ruling.withReads(draft.reads.isFull() ? null : draft.reads.keys, draft.spans);
     } catch (Refusal | StackOverflowError _) {
-      return false;
+      return null;
     } finally {
       shared.share().spend(parts.subject(), run.budget.spent());
       parts.release();
@@ -293,6 +299,13 @@ public final class Decider {
         || Content.isTooLong(logged)) {
       return Content.of(logged, parts);
     }
-    return new Content(changes, draft.writes.keys, List.of(), parts.deadlineMillis(), true, false);
+    return new Content(
+        changes,
+        draft.writes.keys,
+        draft.writes.writeEnds,
+        List.of(),
+        parts.deadlineMillis(),
+        true,
+        false);
   }
 }

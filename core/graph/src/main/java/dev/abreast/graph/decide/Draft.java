@@ -17,6 +17,7 @@ import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -56,6 +57,11 @@ final class Draft implements Data {
 
   /** Pays for the commit's own plain changes, which take no steps of its queries. */
   private final Budget plainBudget;
+
+  /** The vertices that it has put, and how many of them each index's last walk came after. */
+  private final List<VertexId> ownPuts = new ArrayList<>();
+
+  private final Map<Index, Integer> putsBeforeWalk = new HashMap<>();
 
   private final List<Change> changes = new ArrayList<>();
   private int changeCount;
@@ -105,6 +111,9 @@ final class Draft implements Data {
       layer.applyUnchecked(change);
     } else {
       applyPlain(change);
+    }
+    if (change instanceof Change.Put put) {
+      ownPuts.add(put.vertex());
     }
     if (++changeCount <= MOST_KEPT) {
       changes.add(change);
@@ -212,7 +221,25 @@ final class Draft implements Data {
 
   @Override
   public Walk walk(Span span) {
-    return new Walker(span);
+    Walk walk = new Walker(span);
+    readOwnPuts(span.index());
+    return walk;
+  }
+
+  /**
+   * A put that names one field of an index moves its vertex to where the others say. So a walk
+   * rests on those, even if it passes that vertex by.
+   */
+  private void readOwnPuts(Index index) {
+    if (index.groups().isEmpty()) {
+      return;
+    }
+    for (VertexId id : ownPuts.subList(putsBeforeWalk.getOrDefault(index, 0), ownPuts.size())) {
+      if (id.label().equals(index.label())) {
+        RecentPuts.namesOf(index).forEach(name -> reads.readField(id, name));
+      }
+    }
+    putsBeforeWalk.put(index, ownPuts.size());
   }
 
   /** It looks one vertex ahead, and that counts as no read. */

@@ -1,13 +1,12 @@
 package dev.abreast.graph.decide;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.graph.apply.Refusal;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.transaction.Budget;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,24 +33,20 @@ record Footing(
         standing.heapBytes());
   }
 
-  /**
-   * The same after some commits, with a trail that is left to be filled in. It is null if they
-   * depend on others, as when one links a vertex that these data lack.
-   */
-  @Nullable Footing after(List<Premise> premises) {
-    if (premises.isEmpty()) {
-      return this;
+  /** The same after the changes of a {@link Slice}, or null if they are unknown or don't fit. */
+  @Nullable Footing after(@Nullable List<Change> changes, long laterTrail) {
+    if (changes == null) {
+      return null;
     }
     Layer layer = new Layer(data);
     layer.chargeTo(new Budget(QueryShare.FREE_STEPS));
     try {
-      for (Premise premise : premises) {
-        requireNonNull(premise.content.changes()).forEach(layer::apply);
-      }
+      changes.forEach(layer::applyUnchecked);
     } catch (Budget.Exhausted | AbreastException | Refusal _) {
       return null;
     }
-    // Other commits come between them, so the data are those of no revision.
-    return new Footing(layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(0), heapBytes);
+    // Other changes come between them, so the data are those of no revision.
+    return new Footing(
+        layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(laterTrail), heapBytes);
   }
 }

@@ -16,11 +16,13 @@ import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of what a commit reads, or of what it may write. If one commit changes what another's
+ * The keys of what a commit reads, or of what it may write. If a change alters what a commit's
  * queries saw, they share a key. Keys are hashes of ids, so two may collide, and that only costs a
  * second run.
  *
@@ -58,6 +60,9 @@ final class Footprint {
 
   final LongArrayList keys = new LongArrayList(64);
 
+  /** For each change that it was given, where its keys end. */
+  final IntArrayList writeEnds = new IntArrayList();
+
   /** Whether it may lack some keys. */
   boolean isFull() {
     return keys.size() == MOST_KEYS;
@@ -74,6 +79,10 @@ final class Footprint {
     } else {
       add(name == null ? Kind.ANY_PROPERTY : Kind.PROPERTY, hash(((Vertex) entity).id()), of(name));
     }
+  }
+
+  void readField(VertexId id, String name) {
+    add(Kind.PROPERTY, hash(id), of(name));
   }
 
   /** See {@link Data#isCounter}. */
@@ -98,19 +107,38 @@ final class Footprint {
     addValue(index.label(), index.property(), null);
   }
 
+  /** The key that a put writes if it may make its vertex. */
+  static long comingOf(VertexId id) {
+    return key(Kind.CAME, hash(id), 0);
+  }
+
   /**
-   * Completes the reads of a run that took this change for granted. An addition moves its vertex in
-   * an index by the value that it meets. So a lookup rests on that, even if it passed the vertex
-   * by.
+   * Adds the keys of the data that decide what a change does, or whether it fails. One that removes
+   * has none, since it leaves nothing of what it names, whatever was there.
    */
-  static void readThrough(Change change, LongArrayList reads) {
-    if (change instanceof Change.Put(VertexId id, Update update)) {
+  static void addNeeds(Change change, LongArrayList needs) {
+    if (change instanceof Change.Put(VertexId id, Update update) && readsTarget(update)) {
+      needs.add(key(Kind.GONE, hash(id), 0));
+      if (update.ifExists()) {
+        needs.add(comingOf(id));
+      }
       for (String name : update.add().keySet()) {
-        if (reads.contains(key(Kind.VALUE, hash(id.label(), name), ANY))) {
-          reads.add(key(Kind.PROPERTY, hash(id), of(name)));
-        }
+        needs.add(key(Kind.PROPERTY, hash(id), of(name)));
+      }
+    } else if (change instanceof Change.Link(EdgeId id, Update update)) {
+      for (VertexId end : List.of(id.from(), id.to())) {
+        needs.add(key(Kind.GONE, hash(end), 0));
+        needs.add(comingOf(end));
+      }
+      if (readsTarget(update)) {
+        needs.add(key(Kind.BETWEEN, hash(id.from()), hash(id.to())));
+        needs.add(key(Kind.EDGE_PROPERTIES, hash(id.from()), hash(id.to())));
       }
     }
+  }
+
+  private static boolean readsTarget(Update update) {
+    return update.ifExists() || !update.add().isEmpty();
   }
 
   void readEdges(VertexId near, @Nullable String type, boolean outgoing) {
@@ -141,6 +169,7 @@ final class Footprint {
       }
       case Change.Cypher _ -> throw new IllegalArgumentException("a statement is not plain");
     }
+    writeEnds.add(keys.size());
   }
 
   private void put(VertexId id, Update update, boolean mayCreate) {

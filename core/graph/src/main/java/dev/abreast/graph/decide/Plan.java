@@ -9,6 +9,8 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.Verdicts;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +71,14 @@ final class Plan {
   private final ArrayDeque<Attempt> timed = new ArrayDeque<>();
 
   private final SequencedMap<Long, Aside> asides = new LinkedHashMap<>();
+
+  /** The long commit that has begun to run aside, until it is settled. */
+  private @Nullable Attempt slow;
+
+  /** Those that give way to it, with all later ones of their origins, in order. */
+  private final List<Attempt> givingWay = new ArrayList<>();
+
+  private final LongSet originsGivingWay = new LongOpenHashSet();
   private long added;
   private Turn next;
   private long timeMillis;
@@ -153,7 +165,7 @@ final class Plan {
 
   /** How many have stepped aside, as a long commit or behind one. */
   int setAside() {
-    int count = 0;
+    int count = givingWay.size();
     for (Aside aside : asides.values()) {
       count += aside.attempts.size();
     }
@@ -179,15 +191,29 @@ final class Plan {
   /** Verdicts count only at their revision, so nothing may pass a commit that has them. */
   private boolean mustStepAside(Attempt attempt) {
     return (attempt.isLong() && !Verdicts.areIn(attempt.sent))
-        || (!asides.isEmpty() && asides.containsKey(CommitFormat.originOf(attempt.sent)));
+        || (!asides.isEmpty() && asides.containsKey(CommitFormat.originOf(attempt.sent)))
+        || mustGiveWay(attempt);
+  }
+
+  private boolean mustGiveWay(Attempt attempt) {
+    return attempt.givesWay
+        || (!givingWay.isEmpty() && originsGivingWay.contains(CommitFormat.originOf(attempt.sent)));
   }
 
   private void stepAside(Attempt attempt) {
-    long after = requireNonNull(settler).end();
-    asides
-        .computeIfAbsent(CommitFormat.originOf(attempt.sent), origin -> new Aside(origin, after))
-        .attempts
-        .add(attempt);
+    long origin = CommitFormat.originOf(attempt.sent);
+    if (mustGiveWay(attempt)) {
+      attempt.givesWay = false;
+      givingWay.add(attempt);
+      originsGivingWay.add(origin);
+    } else {
+      long after = requireNonNull(settler).end();
+      Aside aside = asides.computeIfAbsent(origin, _ -> new Aside(origin, after));
+      aside.attempts.add(attempt);
+      if (attempt.equals(slow)) {
+        asides.putFirst(origin, aside);
+      }
+    }
     if (attempt.isDecidedHere || attempt.needsItsTime) {
       timed.remove(attempt);
     }
@@ -199,8 +225,14 @@ final class Plan {
     if (first == null || first.hasStarted || !requireNonNull(settler).hasApplied(first.after)) {
       return null;
     }
+    Attempt attempt = first.attempts.getFirst();
+    if (slow != null && !slow.equals(attempt)) {
+      return null;
+    }
+    slow = attempt;
     first.hasStarted = true;
-    first.attempts.getFirst().wasAside = true;
+    attempt.runsAside++;
+    attempt.needsRunAside = false;
     return first;
   }
 
@@ -208,12 +240,12 @@ final class Plan {
    * If a long commit has read a time that others have passed since, gives it one that should still
    * lie ahead after a second run. Returns how far ahead that is, or 0 if it needs no such run.
    */
-  long appoint(Aside aside, long nowMillis, long tookMillis) {
+  long appoint(Aside aside, long nowMillis) {
     Attempt attempt = aside.attempts.getFirst();
     if (!attempt.hasReadClock() || mayKeepItsTime(attempt, nowMillis)) {
       return 0;
     }
-    long leadMillis = tookMillis * 3 / 2 + TICK_MILLIS;
+    long leadMillis = attempt.tookMillis * 3 / 2 + TICK_MILLIS;
     attempt.timeMillis = Math.max(nowMillis + leadMillis, timeMillis);
     aside.hasAppointment = true;
     return leadMillis;
@@ -232,13 +264,7 @@ final class Plan {
    * @param isShareUsedUp then workers refuse the other long ones, which would each take an entry
    */
   void endAside(Aside aside, long nowMillis, boolean isShareUsedUp) {
-    for (Iterator<Attempt> rest = line.iterator(); rest.hasNext(); ) {
-      Attempt attempt = rest.next();
-      if (CommitFormat.originOf(attempt.sent) == aside.origin) {
-        rest.remove();
-        stepAside(attempt);
-      }
-    }
+    takeFromLine(origin -> origin == aside.origin);
     asides.remove(aside.origin);
     Attempt first = aside.attempts.removeFirst();
     boolean keepsItsTime = first.hasReadClock() && mayKeepItsTime(first, nowMillis);
@@ -247,6 +273,16 @@ final class Plan {
     for (Attempt attempt : aside.attempts) {
       enterLine(attempt, nowMillis);
       renew(attempt, isShareUsedUp);
+    }
+  }
+
+  private void takeFromLine(LongPredicate origins) {
+    for (Iterator<Attempt> rest = line.iterator(); rest.hasNext(); ) {
+      Attempt attempt = rest.next();
+      if (origins.test(CommitFormat.originOf(attempt.sent))) {
+        rest.remove();
+        stepAside(attempt);
+      }
     }
   }
 
@@ -260,23 +296,41 @@ final class Plan {
   private void renew(Attempt attempt, boolean isShareUsedUp) {
     boolean turnsHeldBack = isShareUsedUp && attempt.isLong() && !attempt.isHeldBack;
     boolean isStale = attempt.ruling != null && !attempt.wasRenewed;
-    if (!attempt.isRunning && !attempt.wasAside && (isStale || turnsHeldBack)) {
+    if (!attempt.isRunning && !attempt.wasAside() && (isStale || turnsHeldBack)) {
       attempt.isHeldBack = turnsHeldBack;
       attempt.wasRenewed = true;
       attempt.isRunning = true;
-      attempt.ruling = null;
-      attempt.premises = List.of();
+      attempt.dropRuling();
       attempt.order = added++;
       unstarted.add(attempt);
     }
   }
 
-  /** Notes that the first in line has been settled. */
-  void advance() {
-    Attempt attempt = line.remove();
-    undecided -= attempt.isDecidedHere ? 1 : 0;
-    settled.add(attempt);
-    settledBytes += attempt.logged.length;
+  /**
+   * Notes that the first few in line have been settled.
+   *
+   * @param isStuck whether the next could not be
+   */
+  void advance(int count, boolean isStuck, LongSupplier clockMillis) {
+    for (int i = 0; i < count; i++) {
+      Attempt attempt = line.remove();
+      undecided -= attempt.isDecidedHere ? 1 : 0;
+      settled.add(attempt);
+      settledBytes += attempt.logged.length;
+      slow = attempt.equals(slow) ? null : slow;
+    }
+    isSettling = false;
+    awaitsQuiet = isStuck && !mustStepAside(line.element());
+    if (slow == null && !givingWay.isEmpty()) {
+      takeFromLine(originsGivingWay::contains);
+      long nowMillis = clockMillis.getAsLong();
+      for (Attempt attempt : givingWay) {
+        enterLine(attempt, nowMillis);
+        renew(attempt, false);
+      }
+      givingWay.clear();
+      originsGivingWay.clear();
+    }
   }
 
   /** Takes the settled commits that fit one entry, which is at least one if there is any. */
@@ -326,6 +380,8 @@ final class Plan {
     List<Attempt> unlogged = new ArrayList<>(settled);
     asides.values().forEach(aside -> unlogged.addAll(aside.attempts));
     asides.clear();
+    unlogged.addAll(givingWay);
+    givingWay.clear();
     unlogged.addAll(line);
     settled.clear();
     line.clear();

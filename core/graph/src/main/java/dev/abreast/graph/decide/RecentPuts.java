@@ -77,7 +77,6 @@ final class RecentPuts {
   private final class Track {
     final Index index;
 
-    /** The properties of its fields, which leaves out an id. */
     final List<String> names;
 
     final Deque<Put> puts = new ArrayDeque<>();
@@ -90,19 +89,13 @@ final class RecentPuts {
     Track(Index index, long start) {
       this.index = index;
       this.start = start;
-      names = new ArrayList<>(index.groups());
-      if (!index.isById()) {
-        names.add(index.property());
-      }
+      names = namesOf(index);
     }
 
-    void add(long number, VertexId vertex, Update update, long oldestNeeded) {
-      boolean namesAny = false;
-      for (String name : names) {
-        namesAny |= update.set().containsKey(name) || update.add().containsKey(name);
-      }
+    void add(long number, VertexId vertex, Update update) {
+      boolean namesAny = namesAny(update, names);
       // One that names none matters only if it makes the vertex, which then has none.
-      if (!namesAny && !update.replace() && !mayMake(number, vertex)) {
+      if (!namesAny && !update.replace() && !writes.touch(Footprint.comingOf(vertex), number)) {
         return;
       }
       Object unnamed = namesAny && !update.replace() ? UNKNOWN : null;
@@ -125,19 +118,40 @@ final class RecentPuts {
 
   private final Footprint probe = new Footprint();
 
+  /** About the lowest number that will still be asked for. */
+  long oldestNeeded;
+
   RecentPuts(RecentWrites writes) {
     this.writes = writes;
   }
 
+  /** The properties of an index's fields, which leaves out an id. */
+  static List<String> namesOf(Index index) {
+    List<String> names = new ArrayList<>(index.groups());
+    if (!index.isById()) {
+      names.add(index.property());
+    }
+    return names;
+  }
+
+  static boolean namesAny(Update update, List<String> names) {
+    for (String name : names) {
+      if (update.set().containsKey(name) || update.add().containsKey(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Notes the commit that {@link RecentWrites#add} has just noted. */
-  void add(long number, List<Change> changes, long oldestNeeded) {
+  void add(long number, List<Change> changes) {
     if (byLabel.isEmpty()) {
       return;
     }
     for (Change change : changes) {
       if (change instanceof Change.Put(VertexId vertex, Update update)) {
         for (Track track : byLabel.getOrDefault(vertex.label(), List.of())) {
-          track.add(number, vertex, update, oldestNeeded);
+          track.add(number, vertex, update);
         }
       }
     }
@@ -175,14 +189,8 @@ final class RecentPuts {
     return false;
   }
 
-  private boolean mayMake(long number, VertexId vertex) {
-    probe.keys.clear();
-    probe.readVertex(vertex, false);
-    return isProbeWrittenFrom(number);
-  }
-
   private boolean isProbeWrittenFrom(long number) {
-    return writes.touch(probe.keys, 0, probe.keys.size(), number, List.of());
+    return probe.keys.longStream().anyMatch(key -> writes.touch(key, number));
   }
 
   private Track trackOf(Index index, long end) {

@@ -1,9 +1,6 @@
 package dev.abreast.graph.decide;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.graph.apply.Decision;
-import dev.abreast.model.Change;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -39,15 +36,8 @@ record Ruling(
     return startOf(guardEnds.length);
   }
 
-  /** Adds the keys that it rests on by way of the commits that its run took for granted. */
-  void restOn(List<Premise> premises) {
-    if (reads != null) {
-      for (Premise premise : premises) {
-        for (Change change : requireNonNull(premise.content.changes())) {
-          Footprint.readThrough(change, reads);
-        }
-      }
-    }
+  Ruling withReads(@Nullable LongArrayList keys, List<SpanRead> walked) {
+    return new Ruling(logged, content, keys, walked, new int[0], trailAt, timeMillis);
   }
 
   /** The same, but void unless the commits before it leave this trail. */

@@ -394,15 +394,19 @@ public final class Sequencer {
 
   private void workAside(Plan of, Aside aside, Attempt attempt) {
     Settler settler = requireNonNull(of.settler);
-    long startMillis = host.steadyMillis();
-    settler.runLong(attempt);
-    long tookMillis = host.steadyMillis() - startMillis;
+    // One that is known to read the clock gets its time first.
+    boolean runsFirst = !attempt.hasReadClock();
+    if (runsFirst) {
+      long startMillis = host.steadyMillis();
+      settler.runLong(attempt);
+      attempt.tookMillis = host.steadyMillis() - startMillis;
+    }
     long nowMillis = host.clockMillis();
     long leadMillis;
     synchronized (this) {
-      leadMillis = of.isOver ? 0 : of.appoint(aside, nowMillis, tookMillis);
+      leadMillis = of.isOver ? 0 : of.appoint(aside, nowMillis);
     }
-    if (leadMillis == 0) {
+    if (runsFirst && leadMillis == 0) {
       rejoin(of, aside, true);
       return;
     }
@@ -427,7 +431,7 @@ public final class Sequencer {
         return;
       }
     }
-    requireNonNull(of.settler).run(attempts);
+    requireNonNull(of.settler).runner.run(attempts);
     synchronized (this) {
       attempts.forEach(attempt -> attempt.isRunning = false);
     }
@@ -480,11 +484,7 @@ public final class Sequencer {
     }
     synchronized (this) {
       if (!of.isOver) {
-        for (int i = 0; i < count; i++) {
-          of.advance();
-        }
-        of.isSettling = false;
-        of.awaitsQuiet = count < attempts.size();
+        of.advance(count, count < attempts.size(), host::clockMillis);
       }
     }
   }

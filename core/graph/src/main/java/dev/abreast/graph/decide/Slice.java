@@ -1,0 +1,124 @@
+package dev.abreast.graph.decide;
+
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.model.Change;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Those changes of some commits that bear on some keys: the ones that write them, and the ones that
+ * {@linkplain Footprint#addNeeds those depend on}. Queries that read only such keys can't tell a
+ * snapshot with these changes from one with all of them.
+ */
+final class Slice {
+  private static final int MOST_CHANGES = Scale.of(1024, 24);
+
+  private final WriteLog.Window commits;
+
+  /** Those of its keys that are written. */
+  private final LongSet keys = new LongOpenHashSet(4);
+
+  private final Long2ObjectMap<Change> byHit = new Long2ObjectOpenHashMap<>(4);
+  private final LongArrayList unsought = new LongArrayList();
+  private final LongArrayList hits = new LongArrayList();
+  private boolean isWhole = true;
+
+  Slice(WriteLog.Window commits) {
+    this.commits = commits;
+  }
+
+  boolean widen(LongArrayList more) {
+    return widen(more, 0, more.size());
+  }
+
+  /** Takes in a range of keys, and returns whether it may have lacked any change for them. */
+  boolean widen(LongArrayList more, int start, int stop) {
+    int before = byHit.size();
+    for (int i = start; i < stop && isWhole; i++) {
+      if (commits.mayWrite(more.getLong(i))) {
+        seek(more.getLong(i));
+      }
+    }
+    while (!unsought.isEmpty() && isWhole) {
+      seek(unsought.popLong());
+    }
+    return !isWhole || byHit.size() > before;
+  }
+
+  private void seek(long key) {
+    findNew(key);
+    if (!hits.isEmpty()) {
+      keys.add(key);
+    }
+    for (int i = 0; i < hits.size() && isWhole; i++) {
+      Change change = commits.changeOf(hits.getLong(i));
+      if (change == null || byHit.size() == MOST_CHANGES) {
+        isWhole = false;
+      } else if (byHit.put(hits.getLong(i), change) == null) {
+        Footprint.addNeeds(change, unsought);
+      }
+    }
+  }
+
+  private void findNew(long key) {
+    hits.clear();
+    if (commits.mayWrite(key) && !keys.contains(key)) {
+      commits.find(key, hits);
+    }
+  }
+
+  /** Whether it lacks any change for a range of keys. */
+  boolean lacks(LongArrayList others, int start, int stop) {
+    for (int i = start; i < stop; i++) {
+      findNew(others.getLong(i));
+      for (int hit = 0; hit < hits.size(); hit++) {
+        if (!byHit.containsKey(hits.getLong(hit))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether none of the commits writes any of its keys. */
+  boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  int size() {
+    return byHit.size();
+  }
+
+  /** Some keys that give the same changes. */
+  LongArrayList keys() {
+    return new LongArrayList(keys);
+  }
+
+  /**
+   * Its changes in order, or null if they are too many or too old.
+   *
+   * @param applies asked with a commit's number
+   */
+  @Nullable List<Change> changes(LongPredicate applies) {
+    if (!isWhole) {
+      return null;
+    }
+    long[] sorted = byHit.keySet().toLongArray();
+    Arrays.sort(sorted);
+    List<Change> changes = new ArrayList<>(sorted.length);
+    for (long hit : sorted) {
+      if (applies.test(commits.numberOf(hit))) {
+        changes.add(byHit.get(hit));
+      }
+    }
+    return changes;
+  }
+}
