@@ -9,7 +9,6 @@ import dev.abreast.replication.ReplicationConfig;
 import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
-import dev.abreast.replication.voter.Voter;
 import dev.abreast.server.access.AccessCheck;
 import dev.abreast.server.access.Provider;
 import dev.abreast.server.access.Secret;
@@ -104,8 +103,7 @@ public final class Node implements AutoCloseable {
     threads.every(
         Heap.FIT_MILLIS,
         () -> {
-          Voter.Stats voter = replication.voterStats();
-          heap.noteDecided(voter == null ? 0 : voter.counts().started.sum());
+          heap.measureGarbage();
           heap.fit(engine.stats().memoryBytes());
         });
     crashMark = new CrashMark(config.data());
