@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
+import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,9 +43,11 @@ final class Aggregator {
           .ifPresent(least -> result.set(clause.keys(), least.get(clause.keys())));
       group.sort(Row.by(clause.collectOrder(), group, budget));
       for (Aggregation aggregation : clause.aggregations()) {
-        run.attempt(
-            clause,
-            () -> result.set(aggregation.result(), compute(aggregation, clause, group, budget)));
+        try {
+          result.set(aggregation.result(), compute(aggregation, clause, group, budget));
+        } catch (QueryError error) {
+          run.fail(clause, error);
+        }
       }
       output.add(result);
     }

@@ -114,9 +114,21 @@ public final class Budget {
   }
 
   static long ticksFor(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.length() / CHARS_PER_TICK;
+    }
+    return HeapBytes.isFree(value) ? 0 : ticksForParts(value);
+  }
+
+  private static long ticksForParts(@Nullable Object value) {
+    if (value instanceof PropertyMap<?> map) {
+      long total = 0;
+      for (int i = 0; i < map.size(); i++) {
+        total += 2 + ticksFor(map.nameAt(i)) + ticksFor(map.valueAt(i));
+      }
+      return total;
+    }
     return switch (value) {
-      case Long _ -> 0;
-      case String text -> text.length() / CHARS_PER_TICK;
       case List<?> list -> ticksForAll(list);
       case Map<?, ?> map -> ticksForAll(map.keySet()) + ticksForAll(map.values());
       case PathValue path -> (long) TICKS_PER_STEP * path.vertices().size();

@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.EdgeHandle;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -21,12 +23,94 @@ public interface Data {
   Object MAY_BE_LONG = new Object();
 
   /** The handle is this node's own, and only the graph looks at it. */
-  record Vertex(int handle, VertexId id) implements VertexHandle {}
+  record Vertex(int handle, VertexId id) implements VertexHandle {
+    // As in VertexId, these two are hot.
 
-  /** {@code life} counts how often the statement has deleted this id and created it again. */
-  record Edge(long handle, EdgeId id, Vertex from, Vertex to, int life) implements EdgeHandle {
-    public Edge(long handle, EdgeId id, Vertex from, Vertex to) {
-      this(handle, id, from, to, 0);
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Vertex that && handle == that.handle && id.equals(that.id);
+    }
+
+    @Override
+    public int hashCode() {
+      return handle;
+    }
+  }
+
+  /** Most edges are only crossed, so the id is made when it is first asked for. */
+  final class Edge implements EdgeHandle {
+    private final long handle;
+    private final Vertex from;
+    private final String type;
+    private final Vertex to;
+    private final String key;
+    private int life;
+    private @Nullable EdgeId id;
+
+    public Edge(long handle, Vertex from, String type, Vertex to, String key) {
+      this.handle = handle;
+      this.from = from;
+      this.type = type;
+      this.to = to;
+      this.key = key;
+    }
+
+    /** The edge that a statement has after deleting this id and creating it again, so often. */
+    Edge inLife(int count) {
+      Edge later = new Edge(handle, from, type, to, key);
+      later.life = count;
+      return later;
+    }
+
+    public long handle() {
+      return handle;
+    }
+
+    @Override
+    public Vertex from() {
+      return from;
+    }
+
+    public String type() {
+      return type;
+    }
+
+    @Override
+    public Vertex to() {
+      return to;
+    }
+
+    public String key() {
+      return key;
+    }
+
+    @Override
+    public int life() {
+      return life;
+    }
+
+    @Override
+    public EdgeId id() {
+      if (id == null) {
+        id = new EdgeId(from.id(), type, to.id(), key);
+      }
+      return id;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Edge that
+          && handle == that.handle
+          && life == that.life
+          && from.equals(that.from)
+          && to.equals(that.to)
+          && type.equals(that.type)
+          && key.equals(that.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(handle * 0x9E3779B97F4A7C15L) + life;
     }
   }
 
@@ -133,4 +217,22 @@ public interface Data {
    * @throws dev.abreast.model.AbreastException if it is refused
    */
   int apply(Change change);
+
+  /**
+   * The same for a statement, which has been handed the vertices and the edge that the change
+   * names. If it {@code creates} one of them, it has just looked for that one in vain.
+   */
+  default int write(Change change, boolean creates) {
+    return apply(change);
+  }
+
+  /** The vertex that the last change has created. */
+  default Vertex created(VertexId id) {
+    return requireNonNull(find(id));
+  }
+
+  /** The edge that the last change has created. */
+  default Edge created(EdgeId id, Vertex from, Vertex to) {
+    return requireNonNull(find(from, id.type(), to, id.key()));
+  }
 }

@@ -37,12 +37,36 @@ public final class HeapBytes {
     return MAP + size * (MAP_ENTRY + NUMBER);
   }
 
+  /** Whether a value has no length, and takes no memory besides its place. Most are such. */
+  static boolean isFree(@Nullable Object value) {
+    return value == null
+        || value instanceof Long
+        || value instanceof Boolean
+        || value instanceof Double
+        || value instanceof Vertex
+        || value instanceof Edge;
+  }
+
+  private static long ofText(String text) {
+    return OBJECT + 2L * text.length();
+  }
+
+  public static long ofVertex(Vertex vertex) {
+    return OBJECT + NUMBER + (vertex.id().id() instanceof String text ? ofText(text) : 0);
+  }
+
+  public static long ofEdge(Edge edge) {
+    return OBJECT + ofText(edge.key()) + ofVertex(edge.from()) + ofVertex(edge.to());
+  }
+
   /** A value that was just made, without its elements. */
   static long shallow(@Nullable Object value) {
+    return value == null || isFree(value) ? 0 : ofContainer(value);
+  }
+
+  private static long ofContainer(Object value) {
     return switch (value) {
-      case null -> 0;
-      case Long _, Double _, Boolean _, Vertex _, Edge _ -> 0;
-      case String text -> OBJECT + 2L * text.length();
+      case String text -> ofText(text);
       case List<?> list -> ofList(list.size());
       case Map<?, ?> map -> ofMap(map.size());
       case PathValue path -> 2 * ofList(path.vertices().size());
@@ -52,9 +76,17 @@ public final class HeapBytes {
 
   /** A value that is new throughout, with the ids of its vertices and edges. */
   public static long deep(@Nullable Object value) {
+    if (value instanceof Edge edge) {
+      return ofEdge(edge);
+    }
+    if (value instanceof String text) {
+      return ofText(text);
+    }
+    return value instanceof Vertex vertex ? ofVertex(vertex) : withElements(value);
+  }
+
+  private static long withElements(@Nullable Object value) {
     return switch (value) {
-      case Vertex vertex -> OBJECT + NUMBER + shallow(vertex.id().id());
-      case Edge edge -> OBJECT + shallow(edge.id().key()) + deep(edge.from()) + deep(edge.to());
       case List<?> list -> shallow(list) + deepEach(list);
       case Map<?, ?> map -> shallow(map) + deepEach(map.values());
       case PathValue path -> deep(path.vertices()) + deep(path.edges());

@@ -2,7 +2,6 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.value.Logic;
@@ -45,8 +44,9 @@ final class PathSearch {
   private final Budget budget;
   private final Hop hop;
   private final Search search;
+  private final Term[] tests;
   private final Hop.Length length;
-  private final List<? extends @Nullable String> types;
+  private final @Nullable String[] types;
   private final boolean startsLeft;
   private final boolean listsAll;
   private final long count;
@@ -57,19 +57,20 @@ final class PathSearch {
   private boolean goesOn = true;
 
   /** With {@code anyWillDo}, it lists only one of all the chains between two ends. */
-  PathSearch(Run run, Move.Expand expand, Row row, boolean anyWillDo, Visitor visitor) {
+  PathSearch(Run run, SearchStep step, Row row, boolean anyWillDo, Visitor visitor) {
     this.run = run;
     this.row = row;
     this.visitor = visitor;
     budget = run.budget;
-    hop = expand.hop();
-    search = requireNonNull(hop.search());
+    hop = step.expand.hop();
+    search = step.search;
+    tests = step.tests;
     length = requireNonNull(hop.length());
-    types = hop.types().isEmpty() ? Matcher.ANY_TYPE : hop.types();
-    startsLeft = expand.startsLeft();
+    types = step.types;
+    startsLeft = step.expand.startsLeft();
     listsAll = search.goal() == Search.Goal.EVERY && !anyWillDo;
     long usualCount = listsAll ? Long.MAX_VALUE : 1;
-    count = search.count() == null ? usualCount : run.count(search.count(), row);
+    count = step.count == null ? usualCount : run.count(step.count, row);
   }
 
   /** Visits the matches that end at {@code goal}, or if that is null, at any vertex that fits. */
@@ -254,7 +255,7 @@ final class PathSearch {
   }
 
   private boolean isHub(Vertex at, boolean rightwards) {
-    return run.reader.hasMoreEdges(at, types.getFirst(), isOutgoing(rightwards), HUB_EDGES);
+    return run.reader.hasMoreEdges(at, types[0], isOutgoing(rightwards), HUB_EDGES);
   }
 
   private boolean isOutgoing(boolean rightwards) {
@@ -297,9 +298,9 @@ final class PathSearch {
                   case RIGHT -> rightwards ? to : at;
                 }));
     QueryError least = null;
-    for (Expr test : search.tests()) {
+    for (Term test : tests) {
       try {
-        if (!Logic.accepts(run.expressions.test(test, row))) {
+        if (!Logic.accepts(test.eval(run, row))) {
           return;
         }
       } catch (QueryError error) {

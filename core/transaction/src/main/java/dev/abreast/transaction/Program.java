@@ -1,54 +1,62 @@
 package dev.abreast.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.Cypher.Source;
-import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
-import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
-import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** A query of a commit, with the plan of each of its patterns. Immutable; any thread may use it. */
+/** A query of a commit, planned and compiled. Immutable; any thread may use it. */
 public final class Program {
   private static final int CACHED_CHARS = 1 << 19;
 
   private static final Cache<Source, Program> recent = new Cache<>(CACHED_CHARS);
 
-  final Edition edition;
   final Query query;
-  final List<WritingQuery.Step> writes;
-  private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
-  private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
-  private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
-  private final IdentityHashMap<Block, Clause> decidingMatches = new IdentityHashMap<>();
-  private final Set<Expr.Variable> tested = new HashSet<>();
-  private final Set<Data.Index> indexes = new LinkedHashSet<>();
+
+  /** The indexes that it would use. */
+  final List<Data.Index> indexes;
+
+  /** How many of its writes are a DELETE, or a loop with one. */
+  final int deletes;
+
+  private final Part[] parts;
+
+  /** The clauses after the last write. */
+  private final Pipeline ending;
+
+  /** The same, for whoever only asks if there are rows. */
+  private final Pipeline someOfEnding;
+
+  /** A write, with the clauses between it and the one before. */
+  private record Part(Pipeline reads, List<SortKey> order, Write write, Effect effect) {}
 
   private Program(WritingQuery checked, Edition edition) {
-    this.edition = edition;
     query = checked.reads();
-    writes = checked.writes();
-    plan(query.shape(), writes);
-    writes.forEach(step -> plan(step.write()));
+    Plans plans = new Plans(checked, edition);
+    indexes = List.copyOf(plans.indexes());
+    Clauses compiler = new Clauses(plans, edition);
+    List<Clause> clauses = query.shape().clauses();
+    parts = new Part[checked.writes().size()];
+    int done = 0;
+    for (int i = 0; i < parts.length; i++) {
+      WritingQuery.Step step = checked.writes().get(i);
+      Pipeline reads = compiler.pipeline(clauses.subList(done, step.position()));
+      parts[i] = new Part(reads, step.order(), step.write(), new Effects(compiler).of(step.write()));
+      done = step.position();
+    }
+    ending = compiler.pipeline(clauses.subList(done, clauses.size()));
+    someOfEnding = parts.length == 0 ? compiler.someOf(query.shape()) : ending;
+    deletes = (int) Stream.of(parts).filter(part -> Writes.deletes(part.write)).count();
   }
 
   /**
@@ -99,148 +107,24 @@ public final class Program {
     return program;
   }
 
-  /** The indexes that it would use. */
-  Set<Data.Index> indexes() {
-    return indexes;
-  }
-
-  List<Move> movesOf(Clause.Match match) {
-    return requireNonNull(plans.get(match));
-  }
-
-  /** Its conditions, in the order to test them. */
-  List<Move.Test> testsOf(Clause.Filter filter) {
-    return requireNonNull(tests.get(filter));
-  }
-
-  /** The limit at which a clause stops, if it is a match that does. */
-  @Nullable Limit limitOf(Clause clause) {
-    return limits.isEmpty() ? null : limits.get(clause);
-  }
-
-  /** The match whose first row tells that a block has rows, and any error of theirs, or null. */
-  @Nullable Clause decidingMatchOf(Block block) {
-    return decidingMatches.get(block);
-  }
-
-  private void plan(Block block) {
-    plan(block, List.of());
-  }
-
-  private void plan(Block block, List<WritingQuery.Step> steps) {
-    List<Clause> clauses = block.clauses();
-    for (int i = 0; i < clauses.size(); i++) {
-      int next = i + 1;
-      if (clauses.get(i) instanceof Clause.Match match && edition.atLeast(Edition.SIXTH)) {
-        int end =
-            steps.stream()
-                .mapToInt(WritingQuery.Step::position)
-                .filter(at -> at >= next)
-                .min()
-                .orElse(clauses.size());
-        List<Clause> later = clauses.subList(next, end);
-        planMatch(match, Limit.after(match, later, !writes.isEmpty(), readsClaims()));
-        if (later.stream().allMatch(Program::keepsSomeRow)
-            && new RowErrors(match, later).areAlike()) {
-          decidingMatches.put(block, match);
-        }
-      } else {
-        plan(clauses.get(i));
-      }
+  /** Makes its writes, and returns its rows, in no order yet. */
+  List<Row> run(Run run, Writes writes) {
+    Row start = new Row(query.slots());
+    List<Row> rows = start.alone(run.budget);
+    for (Part part : parts) {
+      rows = run.sorted(part.reads.apply(run, rows, start), part.order);
+      rows = writes.make(part.write, part.effect, rows);
     }
+    return ending.apply(run, rows, start);
   }
 
-  private boolean readsClaims() {
-    return query.parameterNames().stream().anyMatch(Query::isClaim);
+  /** The rows of one that writes nothing, in no order yet. */
+  List<Row> rows(Run run) {
+    return ending.rowsFor(run, new Row(query.slots()));
   }
 
-  /** Whether it gives rows for one row just if it does for many. */
-  private static boolean keepsSomeRow(Clause clause) {
-    return clause instanceof Clause.Let
-        || (clause instanceof Clause.Slice slice && slice.skip() == null);
-  }
-
-  private void planMatch(Clause.Match match, @Nullable Limit limit) {
-    if (plans.containsKey(match)) {
-      return;
-    }
-    plans.put(match, MoveOrder.of(match, limit, edition));
-    for (Move move : movesOf(match)) {
-      if (move instanceof Move.Seek seek && !seek.isById()) {
-        indexes.add(seek.index());
-      } else if (move instanceof Move.Walk walk) {
-        indexes.add(walk.usually() == null ? walk.index() : walk.usually().index());
-        if (walk.stops()) {
-          limits.put(match, requireNonNull(limit));
-        }
-      }
-    }
-    match.conditions().forEach(this::planTest);
-    match.hops().stream()
-        .flatMap(hop -> Stream.ofNullable(hop.search()))
-        .forEach(search -> search.tests().forEach(this::planTest));
-  }
-
-  private void planTest(Expr condition) {
-    plan(condition);
-    tested.addAll(Parts.freeVariables(condition));
-  }
-
-  /** Whether the condition of any match reads a hop's edges. */
-  boolean isTested(Hop hop) {
-    return tested.contains(hop.edge());
-  }
-
-  private void plan(Clause clause) {
-    switch (clause) {
-      case Clause.Match match -> planMatch(match, null);
-      case Clause.Filter filter -> {
-        tests.put(
-            filter,
-            Permission.of(filter.conditions(), filter.trusted(), edition).ordered().stream()
-                .sorted(
-                    Comparator.comparingInt(
-                        each -> MoveOrder.rank(each, filter.barrier(), edition)))
-                .map(each -> new Move.Test(each, filter.barrier()))
-                .toList());
-        filter.conditions().forEach(this::plan);
-      }
-      case Clause.Let let -> let.bindings().forEach(binding -> plan(binding.value()));
-      case Clause.Unwind unwind -> plan(unwind.list());
-      case Clause.Apply apply -> plan(apply.body());
-      case Clause.Union union -> union.branches().forEach(this::plan);
-      case Clause.Aggregate _, Clause.Slice _ -> {}
-    }
-  }
-
-  private void plan(Write write) {
-    switch (write) {
-      case Write.Create create -> create.elements().forEach(element -> plan(element.properties()));
-      case Write.Merge merge -> {
-        plan(merge.match());
-        plan(merge.onCreate());
-        plan(merge.onMatch());
-      }
-      case Write.Assign assign ->
-          assign.assignments().stream()
-              .flatMap(each -> Stream.of(each.subject(), each.name(), each.value()))
-              .forEach(this::plan);
-      case Write.ForEach(var loop, var body) -> {
-        plan(loop);
-        body.forEach(this::plan);
-      }
-      case Write.Delete(var targets, _, var sight) -> {
-        targets.forEach(this::plan);
-        plan(sight == null ? null : sight.test());
-      }
-    }
-  }
-
-  private void plan(@Nullable Expr expr) {
-    if (expr instanceof Expr.Subquery subquery) {
-      plan(subquery.body());
-    } else if (expr != null) {
-      expr.children().forEach(this::plan);
-    }
+  /** Whether it has any of those. */
+  boolean hasRows(Run run) {
+    return !someOfEnding.rowsFor(run, new Row(query.slots())).isEmpty();
   }
 }

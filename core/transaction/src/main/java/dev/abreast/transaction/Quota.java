@@ -1,10 +1,8 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the rows of a MATCH as far as its {@link Limit}, a few at a time, to tell when they do. */
 final class Quota {
@@ -12,22 +10,18 @@ final class Quota {
   final List<Row> found = new ArrayList<>();
 
   private final Run run;
-  private final Limit limit;
+  private final Pipeline between;
   private final long wanted;
   private final List<Row> arrived;
   private long count;
 
   /** It adds the rows that reach the limit to a list. */
-  Quota(Run run, Limit limit, Row start, List<Row> arrived) {
+  Quota(Run run, Pipeline between, long wanted, List<Row> arrived) {
     this.run = run;
-    this.limit = limit;
+    this.between = between;
     this.arrived = arrived;
     // Even a limit of 0 takes a row, which shows any error that all of them have.
-    wanted = Math.max(1, rows(limit.slice().skip(), start) + rows(limit.slice().limit(), start));
-  }
-
-  private long rows(@Nullable Expr number, Row start) {
-    return number == null ? 0 : Math.min(run.count(number, start), Integer.MAX_VALUE);
+    this.wanted = Math.max(1, wanted);
   }
 
   /** Counts from here on, since the rows that came before are in another order. */
@@ -46,7 +40,7 @@ final class Quota {
       return;
     }
     try {
-      List<Row> rows = run.apply(limit.between(), found, found.getFirst());
+      List<Row> rows = between.apply(run, found, found.getFirst());
       arrived.addAll(rows);
       count += rows.size();
     } catch (QueryError error) {

@@ -79,15 +79,15 @@ final class Reader implements GraphReader {
 
   /** Notes that the statement has created an edge, which is not the one that had its id before. */
   Edge created(Edge edge) {
-    if (deleted.remove(edge.id())) {
+    if (!deleted.isEmpty() && deleted.remove(edge.id())) {
       lives.merge(edge.id(), 1, Integer::sum);
     }
     return current(edge);
   }
 
   private Edge current(Edge edge) {
-    Integer life = lives.get(edge.id());
-    return life == null ? edge : new Edge(edge.handle(), edge.id(), edge.from(), edge.to(), life);
+    Integer life = lives.isEmpty() ? null : lives.get(edge.id());
+    return life == null ? edge : edge.inLife(life);
   }
 
   private List<Edge> current(List<Edge> edges) {
@@ -133,7 +133,7 @@ final class Reader implements GraphReader {
   }
 
   /** Adds the vertices that have this id, and this label in any place. */
-  void lookUp(String label, @Nullable Object id, Set<Vertex> found) {
+  void lookUp(String label, @Nullable Object id, List<Vertex> found) {
     List<String> carriers = carriersOf(label);
     for (int i = -1; i < carriers.size(); i++) {
       Vertex vertex = find(i < 0 ? label : carriers.get(i), id);
@@ -178,6 +178,9 @@ final class Reader implements GraphReader {
 
   /** Notes that the commit has put a vertex. */
   void wrote(Change.Put put) {
+    if (written.isEmpty()) {
+      return;
+    }
     written.forEach((index, byValue) -> {
       String property = index.property();
       if (index.label().equals(put.vertex().label())
@@ -196,7 +199,7 @@ final class Reader implements GraphReader {
   /**
    * Adds the vertices whose property has this value. If they are many, it asks for {@code finer}.
    */
-  void lookUp(Index index, Object value, @Nullable Index finer, Set<Vertex> found) {
+  void lookUp(Index index, Object value, @Nullable Index finer, List<Vertex> found) {
     budget.charge(STEPS_PER_LISTED);
     if (edition.atLeast(Edition.SECOND) && !mayBeStored(value)) {
       return;
@@ -337,7 +340,9 @@ final class Reader implements GraphReader {
     List<T> list = listed(listing);
     budget.charge(1 + price(list.size()));
     budget.take(HeapBytes.deepEach(list));
-    list.sort(order);
+    if (list.size() > 1) {
+      list.sort(order);
+    }
     return list;
   }
 
@@ -359,15 +364,15 @@ final class Reader implements GraphReader {
 
   private static int compareOut(Edge a, Edge b) {
     int order = compare(a.to(), b.to());
-    return order != 0 ? order : compareParallel(a.id(), b.id());
+    return order != 0 ? order : compareParallel(a, b);
   }
 
   private static int compareIn(Edge a, Edge b) {
     int order = compare(a.from(), b.from());
-    return order != 0 ? order : compareParallel(a.id(), b.id());
+    return order != 0 ? order : compareParallel(a, b);
   }
 
-  private static int compareParallel(EdgeId a, EdgeId b) {
+  private static int compareParallel(Edge a, Edge b) {
     int order = a.type().compareTo(b.type());
     return order != 0 ? order : a.key().compareTo(b.key());
   }

@@ -2,6 +2,7 @@ package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.Order;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,10 @@ final class Row {
     return slots[variable.slot()];
   }
 
+  @Nullable Object get(int slot) {
+    return slots[slot];
+  }
+
   List<@Nullable Object> get(List<Variable> variables) {
     List<@Nullable Object> values = new ArrayList<>(variables.size());
     variables.forEach(variable -> values.add(get(variable)));
@@ -30,7 +35,11 @@ final class Row {
   }
 
   Row set(Variable variable, @Nullable Object value) {
-    slots[variable.slot()] = value;
+    return set(variable.slot(), value);
+  }
+
+  Row set(int slot, @Nullable Object value) {
+    slots[slot] = value;
     return this;
   }
 
@@ -47,21 +56,32 @@ final class Row {
     return new Row(slots.clone());
   }
 
+  /** The rows that a block starts with. */
+  List<Row> alone(Budget budget) {
+    List<Row> rows = new ArrayList<>(1);
+    rows.add(copy(budget));
+    return rows;
+  }
+
   /**
    * Pays for sorting the rows. How many comparisons that takes is up to the JDK, so none is
    * counted.
    */
   static Comparator<Row> by(List<SortKey> keys, List<Row> rows, Budget budget) {
     int rounds = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size());
-    for (SortKey key : keys) {
-      rows.forEach(row -> budget.tick(rounds * (1 + Budget.ticksFor(row.get(key.variable())))));
+    int[] places = new int[keys.size()];
+    Order[] orders = new Order[places.length];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = keys.get(i).variable().slot();
+      orders[i] = keys.get(i).order();
+      for (Row row : rows) {
+        budget.tick(rounds * (1 + Budget.ticksFor(row.slots[places[i]])));
+      }
     }
     return (a, b) -> {
       int order = 0;
-      for (int i = 0; order == 0 && i < keys.size(); i++) {
-        SortKey key = keys.get(i);
-
-        order = key.order().compare(a.get(key.variable()), b.get(key.variable()));
+      for (int i = 0; order == 0 && i < places.length; i++) {
+        order = orders[i].compare(a.slots[places[i]], b.slots[places[i]]);
       }
       return order;
     };

@@ -1,10 +1,8 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Logic;
-import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,21 +15,22 @@ final class Spans {
   private Spans() {}
 
   /**
-   * Returns null if the walk's conditions hold for no vertex.
+   * Returns null if the walk's conditions hold for no vertex. The terms are those of its group and its bounds.
    *
    * @throws QueryError if one of them fails for every vertex
    */
-  static @Nullable Span of(Move.Walk walk, Expressions expressions, Row row) {
-    List<@Nullable Object> group = new ArrayList<>(walk.group().size());
-    for (Expr key : walk.group()) {
-      group.add(key == null ? null : expressions.weighed(key, row));
+  static @Nullable Span of(Move.Walk walk, List<@Nullable Term> keys, Term[] bounds, Run run, Row row) {
+    List<@Nullable Object> group = new ArrayList<>(keys.size());
+    for (Term key : keys) {
+      group.add(key == null ? null : run.weighed(key, row));
       if (key != null && !mayBeFound(group.getLast())) {
         return null;
       }
     }
     Spans ends = new Spans();
-    for (Move.Bound bound : walk.bounds()) {
-      Object value = expressions.weighed(bound.value(), row);
+    for (int i = 0; i < bounds.length; i++) {
+      Move.Bound bound = walk.bounds().get(i);
+      Object value = run.weighed(bounds[i], row);
       if (value == null
           || (bound.operator() == BinaryOperator.STARTS_WITH && !(value instanceof String))) {
         return null;

@@ -45,13 +45,16 @@ public final class Transaction {
   /** What is returned is copied, and written as JSON that may be many times as long. */
   private static final int COPIES_OF_RESULT = 8;
 
+  private static final Rows NO_ROWS = new Rows(List.of(), List.of());
+
   final Data data;
-  private final Edition edition;
-  private final Budget budget;
-  private final Reader reader;
+  final Edition edition;
+  final Budget budget;
+  final Reader reader;
+  final LongSupplier clockMillis;
+  final Supplier<UUID> newUuid;
+
   private final LongSupplier newStem;
-  private final LongSupplier clockMillis;
-  private final Supplier<UUID> newUuid;
   private long stem;
   private long namesMade;
 
@@ -81,23 +84,25 @@ public final class Transaction {
    * @param indexes is told of each index that would serve, now or once a query runs, and may make
    *     the data have it
    */
-  public void prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
+  public Program prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
     reader.onWanted = indexes;
 
-    for (Data.Index index : Program.of(member, mayWrite, edition).indexes()) {
-      indexes.accept(index);
-      reader.follow(index);
+    Program program = Program.of(member, mayWrite, edition);
+    for (int i = 0; i < program.indexes.size(); i++) {
+      indexes.accept(program.indexes.get(i));
+      reader.follow(program.indexes.get(i));
     }
+    return program;
   }
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
-  public @Nullable String check(Guard.ByQuery guard) {
-    Run run = start(guard.query(), false);
+  public @Nullable String check(Guard.ByQuery guard, Program prepared) {
+    Run run = new Run(prepared, guard.query().params(), this);
     run.seeksDoubt = guard instanceof Guard.None;
     try {
-      List<Row> rows = guard instanceof Guard.Unchanged ? run.rows((_, same) -> same) : List.of();
-      boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : run.hasRows();
+      List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
+      boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : prepared.hasRows(run);
       if (run.seeksDoubt && !hasRows && run.hasDoubtfulRow) {
         return DOUBTFUL_ROW;
       }
@@ -124,11 +129,11 @@ public final class Transaction {
   }
 
   /** Runs a statement, and returns what its RETURN gives. */
-  public Rows run(Member statement) {
-    Run run = start(statement, true);
+  public Rows run(Member statement, Program prepared) {
+    Run run = new Run(prepared, statement.params(), this);
     try {
-      List<Row> rows = run.rows(new Writes(run, this)::apply);
-      return export(run, run.program.query.columns().isEmpty() ? new ArrayList<>() : rows);
+      List<Row> rows = prepared.run(run, new Writes(run));
+      return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);
     } catch (QueryError error) {
       throw new AbreastException(error.failure());
     } finally {
@@ -140,18 +145,21 @@ public final class Transaction {
    * Applies one of the commit's plain changes, for later statements to see. That costs no steps.
    */
   public void apply(Change change) {
-    applyAndMeasure(change);
+    data.apply(change);
+    follow(change);
   }
 
-  void write(Change change) {
-    int bytes = applyAndMeasure(change);
+  /** Makes a change of a statement, as {@link Data#write} does. */
+  void write(Change change, boolean creates) {
+    int bytes = data.write(change, creates);
+    follow(change);
     budget.charge(STEPS_PER_CHANGE + bytes / BYTES_PER_STEP);
     budget.take(HeapBytes.OBJECT + (long) COPIES_OF_CHANGE * bytes);
     if (edition.atLeast(Edition.SECOND)) {
-      switch (change) {
-        case Change.Put put -> Portability.check(put.update(), bytes);
-        case Change.Link link -> Portability.check(link.update(), bytes);
-        default -> {}
+      if (change instanceof Change.Put put) {
+        Portability.check(put.update(), bytes);
+      } else if (change instanceof Change.Link link) {
+        Portability.check(link.update(), bytes);
       }
     }
   }
@@ -169,22 +177,10 @@ public final class Transaction {
     return "#" + stem + "." + namesMade++;
   }
 
-  private int applyAndMeasure(Change change) {
-    int bytes = data.apply(change);
+  private void follow(Change change) {
     if (change instanceof Change.Put put) {
       reader.wrote(put);
     }
-    return bytes;
-  }
-
-  private Run start(Member member, boolean mayWrite) {
-    return new Run(
-        Program.of(member, mayWrite, edition),
-        member.params(),
-        reader,
-        budget,
-        clockMillis,
-        newUuid);
   }
 
   private Rows export(Run run, List<Row> rows) {

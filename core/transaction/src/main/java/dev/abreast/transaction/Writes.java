@@ -1,11 +1,6 @@
 package dev.abreast.transaction;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
-import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -22,14 +17,12 @@ import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the writes of one statement into plain changes, and applies each at once. */
@@ -44,23 +37,24 @@ final class Writes {
   /**
    * How many of the statement's DELETE clauses have not begun, or loops with one have not ended.
    */
-  private long deletesLeft;
+  private int deletesLeft;
 
-  Writes(Run run, Transaction transaction) {
-    deletesLeft = run.program.writes.stream().filter(step -> deletes(step.write())).count();
+  Writes(Run run) {
     this.run = run;
-    this.reader = run.reader;
-    this.transaction = transaction;
+    reader = run.reader;
+    transaction = run.transaction;
+    deletesLeft = run.program.deletes;
   }
 
-  private static boolean deletes(Write write) {
+  static boolean deletes(Write write) {
     return write instanceof Write.Delete
         || (write instanceof Write.ForEach loop && loop.body().stream().anyMatch(Writes::deletes));
   }
 
-  List<Row> apply(Write write, List<Row> rows) {
+  /** Makes one of the statement's outermost writes, of which {@code effect} is the compiled form. */
+  List<Row> make(Write write, Effect effect, List<Row> rows) {
     deletesLeft -= write instanceof Write.Delete ? 1 : 0;
-    List<Row> output = make(write, rows);
+    List<Row> output = effect.apply(run, this, rows);
     deletesLeft -= write instanceof Write.ForEach && deletes(write) ? 1 : 0;
     if (deletesLeft == 0 && !owed.isEmpty()) {
       throw stillHasEdges(owed.values().iterator().next());
@@ -68,65 +62,20 @@ final class Writes {
     return output;
   }
 
-  private List<Row> make(Write write, List<Row> rows) {
-    run.budget.tick(rows.size());
-    switch (write) {
-      case Write.Create create -> rows.forEach(row -> create(create, row, false));
-      case Write.Assign assign -> rows.forEach(row -> assign(assign, row));
-      case Write.Delete delete -> delete(delete, rows);
-      case Write.ForEach loop -> rows.forEach(row -> repeat(loop, row));
-      case Write.Merge merge -> {
-        List<Row> output = new ArrayList<>();
-        rows.forEach(row -> merge(merge, row, output));
-        return output;
-      }
+  /** The properties of a new vertex or edge. */
+  PropertyMap<@Nullable Object> ofNew(@Nullable Object given, boolean isMerge) {
+    PropertyMap<@Nullable Object> all = asProperties(given);
+    PropertyMap<@Nullable Object> present = all.without((_, value) -> value == null);
+    if (isMerge && present.size() < all.size()) {
+      throw new QueryError("MERGE cannot look for a property that is null");
     }
-    return rows;
+    return present;
   }
 
-  private void repeat(Write.ForEach each, Row row) {
-    for (Row element : run.apply(List.<Clause>of(each.loop()), List.of(row), row)) {
-      List<Row> rows = List.of(element);
-      for (Write write : each.body()) {
-        rows = make(write, rows);
-      }
-    }
-  }
-
-  private void merge(Write.Merge merge, Row row, List<Row> output) {
-    List<Row> matches = run.apply(List.<Clause>of(merge.match()), List.of(row), row);
-    if (matches.isEmpty()) {
-      create(merge.create(), row, true);
-      assign(merge.onCreate(), row);
-      output.add(row);
-    }
-    matches.forEach(match -> assign(merge.onMatch(), match));
-    output.addAll(matches);
-  }
-
-  private void create(Write.Create create, Row row, boolean isMerge) {
-    for (Write.Element element : create.elements()) {
-      Map<String, @Nullable Object> properties =
-          asProperties(run.expressions.eval(element.properties(), row));
-      if (properties.values().removeIf(Objects::isNull) && isMerge) {
-        throw new QueryError("MERGE cannot look for a property that is null");
-      }
-      row.set(
-          element.variable(),
-          switch (element) {
-            case Write.NewVertex vertex ->
-                createVertex(vertex.label(), vertex.otherLabels(), properties);
-            case Write.NewEdge edge ->
-                createEdge(
-                    end(row.get(edge.from())), edge.type(), end(row.get(edge.to())), properties);
-          });
-    }
-  }
-
-  private Vertex createVertex(
-      String label, List<String> otherLabels, Map<String, @Nullable Object> properties) {
+  Vertex createVertex(
+      String label, Map<String, Boolean> otherLabels, PropertyMap<@Nullable Object> properties) {
     transaction.requireName(label, "a label");
-    Object given = properties.remove(Entities.ID);
+    Object given = properties.get(Entities.ID);
     VertexId id = new VertexId(label, given == null ? transaction.newName() : asId(given));
     while (given == null && isTaken(id)) {
       id = new VertexId(label, transaction.newName());
@@ -137,8 +86,17 @@ final class Writes {
               ? id + " was deleted by this statement; create it again in a later change"
               : id + " exists; MERGE on its id alone, and SET the rest");
     }
-    transaction.write(new Change.Put(id, Update.setting(properties).addingLabels(otherLabels)));
-    return requireNonNull(transaction.data.find(id));
+    var update = new Update(withoutId(properties), PropertyMap.empty(), false, false, otherLabels);
+    transaction.write(new Change.Put(id, update), true);
+    return transaction.data.created(id);
+  }
+
+  private static PropertyMap<@Nullable Object> withoutId(PropertyMap<@Nullable Object> properties) {
+    return properties.without((name, _) -> name.equals(Entities.ID));
+  }
+
+  private static Update setting(PropertyMap<@Nullable Object> properties, boolean replaces) {
+    return new Update(properties, PropertyMap.empty(), replaces, false, PropertyMap.empty());
   }
 
   private boolean isTaken(VertexId id) {
@@ -155,8 +113,10 @@ final class Writes {
   }
 
   /** The first edge of a type between two vertices has no key, like one that a link makes. */
-  private Edge createEdge(
-      Vertex from, String type, Vertex to, Map<String, @Nullable Object> properties) {
+  Edge createEdge(
+      @Nullable Object start, String type, @Nullable Object goal, PropertyMap<@Nullable Object> properties) {
+    Vertex from = end(start);
+    Vertex to = end(goal);
     transaction.requireName(type, "an edge type");
     EdgeId id = new EdgeId(from.id(), type, to.id());
     while (transaction.data.find(from, type, to, id.key()) != null
@@ -164,12 +124,12 @@ final class Writes {
       run.budget.charge(2);
       id = new EdgeId(from.id(), type, to.id(), transaction.newName());
     }
-    transaction.write(new Change.Link(id, Update.setting(properties)));
-    return reader.created(requireNonNull(transaction.data.find(from, type, to, id.key())));
+    transaction.write(new Change.Link(id, setting(properties, false)), true);
+    return reader.created(transaction.data.created(id, from, to));
   }
 
   private boolean isAtLeast(Edition edition) {
-    return run.program.edition.atLeast(edition);
+    return run.edition.atLeast(edition);
   }
 
   private Vertex end(@Nullable Object value) {
@@ -180,52 +140,13 @@ final class Writes {
     return vertex;
   }
 
-  private void assign(Write.Assign assign, Row row) {
-    for (Write.Assignment assignment : assign.assignments()) {
-      Object subject = run.expressions.eval(assignment.subject(), row);
-      if (subject != null && !assignment.labels().isEmpty()) {
-        relabel(subject, assignment.labels());
-      } else if (subject instanceof Entity entity) {
-        reader.requireAlive(entity);
-        if (!(entity instanceof Vertex vertex && addToCounter(vertex, assignment, row))) {
-          update(entity, asProperties(assigned(assignment, row)), assignment.replaces());
-        }
-      } else if (subject != null) {
-        throw new QueryError(
-            "only a vertex or an edge has properties to write, not " + ValueType.of(subject));
-      }
-    }
+  void add(Vertex vertex, String name, Number addend) {
+    var update =
+        new Update(PropertyMap.<@Nullable Object>empty(), PropertyMap.one(name, addend), false, false, PropertyMap.empty());
+    transaction.write(new Change.Put(vertex.id(), update), false);
   }
 
-  /** Writes {@code SET v.n = v.n + x} as an addition, if it can. Those don't conflict. */
-  private boolean addToCounter(Vertex vertex, Write.Assignment assignment, Row row) {
-    if (assignment.name() instanceof Expr.Literal(String name)
-        && assignment.value() instanceof Expr.Binary(var operator, Expr.Property left, var right)
-        && (operator == BinaryOperator.ADD || operator == BinaryOperator.SUBTRACT)
-        && left.name().equals(name)
-        && left.subject() instanceof Expr.Variable variable
-        && vertex.equals(row.get(variable))
-        && transaction.data.isCounter(vertex, name)
-        && run.expressions.eval(right, row) instanceof Number amount
-        && Data.isSmallAddend(amount)
-        // An integer has no negative zero.
-        && amount.doubleValue() != 0) {
-      Number addend = operator == BinaryOperator.ADD ? amount : negated(amount);
-      transaction.write(
-          new Change.Put(vertex.id(), new Update(Map.of(), Map.of(name, addend), false, false)));
-      return true;
-    }
-    return false;
-  }
-
-  private static Number negated(Number number) {
-    if (number instanceof Double real) {
-      return -real;
-    }
-    return -number.longValue();
-  }
-
-  private void relabel(Object subject, Map<String, Boolean> labels) {
+  void relabel(Object subject, Map<String, Boolean> labels) {
     if (!(subject instanceof Vertex vertex)) {
       throw new QueryError("only a vertex has labels, not " + ValueType.of(subject));
     }
@@ -235,54 +156,46 @@ final class Writes {
           "the first label of " + vertex.id() + " names it, and cannot be removed");
     }
     transaction.write(
-        new Change.Put(vertex.id(), new Update(Map.of(), Map.of(), false, false, labels)));
+        new Change.Put(vertex.id(), new Update(Map.of(), Map.of(), false, false, labels)), false);
   }
 
-  private @Nullable Object assigned(Write.Assignment assignment, Row row) {
-    Object value = run.expressions.eval(assignment.value(), row);
-    if (assignment.name() == null) {
-      return value;
+  void update(Entity entity, @Nullable Object given, boolean replaces) {
+    PropertyMap<@Nullable Object> properties = asProperties(given);
+    if (!(entity instanceof Vertex vertex)) {
+      transaction.write(new Change.Link(((Edge) entity).id(), setting(properties, replaces)), false);
+      return;
     }
-    if (run.expressions.eval(assignment.name(), row) instanceof String name) {
-      return Collections.singletonMap(name, value);
-    }
-    throw new QueryError("the name of a property must be a string");
-  }
-
-  private void update(Entity entity, Map<String, @Nullable Object> properties, boolean replaces) {
-    if (entity instanceof Vertex vertex
-        && properties.containsKey(Entities.ID)
-        && !Logic.accepts(Equality.equal(properties.remove(Entities.ID), vertex.id().id()))) {
+    PropertyMap<@Nullable Object> others = withoutId(properties);
+    if (others.size() < properties.size()
+        && !Logic.accepts(Equality.equal(properties.get(Entities.ID), vertex.id().id()))) {
       throw new QueryError(
           "the id of " + vertex.id() + " cannot change; give it where the vertex is created");
     }
-    Update update = new Update(properties, Map.of(), replaces, false);
-    transaction.write(
-        entity instanceof Vertex vertex
-            ? new Change.Put(vertex.id(), update)
-            : new Change.Link(((Edge) entity).id(), update));
+    transaction.write(new Change.Put(vertex.id(), setting(others, replaces)), false);
   }
 
-  /** A copy of a map, or of the properties of a vertex or an edge, as properties() has them. */
-  private Map<String, @Nullable Object> asProperties(@Nullable Object value) {
+  /** A map, or the properties of a vertex or an edge, as properties() has them. */
+  private PropertyMap<@Nullable Object> asProperties(@Nullable Object value) {
     Object source = value instanceof Entity entity ? reader.properties(entity) : value;
     if (!(source instanceof Map<?, ?> map)) {
       throw new QueryError("properties must be given as a map, not as " + ValueType.of(value));
     }
-    Map<String, @Nullable Object> properties = new TreeMap<>();
-    run.budget.weigh(map).forEach((name, element) -> properties.put((String) name, element));
+    PropertyMap<@Nullable Object> properties = run.budget.weigh(PropertyMap.<@Nullable Object>sorted(map));
     if (value instanceof Vertex vertex && isAtLeast(Edition.SECOND)) {
-      properties.put(Entities.ID, vertex.id().id());
+      Map<String, @Nullable Object> withId = new HashMap<>(properties);
+      withId.put(Entities.ID, vertex.id().id());
+      return PropertyMap.<@Nullable Object>sorted(withId);
     }
     return properties;
   }
 
-  private void delete(Write.Delete delete, List<Row> rows) {
+  /** The terms are those of its targets, and of its sight's test. */
+  void delete(Write.Delete delete, Term[] targets, @Nullable Term sees, List<Row> rows) {
     List<Vertex> vertices = new ArrayList<>();
     List<Edge> edges = new ArrayList<>();
     for (Row row : rows) {
-      for (Expr target : delete.targets()) {
-        switch (run.expressions.weighed(target, row)) {
+      for (Term target : targets) {
+        switch (run.weighed(target, row)) {
           case null -> {}
           case Vertex vertex -> vertices.add(vertex);
           case Edge edge -> edges.add(edge);
@@ -297,8 +210,8 @@ final class Writes {
       }
     }
     Write.Sight sight = delete.sight();
-    if (sight != null) {
-      vertices.stream().distinct().forEach(vertex -> requireNoHiddenEdge(vertex, sight));
+    if (sight != null && sees != null) {
+      vertices.stream().distinct().forEach(vertex -> requireNoHiddenEdge(vertex, sight, sees));
     }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
@@ -306,7 +219,7 @@ final class Writes {
       if (!reader.isDeleted(edge)) {
         reader.deleted.add(id);
         transaction.write(
-            new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
+            new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())), false);
       }
     }
     if (delete.detach() && !owed.isEmpty()) {
@@ -318,7 +231,7 @@ final class Writes {
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
   }
 
-  private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight) {
+  private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight, Term sees) {
     if (reader.isDeleted(vertex)) {
       return;
     }
@@ -327,7 +240,7 @@ final class Writes {
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
         if (!Logic.accepts(
-            Logic.tentative(() -> run.expressions.eval(sight.test(), row), () -> false))) {
+            Logic.tentative(() -> sees.eval(run, row), () -> false))) {
           throw new QueryError(vertex.id() + " has an edge that a policy hides");
         }
       }
@@ -357,6 +270,6 @@ final class Writes {
         }
       }
     }
-    transaction.write(new Change.Delete(vertex.id()));
+    transaction.write(new Change.Delete(vertex.id()), false);
   }
 }

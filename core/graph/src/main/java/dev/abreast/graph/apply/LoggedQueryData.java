@@ -12,7 +12,6 @@ import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Edge;
-import dev.abreast.model.EdgeId;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data;
@@ -184,7 +183,7 @@ final class LoggedQueryData implements Data {
           Vertex from = outgoing ? near : vertex(data.from(edge));
           Vertex to = outgoing ? vertex(data.to(edge)) : near;
           String typeName = type == null ? data.type(edge).text() : type;
-          return new Edge(edge, new EdgeId(from.id(), typeName, to.id(), data.key(edge)), from, to);
+          return new Edge(edge, from, typeName, to, data.key(edge));
         });
   }
 
@@ -195,7 +194,7 @@ final class LoggedQueryData implements Data {
         known == null ? Finder.NO_EDGE : finder.handle(visit(from), known.number, to.handle(), key);
     return edge == Finder.NO_EDGE || !data.hasEdge(edge)
         ? null
-        : new Edge(edge, new EdgeId(from.id(), type, to.id(), key), from, to);
+        : new Edge(edge, from, type, to, key);
   }
 
   @Override

@@ -11,12 +11,14 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.HeapBytes;
+import dev.abreast.transaction.Program;
 import dev.abreast.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -43,7 +45,9 @@ public final class QueryRun {
   /** A commit's queries may take this share of the smallest voter's heap. */
   private static final int SHARE_OF_HEAP = 4;
 
-  private record Statement(int changesBefore, Member member) {}
+  private record Prepared(Member member, Program program) {}
+
+  private record Statement(int changesBefore, Prepared query) {}
 
   public final Budget budget;
 
@@ -111,7 +115,11 @@ public final class QueryRun {
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
       return this.<@Nullable String>refusing(
-          () -> requireNonNull(transaction).check(QueryGuards.guard(flags, read(in, false), in)));
+          () -> {
+            Prepared query = read(in, false);
+            Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
+            return requireNonNull(transaction).check(guard, query.program);
+          });
     }
     skipGuard(flags, in);
     Failure objection = verdicts.next();
@@ -195,7 +203,7 @@ public final class QueryRun {
         for (; index - results.size() < statement.changesBefore(); index++) {
           running.apply(ChangeReader.next(commit));
         }
-        around.accept(() -> results.add(running.run(statement.member())));
+        around.accept(() -> results.add(running.run(statement.query.member, statement.query.program)));
         index++;
       }
       return results;
@@ -238,14 +246,13 @@ public final class QueryRun {
     return kept;
   }
 
-  private Member read(Bytes in, boolean mayWrite) {
+  private Prepared read(Bytes in, boolean mayWrite) {
     int start = in.at;
     int parameterBytes = QueryGuards.skipMember(in);
     budget.charge(parameterBytes / PARAMETER_BYTES_PER_STEP);
     budget.take(HeapBytes.ofJson(in.data, in.at - parameterBytes, in.at));
     Member member = QueryGuards.member(in.seek(start));
-    requireNonNull(transaction).prepare(member, mayWrite, indexes);
-    return member;
+    return new Prepared(member, requireNonNull(transaction).prepare(member, mayWrite, indexes));
   }
 
   /** Turns whatever stops a query into a {@link Refusal}. */

@@ -271,9 +271,13 @@ final class Layer implements Source {
   private Edge edgeOf(EdgeEdits.Edit edit, Vertex from, Vertex to) {
     if (edit.edge == null) {
       Edge below = base.find(from, edit.id.type(), to, edit.id.key());
-      edit.edge = below != null ? below : new Edge(newHandle(), edit.id, from, to);
+      edit.edge = below != null ? below : newEdge(edit.id, from, to);
     }
     return edit.edge;
+  }
+
+  private Edge newEdge(EdgeId id, Vertex from, Vertex to) {
+    return new Edge(newHandle(), from, id.type(), to, id.key());
   }
 
   private boolean wasDeleted(VertexId id) {

@@ -11,7 +11,6 @@ import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data;
@@ -76,7 +75,7 @@ final class SnapshotSource implements Source {
       return null;
     }
     long edge = data.findEdge(visit(from.handle()), Name.ofAny(type), to.handle(), key);
-    return edge < 0 ? null : new Edge(edge, new EdgeId(from.id(), type, to.id(), key), from, to);
+    return edge < 0 ? null : new Edge(edge, from, type, to, key);
   }
 
   @Override
@@ -187,7 +186,7 @@ final class SnapshotSource implements Source {
       Vertex to = outgoing ? other : near;
       String typeName = type == null ? data.type(edge).text() : type;
       String key = Edges.cell(edge) == 0 ? "" : data.key(edge);
-      if (!visitor.test(new Edge(edge, new EdgeId(from.id(), typeName, to.id(), key), from, to))) {
+      if (!visitor.test(new Edge(edge, from, typeName, to, key))) {
         return false;
       }
     }

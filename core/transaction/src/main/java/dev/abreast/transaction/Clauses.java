@@ -1,0 +1,226 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.transaction.Pipeline.Stage;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles the clauses of one query by its {@link Plans}. They mean what {@link dev.abreast.cypher}
+ * says that they mean.
+ */
+final class Clauses {
+  final Plans plans;
+  final Terms terms;
+
+  private final IdentityHashMap<Clause.Match, Pattern> patterns = new IdentityHashMap<>();
+
+  Clauses(Plans plans, Edition edition) {
+    this.plans = plans;
+    terms = new Terms(this, edition);
+  }
+
+  Pipeline pipeline(List<Clause> clauses) {
+    return pipeline(clauses, null);
+  }
+
+  /** Gives some of a block's rows, if it has any. */
+  Pipeline someOf(Block block) {
+    return pipeline(block.clauses(), plans.decidingMatchOf(block));
+  }
+
+  /** The match that is {@code deciding} gives at most one row for each that it takes. */
+  @SuppressWarnings("ReferenceEquality") // Plans go by identity.
+  private Pipeline pipeline(List<Clause> clauses, @Nullable Clause deciding) {
+    List<Stage> stages = new ArrayList<>();
+    for (int i = 0; i < clauses.size(); i++) {
+      Clause clause = clauses.get(i);
+      Limit limit = clause == deciding ? null : plans.limitOf(clause);
+      if (limit == null) {
+        stages.add(stage(clause, clause == deciding));
+      } else {
+        stages.add(matchUpTo(limit, patternOf((Clause.Match) clause)));
+        i += limit.between().size();
+      }
+    }
+    return new Pipeline(stages);
+  }
+
+  private Stage stage(Clause clause, boolean wantsOne) {
+    return switch (clause) {
+      case Clause.Match match -> match(patternOf(match), wantsOne);
+      case Clause.Filter filter -> filter(filter);
+      case Clause.Let let -> let(let);
+      case Clause.Unwind unwind -> unwind(unwind);
+      case Clause.Aggregate aggregate ->
+          (run, rows, start) -> Aggregator.aggregate(run, aggregate, rows, start);
+      case Clause.Slice slice -> slice(slice);
+      case Clause.Apply apply -> apply(apply);
+      case Clause.Union union -> union(union);
+    };
+  }
+
+  private Pattern patternOf(Clause.Match match) {
+    Pattern pattern = patterns.get(match);
+    if (pattern == null) {
+      pattern = new Pattern(match, this);
+      patterns.put(match, pattern);
+    }
+    return pattern;
+  }
+
+  private static Stage match(Pattern pattern, boolean wantsOne) {
+    return (run, rows, _) -> {
+      List<Row> output = new ArrayList<>();
+      new Matcher(run, pattern, output, wantsOne, null).matchEach(rows);
+      return output;
+    };
+  }
+
+  /** Gives rows for the limit to sort, among which are all that it keeps. */
+  private Stage matchUpTo(Limit limit, Pattern pattern) {
+    Pipeline between = pipeline(limit.between());
+    Term skip = terms.orNull(limit.slice().skip());
+    Term most = terms.orNull(limit.slice().limit());
+    return (run, rows, start) -> {
+      List<Row> output = new ArrayList<>();
+      Quota quota = new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
+      new Matcher(run, pattern, quota.found, false, quota).matchEach(rows);
+      quota.passOn();
+      return output;
+    };
+  }
+
+  private static long rowsOf(@Nullable Term number, Run run, Row start) {
+    return number == null ? 0 : Math.min(run.count(number, start), Integer.MAX_VALUE);
+  }
+
+  private Stage filter(Clause.Filter filter) {
+    Condition[] conditions = Condition.of(plans.testsOf(filter), terms);
+    return (run, rows, _) -> {
+      List<Row> output = new ArrayList<>();
+      for (Row row : rows) {
+        if (accepts(conditions, filter.stage(), run, row)) {
+          output.add(row);
+        }
+      }
+      return output;
+    };
+  }
+
+  private static boolean accepts(Condition[] conditions, int stage, Run run, Row row) {
+    QueryError pending = null;
+    for (Condition condition : conditions) {
+      try {
+        if (!condition.holds(run, row)) {
+          return false;
+        }
+      } catch (QueryError error) {
+        if (condition.test().rejectsOnFailure()) {
+          run.hasDoubtfulRow = true;
+          return false;
+        }
+        pending = error.atStage(stage).least(pending);
+      }
+    }
+    run.note(pending);
+    return true;
+  }
+
+  private Stage let(Clause.Let let) {
+    int[] slots = let.bindings().stream().mapToInt(each -> each.variable().slot()).toArray();
+    Term[] values = terms.of(let.bindings().stream().map(Clause.Binding::value).toList());
+    return (run, rows, _) -> {
+      run.budget.take((long) HeapBytes.NUMBER * rows.size() * slots.length);
+      for (Row row : rows) {
+        for (int i = 0; i < slots.length; i++) {
+          try {
+            row.set(slots[i], values[i].eval(run, row));
+          } catch (QueryError error) {
+            run.fail(let, error);
+          }
+        }
+      }
+      return rows;
+    };
+  }
+
+  private Stage unwind(Clause.Unwind unwind) {
+    Term list = terms.of(unwind.list());
+    return (run, rows, _) -> {
+      List<Row> output = new ArrayList<>();
+      for (Row row : rows) {
+        try {
+          long position = 0;
+          for (Object element : Lists.unwind(list.eval(run, row))) {
+            Row next = row.copy(run.budget).set(unwind.element(), element);
+            output.add(unwind.position() == null ? next : next.set(unwind.position(), position++));
+          }
+        } catch (QueryError error) {
+          run.fail(unwind, error);
+        }
+      }
+      return output;
+    };
+  }
+
+  private Stage slice(Clause.Slice slice) {
+    Term skip = terms.orNull(slice.skip());
+    Term limit = terms.orNull(slice.limit());
+    return (run, rows, start) -> {
+      run.sorted(rows, slice.order());
+      int from = (int) Math.min(rowsOf(skip, run, start), rows.size());
+      long to = limit == null ? rows.size() : from + rowsOf(limit, run, start);
+      return new ArrayList<>(rows.subList(from, (int) Math.min(to, rows.size())));
+    };
+  }
+
+  private Stage apply(Clause.Apply apply) {
+    List<Variable> columns = apply.body().columns();
+    Branch body = new Branch(apply, apply.body(), pipeline(apply.body().clauses()), columns);
+    return (run, rows, _) -> {
+      List<Row> output = new ArrayList<>();
+      for (Row row : rows) {
+        int before = output.size();
+        body.extend(run, row, output);
+        if (apply.optional() && output.size() == before) {
+          columns.forEach(column -> row.set(column, null));
+          output.add(row);
+        }
+      }
+      return output;
+    };
+  }
+
+  private Stage union(Clause.Union union) {
+    List<Branch> branches = new ArrayList<>();
+    for (Block block : union.branches()) {
+      branches.add(new Branch(union, block, pipeline(block.clauses()), union.columns()));
+    }
+    return (run, _, start) -> {
+      List<Row> output = new ArrayList<>();
+      branches.forEach(branch -> branch.extend(run, start, output));
+      return output;
+    };
+  }
+
+  /** A block inside a clause, whose columns go to these variables of the outer row. */
+  private record Branch(Clause clause, Block block, Pipeline pipeline, List<Variable> columns) {
+    void extend(Run run, Row row, List<Row> output) {
+      try {
+        for (Row inner : run.sorted(pipeline.rowsFor(run, row), block.order())) {
+          output.add(row.copy(run.budget).set(columns, inner.get(block.columns())));
+        }
+      } catch (QueryError error) {
+        run.fail(clause, error);
+      }
+    }
+  }
+}

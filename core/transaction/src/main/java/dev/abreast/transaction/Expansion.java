@@ -1,0 +1,168 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Pattern.Node;
+import dev.abreast.transaction.Pattern.Rest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled {@link Move.Expand} that follows every edge, or every chain, of its hop. */
+final class Expansion implements Pattern.Step {
+  /** To meet so few edges costs less than to list more than so many. */
+  private static final int FEW_EDGES = 4;
+
+  private static final int MANY_EDGES = 6;
+
+  private final int nearSlot;
+  private final int edgeSlot;
+  private final Node far;
+  private final @Nullable String[] types;
+  private final int leastEdges;
+  private final int mostEdges;
+  private final boolean isChain;
+  private final boolean isEdgeBound;
+  private final boolean startsLeft;
+  private final boolean closes;
+  private final boolean goesOut;
+  private final boolean goesIn;
+  private final Move.@Nullable Expand back;
+  private final Rest rest;
+
+  Expansion(Move.Expand expand, Rest rest) {
+    Hop hop = expand.hop();
+    Hop.Length length = hop.length();
+    nearSlot = expand.near().slot();
+    edgeSlot = hop.edge().slot();
+    far = new Node(expand.far());
+    types = typesOf(hop);
+    leastEdges = length == null ? 1 : length.min();
+    mostEdges = length == null ? 1 : length.max();
+    isChain = length != null;
+    isEdgeBound = hop.bound();
+    startsLeft = expand.startsLeft();
+    closes = expand.closes();
+    goesOut = hop.direction() == Hop.Direction.EITHER || expand.isForwards();
+    goesIn = hop.direction() == Hop.Direction.EITHER || !expand.isForwards();
+    back = expand.back();
+    this.rest = rest;
+  }
+
+  /** The types to list, where null stands for all. */
+  static @Nullable String[] typesOf(Hop hop) {
+    return hop.types().isEmpty()
+        ? new String[1]
+        : hop.types().stream().map(String::intern).toArray(String[]::new);
+  }
+
+  @Override
+  public void take(Matcher matcher) {
+    walk(matcher, (Vertex) requireNonNull(matcher.row.get(nearSlot)), 0);
+  }
+
+  /** Ends the hop at this vertex if it may, and goes on by one more edge if it may. */
+  private void walk(Matcher matcher, Vertex at, int edges) {
+    if (edges >= leastEdges) {
+      arrive(matcher, at, edges);
+    }
+    if (edges != mostEdges && !matcher.isDone) {
+      leave(matcher, at, edges);
+    }
+  }
+
+  private void leave(Matcher matcher, Vertex at, int edges) {
+    Reader reader = matcher.reader;
+    Vertex goal = closes && edges == mostEdges - 1 ? (Vertex) matcher.row.get(far.slot()) : null;
+    for (String type : types) {
+      if (goesOut) {
+        for (Edge edge :
+            goal == null ? edges(matcher, at, type, true) : reader.edgesBetween(at, type, goal)) {
+          cross(matcher, edge, edge.to(), edges);
+        }
+      }
+      if (goesIn) {
+        for (Edge edge :
+            goal == null ? edges(matcher, at, type, false) : reader.edgesBetween(goal, type, at)) {
+          if (!goesOut || !edge.from().equals(at)) {
+            cross(matcher, edge, edge.from(), edges);
+          }
+        }
+      }
+    }
+  }
+
+  private List<Edge> edges(Matcher matcher, Vertex at, @Nullable String type, boolean outgoing) {
+    if (!matcher.isProbe()) {
+      List<Edge> meeting = meeting(matcher, at, type, outgoing);
+      return meeting != null ? meeting : matcher.reader.edges(at, type, outgoing);
+    }
+    List<Edge> few = matcher.reader.fewEdges(at, type, outgoing, matcher.edgesLeft);
+    if (few == null) {
+      matcher.isDone = true;
+      return List.of();
+    }
+    matcher.edgesLeft -= few.size();
+    return few;
+  }
+
+  /**
+   * Those of a vertex's many edges that meet the few of another hop, in their usual order. Null if
+   * there is no such hop.
+   */
+  private @Nullable List<Edge> meeting(
+      Matcher matcher, Vertex at, @Nullable String type, boolean outgoing) {
+    Reader reader = matcher.reader;
+    if (back == null || !reader.hasMoreEdges(at, type, outgoing, MANY_EDGES)) {
+      return null;
+    }
+    String backType = back.hop().types().isEmpty() ? null : back.hop().types().getFirst();
+    Vertex start = (Vertex) requireNonNull(matcher.row.get(back.near()));
+    if (reader.hasMoreEdges(start, backType, back.isForwards(), FEW_EDGES)) {
+      return null;
+    }
+    List<Edge> meeting = new ArrayList<>();
+    Vertex last = null;
+    for (Edge edge : reader.edges(start, backType, back.isForwards())) {
+      Vertex end = back.isForwards() ? edge.to() : edge.from();
+      if (!end.equals(last)) {
+        meeting.addAll(
+            outgoing ? reader.edgesBetween(at, type, end) : reader.edgesBetween(end, type, at));
+      }
+      last = end;
+    }
+    return meeting;
+  }
+
+  private void cross(Matcher matcher, Edge edge, Vertex to, int edges) {
+    List<Edge> used = matcher.used;
+    matcher.run.budget.tick(used.size() / 2);
+    if (used.isEmpty() || !used.contains(edge)) {
+      used.add(edge);
+      walk(matcher, to, edges + 1);
+      used.removeLast();
+    }
+  }
+
+  private void arrive(Matcher matcher, Vertex at, int edges) {
+    Row row = matcher.row;
+    if (closes ? !at.equals(row.get(far.slot())) : !far.fits(at, matcher.reader)) {
+      return;
+    }
+    Object value = isChain ? chain(matcher, edges) : matcher.used.getLast();
+    if (!isEdgeBound || value.equals(row.get(edgeSlot))) {
+      row.set(edgeSlot, value).set(far.slot(), at);
+      matcher.goOn(rest);
+    }
+  }
+
+  /** The last edges of the match so far, from left to right. */
+  private List<Edge> chain(Matcher matcher, int edges) {
+    List<Edge> chain = matcher.used.subList(matcher.used.size() - edges, matcher.used.size());
+    matcher.run.budget.take(HeapBytes.OBJECT + (long) HeapBytes.REFERENCE * edges);
+    return List.copyOf(startsLeft ? chain : chain.reversed());
+  }
+}

@@ -1,0 +1,85 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.value.Lists;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.transaction.Data.Index;
+import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.Pattern.Node;
+import dev.abreast.transaction.Pattern.Rest;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A compiled {@link Move.Seek}. It binds every vertex for which the seek's condition holds or
+ * fails, and leaves that to be tested later.
+ */
+final class Lookup implements Pattern.Step {
+  private final Node node;
+  private final String label;
+  private final Index index;
+  private final @Nullable Index finer;
+  private final boolean isById;
+  private final boolean isList;
+  private final Term key;
+  private final Rest rest;
+
+  /** If it finds many vertices, it asks for the {@code finer} index. */
+  Lookup(Move.Seek seek, @Nullable Index finer, Rest rest, Terms terms) {
+    node = new Node(seek.node());
+    index = seek.index();
+    label = index.label().intern();
+    this.finer = finer;
+    isById = seek.isById();
+    isList = seek.isList();
+    key = terms.of(seek.key());
+    this.rest = rest;
+  }
+
+  @Override
+  public void take(Matcher matcher) {
+    Reader reader = matcher.reader;
+    List<?> keys = isById || reader.has(index) ? keys(matcher) : null;
+    matcher.bindEach(node, keys == null ? reader.vertices(label) : find(keys, reader), rest);
+  }
+
+  /** Null if the condition would fail for every vertex. */
+  private @Nullable List<?> keys(Matcher matcher) {
+    try {
+      Object value = matcher.run.weighed(key, matcher.row);
+      if (value == null) {
+        return List.of();
+      }
+      return isList ? Lists.orNull(value) : List.of(value);
+    } catch (QueryError _) {
+      return null;
+    }
+  }
+
+  private List<Vertex> find(List<?> keys, Reader reader) {
+    List<Vertex> vertices = new ArrayList<>(1);
+    for (int i = 0; i < keys.size(); i++) {
+      Object value = keys.get(i);
+      if (isById) {
+        reader.lookUp(label, value, vertices);
+      } else if (value != null) {
+        reader.lookUp(index, value, finer, vertices);
+      }
+    }
+    if (!isById) {
+      vertices.addAll(reader.carrying(label));
+    }
+    return vertices.size() > 1 ? distinctInOrder(vertices) : vertices;
+  }
+
+  private static List<Vertex> distinctInOrder(List<Vertex> vertices) {
+    vertices.sort(Reader::compare);
+    List<Vertex> distinct = new ArrayList<>(vertices.size());
+    for (Vertex vertex : vertices) {
+      if (distinct.isEmpty() || !distinct.getLast().id().equals(vertex.id())) {
+        distinct.add(vertex);
+      }
+    }
+    return distinct;
+  }
+}

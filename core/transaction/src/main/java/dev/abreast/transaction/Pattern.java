@@ -1,0 +1,84 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled MATCH: a chain of steps, each of which binds some variables. */
+final class Pattern {
+  /** Binds its variables in each way that it can, and has the matcher go on from each. */
+  interface Step {
+    void take(Matcher matcher);
+  }
+
+  /** The conditions that can be tested at one place, and the step after them, or null at the end. */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record Rest(Condition[] conditions, @Nullable Step step) {}
+
+  /** A vertex of the pattern, and the label that it must have, or null for any. */
+  record Node(int slot, @Nullable String label) {
+    Node(PatternVertex vertex) {
+      this(vertex.variable().slot(), vertex.label() == null ? null : vertex.label().intern());
+    }
+
+    boolean fits(Vertex vertex, Reader reader) {
+      return label == null || reader.hasLabel(vertex, label);
+    }
+  }
+
+  final int stage;
+  final int nodeCount;
+
+  /** Those that the incoming row holds. */
+  final Node[] bound;
+
+  final Rest whole;
+
+  Pattern(Clause.Match match, Clauses compiler) {
+    stage = match.stage();
+    nodeCount = match.nodes().size();
+    bound = match.nodes().stream().filter(PatternVertex::bound).map(Node::new).toArray(Node[]::new);
+    whole = compile(compiler.plans.movesOf(match), compiler);
+  }
+
+  private static Rest compile(List<Move> moves, Clauses compiler) {
+    Step step = null;
+    List<Move.Test> tests = new ArrayList<>();
+    for (Move move : moves.reversed()) {
+      if (move instanceof Move.Test test) {
+        tests.add(test);
+      } else {
+        step = step(move, new Rest(Condition.of(tests.reversed(), compiler.terms), step), compiler);
+        tests.clear();
+      }
+    }
+    return new Rest(Condition.of(tests.reversed(), compiler.terms), step);
+  }
+
+  private static Step step(Move move, Rest rest, Clauses compiler) {
+    return switch (move) {
+      case Move.Scan(var vertex) -> {
+        Node node = new Node(vertex);
+        yield matcher -> matcher.bindEach(node, matcher.reader.vertices(node.label), rest);
+      }
+      case Move.Seek seek -> new Lookup(seek, null, rest, compiler.terms);
+      case Move.Walk walk -> new IndexWalk(walk, rest, compiler.terms);
+      case Move.Expand expand when expand.hop().search() != null ->
+          new SearchStep(expand, rest, compiler);
+      case Move.Expand expand -> new Expansion(expand, rest);
+      case Move.Probe(var moves, int edges) -> {
+        Rest ahead = compile(moves, compiler);
+        yield matcher -> {
+          matcher.run.budget.tick(1L + moves.size());
+          if (matcher.mayMatch(ahead, edges)) {
+            matcher.goOn(rest);
+          }
+        };
+      }
+      case Move.Test _ -> throw new IllegalArgumentException("a test is no step");
+    };
+  }
+}
