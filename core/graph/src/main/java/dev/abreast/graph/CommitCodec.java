@@ -48,6 +48,7 @@ import dev.abreast.model.VertexId;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.transaction.Program;
+import dev.abreast.transaction.PropertyMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,9 @@ import org.jspecify.annotations.Nullable;
  * CommitFormat}. Any thread may call its static methods, and one thread may reuse an instance.
  */
 public final class CommitCodec {
+  /** A table that has grown for more is not worth clearing for each commit. */
+  private static final int FEW_NAMES = 24;
+
   private Map<String, Integer> namePlaces = new HashMap<>();
   private final Bytes names = new Bytes();
   private final CommitVertices vertices = new CommitVertices();
@@ -115,7 +119,10 @@ public final class CommitCodec {
 
   /** Starts another commit in the same buffers. */
   public void reset() {
-    namePlaces = new HashMap<>();
+    if (namePlaces.size() > FEW_NAMES) {
+      namePlaces = new HashMap<>();
+    }
+    namePlaces.clear();
     names.clear();
     vertices.clear();
     steps.clear();
@@ -445,11 +452,11 @@ public final class CommitCodec {
       return;
     }
     // In order of name, so that a retry is the same commit however its maps are ordered.
-    String[] sorted = properties.keySet().toArray(new String[0]);
-    Arrays.sort(sorted);
-    for (String name : sorted) {
+    var sorted = PropertyMap.<@Nullable Object>sorted(properties);
+    for (int i = 0; i < sorted.size(); i++) {
+      String name = sorted.nameAt(i);
       steps.writeVarint(place(name, "a property name") * 2L + isAddition);
-      Object value = properties.get(name);
+      Object value = sorted.valueAt(i);
       if (value == null) {
         steps.writeByte(Values.NULL);
       } else if (value instanceof List<?> list) {

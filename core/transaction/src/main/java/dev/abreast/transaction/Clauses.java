@@ -91,7 +91,8 @@ final class Clauses {
     Term most = terms.orNull(limit.slice().limit());
     return (run, rows, start) -> {
       List<Row> output = new ArrayList<>();
-      Quota quota = new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
+      Quota quota =
+          new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
       new Matcher(run, pattern, quota.found, false, quota).matchEach(rows);
       quota.passOn();
       return output;

@@ -212,19 +212,19 @@ public interface Data {
   boolean hasMoreElements(Entity entity, @Nullable String name, long most, int textBytes);
 
   /**
-   * Applies a plain change, and returns how many bytes it takes in the log.
+   * Applies one of the commit's own plain changes.
    *
    * @throws dev.abreast.model.AbreastException if it is refused
    */
-  int apply(Change change);
+  void apply(Change change);
 
   /**
    * The same for a statement, which has been handed the vertices and the edge that the change
    * names. If it {@code creates} one of them, it has just looked for that one in vain.
+   *
+   * @return how many bytes the change takes in the log
    */
-  default int write(Change change, boolean creates) {
-    return apply(change);
-  }
+  int write(Change change, boolean creates);
 
   /** The vertex that the last change has created. */
   default Vertex created(VertexId id) {

@@ -118,7 +118,9 @@ final class Effects {
   }
 
   private Action[] assignments(Write.Assign assign) {
-    return assign.assignments().stream().map(each -> new Assignment(each, terms)).toArray(Action[]::new);
+    return assign.assignments().stream()
+        .map(each -> new Assignment(each, terms))
+        .toArray(Action[]::new);
   }
 
   private Effect delete(Write.Delete delete) {

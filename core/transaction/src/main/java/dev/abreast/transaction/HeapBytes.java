@@ -51,11 +51,11 @@ public final class HeapBytes {
     return OBJECT + 2L * text.length();
   }
 
-  public static long ofVertex(Vertex vertex) {
+  private static long ofVertex(Vertex vertex) {
     return OBJECT + NUMBER + (vertex.id().id() instanceof String text ? ofText(text) : 0);
   }
 
-  public static long ofEdge(Edge edge) {
+  private static long ofEdge(Edge edge) {
     return OBJECT + ofText(edge.key()) + ofVertex(edge.from()) + ofVertex(edge.to());
   }
 

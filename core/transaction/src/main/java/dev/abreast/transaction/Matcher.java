@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the matches of a {@link Pattern} for a row, depth first. It binds variables in that row. */
+/**
+ * Finds the matches of a {@link Pattern} for a row, depth first. It binds variables in that row.
+ */
 final class Matcher {
   private static final Row NO_ROW = new Row(0);
 
@@ -40,7 +42,11 @@ final class Matcher {
   private @Nullable QueryError pending;
 
   Matcher(
-      Run run, Pattern pattern, @Nullable List<Row> found, boolean wantsOne, @Nullable Quota quota) {
+      Run run,
+      Pattern pattern,
+      @Nullable List<Row> found,
+      boolean wantsOne,
+      @Nullable Quota quota) {
     this.run = run;
     this.reader = run.reader;
     this.pattern = pattern;

@@ -14,7 +14,9 @@ final class Pattern {
     void take(Matcher matcher);
   }
 
-  /** The conditions that can be tested at one place, and the step after them, or null at the end. */
+  /**
+   * The conditions that can be tested at one place, and the step after them, or null at the end.
+   */
   @SuppressWarnings("ArrayRecordComponent") // They are never compared.
   record Rest(Condition[] conditions, @Nullable Step step) {}
 

@@ -51,7 +51,8 @@ public final class Program {
     for (int i = 0; i < parts.length; i++) {
       WritingQuery.Step step = checked.writes().get(i);
       Pipeline reads = compiler.pipeline(clauses.subList(done, step.position()));
-      parts[i] = new Part(reads, step.order(), step.write(), new Effects(compiler).of(step.write()));
+      parts[i] =
+          new Part(reads, step.order(), step.write(), new Effects(compiler).of(step.write()));
       done = step.position();
     }
     ending = compiler.pipeline(clauses.subList(done, clauses.size()));

@@ -44,6 +44,9 @@ public final class PropertyMap<V extends @Nullable Object> extends AbstractMap<S
     if (map instanceof PropertyMap<?> same) {
       return (PropertyMap<V>) same;
     }
+    if (map.isEmpty()) {
+      return empty();
+    }
     String[] names = map.keySet().toArray(new String[map.size()]);
     Arrays.sort(names);
     @Nullable Object[] values = new Object[names.length];
@@ -57,7 +60,7 @@ public final class PropertyMap<V extends @Nullable Object> extends AbstractMap<S
     return names[place];
   }
 
-  @SuppressWarnings("unchecked") // Only such values are put there.
+  @SuppressWarnings({"unchecked", "NullAway"}) // Only such values are put there.
   public V valueAt(int place) {
     return (V) values[place];
   }
@@ -130,7 +133,8 @@ public final class PropertyMap<V extends @Nullable Object> extends AbstractMap<S
       @Override
       public Iterator<Map.Entry<String, V>> iterator() {
         List<Map.Entry<String, V>> entries = new ArrayList<>(names.length);
-        PropertyMap.this.forEach((name, value) -> entries.add(new SimpleImmutableEntry<>(name, value)));
+        PropertyMap.this.forEach(
+            (name, value) -> entries.add(new SimpleImmutableEntry<>(name, value)));
         return entries.iterator();
       }
     };

@@ -15,11 +15,13 @@ final class Spans {
   private Spans() {}
 
   /**
-   * Returns null if the walk's conditions hold for no vertex. The terms are those of its group and its bounds.
+   * Returns null if the walk's conditions hold for no vertex. The terms are those of its group and
+   * its bounds.
    *
    * @throws QueryError if one of them fails for every vertex
    */
-  static @Nullable Span of(Move.Walk walk, List<@Nullable Term> keys, Term[] bounds, Run run, Row row) {
+  static @Nullable Span of(
+      Move.Walk walk, List<@Nullable Term> keys, Term[] bounds, Run run, Row row) {
     List<@Nullable Object> group = new ArrayList<>(keys.size());
     for (Term key : keys) {
       group.add(key == null ? null : run.weighed(key, row));

@@ -51,7 +51,9 @@ final class Writes {
         || (write instanceof Write.ForEach loop && loop.body().stream().anyMatch(Writes::deletes));
   }
 
-  /** Makes one of the statement's outermost writes, of which {@code effect} is the compiled form. */
+  /**
+   * Makes one of the statement's outermost writes, of which {@code effect} is the compiled form.
+   */
   List<Row> make(Write write, Effect effect, List<Row> rows) {
     deletesLeft -= write instanceof Write.Delete ? 1 : 0;
     List<Row> output = effect.apply(run, this, rows);
@@ -114,7 +116,10 @@ final class Writes {
 
   /** The first edge of a type between two vertices has no key, like one that a link makes. */
   Edge createEdge(
-      @Nullable Object start, String type, @Nullable Object goal, PropertyMap<@Nullable Object> properties) {
+      @Nullable Object start,
+      String type,
+      @Nullable Object goal,
+      PropertyMap<@Nullable Object> properties) {
     Vertex from = end(start);
     Vertex to = end(goal);
     transaction.requireName(type, "an edge type");
@@ -142,7 +147,12 @@ final class Writes {
 
   void add(Vertex vertex, String name, Number addend) {
     var update =
-        new Update(PropertyMap.<@Nullable Object>empty(), PropertyMap.one(name, addend), false, false, PropertyMap.empty());
+        new Update(
+            PropertyMap.<@Nullable Object>empty(),
+            PropertyMap.one(name, addend),
+            false,
+            false,
+            PropertyMap.empty());
     transaction.write(new Change.Put(vertex.id(), update), false);
   }
 
@@ -162,7 +172,8 @@ final class Writes {
   void update(Entity entity, @Nullable Object given, boolean replaces) {
     PropertyMap<@Nullable Object> properties = asProperties(given);
     if (!(entity instanceof Vertex vertex)) {
-      transaction.write(new Change.Link(((Edge) entity).id(), setting(properties, replaces)), false);
+      transaction.write(
+          new Change.Link(((Edge) entity).id(), setting(properties, replaces)), false);
       return;
     }
     PropertyMap<@Nullable Object> others = withoutId(properties);
@@ -180,7 +191,8 @@ final class Writes {
     if (!(source instanceof Map<?, ?> map)) {
       throw new QueryError("properties must be given as a map, not as " + ValueType.of(value));
     }
-    PropertyMap<@Nullable Object> properties = run.budget.weigh(PropertyMap.<@Nullable Object>sorted(map));
+    PropertyMap<@Nullable Object> properties =
+        run.budget.weigh(PropertyMap.<@Nullable Object>sorted(map));
     if (value instanceof Vertex vertex && isAtLeast(Edition.SECOND)) {
       Map<String, @Nullable Object> withId = new HashMap<>(properties);
       withId.put(Entities.ID, vertex.id().id());
@@ -239,8 +251,7 @@ final class Writes {
     for (boolean outgoing : new boolean[] {true, false}) {
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
-        if (!Logic.accepts(
-            Logic.tentative(() -> sees.eval(run, row), () -> false))) {
+        if (!Logic.accepts(Logic.tentative(() -> sees.eval(run, row), () -> false))) {
           throw new QueryError(vertex.id() + " has an edge that a policy hides");
         }
       }

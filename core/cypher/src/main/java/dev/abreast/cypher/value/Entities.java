@@ -25,9 +25,11 @@ public final class Entities {
 
   public static @Nullable Object property(
       @Nullable Object subject, String name, GraphReader graph, Edition edition) {
+    if (subject instanceof VertexHandle vertex) {
+      return name.equals(ID) ? vertex.id().id() : graph.property(vertex, name);
+    }
     return switch (subject) {
       case null -> null;
-      case VertexHandle vertex when name.equals(ID) -> vertex.id().id();
       case Entity entity -> graph.property(entity, name);
       case Map<?, ?> map -> map.get(name);
       default -> {

@@ -228,7 +228,12 @@ final class LoggedQueryData implements Data {
   }
 
   @Override
-  public int apply(Change change) {
+  public void apply(Change change) {
+    var _ = changes.applyAsInt(change);
+  }
+
+  @Override
+  public int write(Change change, boolean creates) {
     return changes.applyAsInt(change);
   }
 

@@ -114,12 +114,11 @@ public final class QueryRun {
   /** Reads a guard by query, and says why it doesn't hold, or returns null. */
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
-      return this.<@Nullable String>refusing(
-          () -> {
-            Prepared query = read(in, false);
-            Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
-            return requireNonNull(transaction).check(guard, query.program);
-          });
+      return this.<@Nullable String>refusing(() -> {
+        Prepared query = read(in, false);
+        Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
+        return requireNonNull(transaction).check(guard, query.program);
+      });
     }
     skipGuard(flags, in);
     Failure objection = verdicts.next();
@@ -203,7 +202,8 @@ public final class QueryRun {
         for (; index - results.size() < statement.changesBefore(); index++) {
           running.apply(ChangeReader.next(commit));
         }
-        around.accept(() -> results.add(running.run(statement.query.member, statement.query.program)));
+        around.accept(
+            () -> results.add(running.run(statement.query.member, statement.query.program)));
         index++;
       }
       return results;

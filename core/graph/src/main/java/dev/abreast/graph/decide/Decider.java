@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Edition;
-import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.Verdicts;
-import dev.abreast.graph.apply.CommitParts;
 import dev.abreast.graph.apply.Decision;
 import dev.abreast.graph.apply.EncodedCommit;
 import dev.abreast.graph.apply.QueryIndexes;
@@ -15,7 +13,6 @@ import dev.abreast.graph.apply.QueryRun;
 import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.graph.apply.Refusal;
 import dev.abreast.graph.apply.Writer;
-import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.version.Cells;
@@ -24,11 +21,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.transaction.Budget;
-import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Transaction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -60,12 +54,6 @@ public final class Decider {
   }
 
   private final Shared shared;
-  private final CommitParts parts = new CommitParts();
-  private final CommitCodec body = new CommitCodec();
-  private final Bytes guards = new Bytes();
-  private final List<Index> wanted = new ArrayList<>();
-  private final IntArrayList statements = new IntArrayList();
-  private final IntArrayList guardEnds = new IntArrayList();
   private boolean readClock;
 
   Decider(Shared shared) {
@@ -103,36 +91,37 @@ public final class Decider {
    * @return null if the data have left history, or if it {@code isShort} and needs more
    */
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
+    Buffers own = Buffers.take();
     try {
-      return decide(parts.open(sent).commit, footing, timeMillis, isShort);
+      return decide(own, own.parts.open(sent).commit, footing, timeMillis, isShort);
     } finally {
-      parts.release();
+      own.release(sent);
     }
   }
 
   private @Nullable Ruling decide(
-      EncodedCommit commit, Footing footing, long timeMillis, boolean isShort) {
-    boolean isHeldBack = shared.share().isHeldBack(parts.subject(), isShort);
+      Buffers own, EncodedCommit commit, Footing footing, long timeMillis, boolean isShort) {
+    boolean isHeldBack = shared.share().isHeldBack(own.parts.subject(), isShort);
     long bytes = QueryRun.bytesFor(footing.heapBytes()) / (isShort ? SHORT_SHARE_OF_MEMORY : 1);
     long steps = isShort ? QueryShare.SHORT_STEPS : QueryRun.stepsFor(commit);
     QueryRun run = new QueryRun(commit, steps, bytes, isHeldBack);
     Budget plain = new Budget(plainSteps(bytes, isShort, isHeldBack), bytes);
-    Draft draft = new Draft(footing.data(), body, run.budget, plain);
-    Verdicts verdicts = start(run, draft, footing, timeMillis);
+    Draft draft = new Draft(footing.data(), own, run.budget, plain);
+    Verdicts verdicts = start(own, run, draft, footing, timeMillis);
 
     Failure refusal = null;
     byte[] results = Decision.NO_RESULTS;
     boolean hasStatements = false;
     try {
       run.checkGuards(
-          guards,
+          own.guards,
           guard -> {
-            endGuardsBefore(guard, draft);
+            endGuardsBefore(guard, own);
             return true;
           });
-      endGuardsBefore(run.index(), draft);
+      endGuardsBefore(run.index(), own);
       hasStatements = run.readStatements();
-      results = hasStatements ? runStatements(run, draft) : results;
+      results = hasStatements ? runStatements(own, run, draft) : results;
     } catch (Refusal stop) {
       refusal = stop.at(run.index(), Failure.NONE);
     } catch (StackOverflowError _) {
@@ -150,42 +139,42 @@ public final class Decider {
     long spent = run.budget.spent() + COST_OF_PLAIN_STEP * plain.spent();
     if (isShort && (plain.lacksMemory() || (needsMore && !isHeldBack))) {
       // If it goes on to run in full, that run pays.
-      if (shared.share().isHeldBack(parts.subject(), false)) {
-        shared.share().spend(parts.subject(), Math.min(spent, QueryShare.SHORT_STEPS));
+      if (shared.share().isHeldBack(own.parts.subject(), false)) {
+        shared.share().spend(own.parts.subject(), Math.min(spent, QueryShare.SHORT_STEPS));
       }
       return null;
     }
-    shared.share().spend(parts.subject(), spent);
+    shared.share().spend(own.parts.subject(), spent);
     if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
-      refusal = shared.share().waiting(refusal, parts.subject());
+      refusal = shared.share().waiting(refusal, own.parts.subject());
     }
 
-    byte[] logged = encode(run, footing, timeMillis, refusal, results, hasStatements);
-    LongArrayList reads = draft.reads.keys;
+    byte[] logged = encode(own, run, footing, timeMillis, refusal, results, hasStatements);
+    LongArrayList reads = own.reads.keys.clone();
     if (refusal != null && run.budget.isExhausted()) {
       // It was too long on data that are new enough. Finding out again would only take as long.
       reads.clear();
-    } else if (draft.reads.isFull()
+    } else if (own.reads.isFull()
         || (verdicts != null && verdicts.revision() != Verdicts.ANY_REVISION)) {
       reads = null;
     }
     if (reads == null || reads.isEmpty() || verdicts != null || draft.hasAskedIndex) {
-      guardEnds.clear();
+      own.guardEnds.clear();
     }
-    int trailAt = parts.trailAt();
+    int trailAt = own.parts.trailAt();
     return new Ruling(
         logged,
-        refusal != null ? Content.REFUSED : contentOf(logged, draft, hasStatements),
+        refusal != null ? Content.REFUSED : contentOf(own, logged, draft, hasStatements),
         reads,
         draft.spans,
-        guardEnds.toIntArray(),
+        own.guardEnds.toIntArray(),
         trailAt,
         neededTime(timeMillis));
   }
 
-  private void endGuardsBefore(int guard, Draft draft) {
-    while (guardEnds.size() < guard) {
-      guardEnds.add(draft.reads.keys.size());
+  private static void endGuardsBefore(int guard, Buffers own) {
+    while (own.guardEnds.size() < guard) {
+      own.guardEnds.add(own.reads.startPart());
     }
   }
 
@@ -195,22 +184,23 @@ public final class Decider {
    */
   @Nullable Ruling confirm(
       Attempt attempt, Ruling ruling, IntPredicate isInDoubt, Footing footing) {
-    EncodedCommit commit = parts.open(attempt.sent).commit;
+    Buffers own = Buffers.take();
+    EncodedCommit commit = own.parts.open(attempt.sent).commit;
     long bytes = QueryRun.bytesFor(footing.heapBytes()) / SHORT_SHARE_OF_MEMORY;
-    boolean isHeldBack = shared.share().isHeldBack(parts.subject(), true);
+    boolean isHeldBack = shared.share().isHeldBack(own.parts.subject(), true);
     QueryRun run = new QueryRun(commit, QueryShare.SHORT_STEPS, bytes, isHeldBack);
-    Draft draft = new Draft(footing.data(), body, run.budget, run.budget);
-    start(run, draft, footing, attempt.timeMillis);
+    Draft draft = new Draft(footing.data(), own, run.budget, run.budget);
+    start(own, run, draft, footing, attempt.timeMillis);
     try {
-      run.checkGuards(guards, isInDoubt);
+      run.checkGuards(own.guards, isInDoubt);
       return readClock && ruling.timeMillis().isEmpty()
           ? null
-          : ruling.withReads(draft.reads.isFull() ? null : draft.reads.keys, draft.spans);
+          : ruling.withReads(own.reads.isFull() ? null : own.reads.keys.clone(), draft.spans);
     } catch (Refusal | StackOverflowError _) {
       return null;
     } finally {
-      shared.share().spend(parts.subject(), run.budget.spent());
-      parts.release();
+      shared.share().spend(own.parts.subject(), run.budget.spent());
+      own.release(attempt.sent);
     }
   }
 
@@ -225,11 +215,8 @@ public final class Decider {
     return Math.min(bytes / BYTES_PER_PLAIN_STEP, Limits.CHANGES_IN_COMMIT);
   }
 
-  private @Nullable Verdicts start(QueryRun run, Draft draft, Footing footing, long timeMillis) {
-    guards.clear();
-    guardEnds.clear();
-    wanted.clear();
-    statements.clear();
+  private @Nullable Verdicts start(
+      Buffers own, QueryRun run, Draft draft, Footing footing, long timeMillis) {
     Verdicts verdicts =
         run.takeVerdicts(footing.revision(), timeMillis != footing.revisionMillis());
     readClock = verdicts != null && verdicts.readClock();
@@ -243,38 +230,39 @@ public final class Decider {
             draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST),
         index -> {
           if (!draft.has(index) && shared.indexes().isWorthHaving(index)) {
-            wanted.add(index);
+            own.wanted.add(index);
             throw new Refusal(ErrorCode.OVERLOADED, "an index is being built for this query");
           }
         });
     return verdicts;
   }
 
-  private byte[] runStatements(QueryRun run, Draft draft) {
-    parts.startBody(body);
+  private static byte[] runStatements(Buffers own, QueryRun run, Draft draft) {
+    own.parts.startBody(own.body);
     run.runStatements(statement -> {
       int count = draft.runStatement(statement);
-      statements.add(run.index());
-      statements.add(count);
+      own.statements.add(run.index());
+      own.statements.add(count);
     });
     return run.finish(draft::append);
   }
 
   private byte[] encode(
+      Buffers own,
       QueryRun run,
       Footing footing,
       long timeMillis,
       @Nullable Failure refusal,
       byte[] results,
       boolean hasStatements) {
-    int guardCount = refusal != null && run.isAtGuards() ? run.index() : parts.guardCount();
+    int guardCount = refusal != null && run.isAtGuards() ? run.index() : own.parts.guardCount();
     if (refusal != null) {
-      statements.clear();
+      own.statements.clear();
       // A plain guard takes more than a byte, and needs the names and the vertices.
-      if (guards.length > guardCount) {
-        parts.startBody(body);
+      if (own.guards.length > guardCount) {
+        own.parts.startBody(own.body);
       } else {
-        body.reset();
+        own.body.reset();
       }
     }
     var decision =
@@ -283,28 +271,28 @@ public final class Decider {
             neededTime(timeMillis),
             refusal,
             results,
-            wanted,
-            statements.toIntArray());
-    return parts.decided(
-        decision, refusal != null || hasStatements ? body : null, guardCount, guards);
+            own.wanted,
+            own.statements.toIntArray());
+    return own.parts.decided(
+        decision, refusal != null || hasStatements ? own.body : null, guardCount, own.guards);
   }
 
-  private Content contentOf(byte[] logged, Draft draft, boolean hasStatements) {
+  private static Content contentOf(Buffers own, byte[] logged, Draft draft, boolean hasStatements) {
     List<Change> changes = draft.changes();
-    boolean hasPlainParts = !parts.hasNoChanges() || guards.length > parts.guardCount();
+    boolean hasPlainParts = !own.parts.hasNoChanges() || own.guards.length > own.parts.guardCount();
     if (!hasStatements
         || hasPlainParts
         || changes == null
-        || draft.writes.isFull()
+        || own.writes.isFull()
         || Content.isTooLong(logged)) {
-      return Content.of(logged, parts);
+      return Content.of(logged, own.parts);
     }
     return new Content(
         changes,
-        draft.writes.keys,
-        draft.writes.writeEnds,
+        own.writes.keys.clone(),
+        own.writes.writeEnds.clone(),
         List.of(),
-        parts.deadlineMillis(),
+        own.parts.deadlineMillis(),
         true,
         false);
   }

@@ -15,12 +15,12 @@ import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data;
 import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Mark;
+import dev.abreast.transaction.PropertyMap;
 import dev.abreast.transaction.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +44,15 @@ final class Draft implements Data {
 
   private static final double LARGEST_COUNTER = 0x1p61;
 
-  final Footprint reads = new Footprint();
   final List<SpanRead> spans = new ArrayList<>();
-  final Footprint writes = new Footprint();
 
   /** A transaction keeps what an index has said, so a later query may use that and read no key. */
   boolean hasAskedIndex;
 
   private final Layer layer;
   private final CommitCodec body;
+  private final Footprint reads;
+  private final Footprint writes;
   private final Budget budget;
 
   /** Pays for the commit's own plain changes, which take no steps of its queries. */
@@ -65,10 +65,11 @@ final class Draft implements Data {
 
   private final List<Change> changes = new ArrayList<>();
   private int changeCount;
-  private boolean isInStatement;
 
-  Draft(Source base, CommitCodec body, Budget budget, Budget plainBudget) {
-    this.body = body;
+  Draft(Source base, Buffers buffers, Budget budget, Budget plainBudget) {
+    body = buffers.body;
+    reads = buffers.reads;
+    writes = buffers.writes;
     this.budget = budget;
     this.plainBudget = plainBudget;
     layer = new Layer(base);
@@ -78,14 +79,8 @@ final class Draft implements Data {
   /** Runs a statement, and returns how many changes it made. */
   int runStatement(Runnable statement) {
     int before = changeCount;
-    isInStatement = true;
     statement.run();
-    isInStatement = false;
     return changeCount - before;
-  }
-
-  int changeCount() {
-    return changeCount;
   }
 
   /** The changes that were applied, or null if they are too many to keep. */
@@ -103,15 +98,41 @@ final class Draft implements Data {
   }
 
   @Override
-  public int apply(Change change) {
-    int before = body.bodyBytes();
+  public void apply(Change change) {
     append(change);
     boolean mayCreate = readTarget(change);
-    if (isInStatement) {
-      layer.applyUnchecked(change);
-    } else {
-      applyPlain(change);
+    applyPlain(change);
+    keep(change, mayCreate);
+  }
+
+  /** It reads nothing: the statement has read what it was handed, and adds only to counters. */
+  @Override
+  public int write(Change change, boolean creates) {
+    int before = body.bodyBytes();
+    append(change);
+    layer.applyUnchecked(change);
+    keep(change, creates);
+    int bytes = LOGGED_BYTES + body.bodyBytes() - before;
+    // The body lists a name only once, but each change has to say it.
+    var set = PropertyMap.<@Nullable Object>sorted(updateOf(change).set());
+    for (int i = 0; i < set.size(); i++) {
+      bytes += set.nameAt(i).length();
     }
+    return bytes;
+  }
+
+  @Override
+  public Vertex created(VertexId id) {
+    reads.readVertex(id, true);
+    return layer.created(id);
+  }
+
+  @Override
+  public Edge created(EdgeId id, Vertex from, Vertex to) {
+    return layer.created(id, from, to);
+  }
+
+  private void keep(Change change, boolean mayCreate) {
     if (change instanceof Change.Put put) {
       ownPuts.add(put.vertex());
     }
@@ -119,12 +140,6 @@ final class Draft implements Data {
       changes.add(change);
       writes.write(change, mayCreate);
     }
-    int bytes = LOGGED_BYTES + body.bodyBytes() - before;
-    // The body lists a name only once, but each change has to say it.
-    for (String name : updateOf(change).set().keySet()) {
-      bytes += name.length();
-    }
-    return bytes;
   }
 
   private void applyPlain(Change change) {
@@ -141,11 +156,10 @@ final class Draft implements Data {
   }
 
   private static Update updateOf(Change change) {
-    return switch (change) {
-      case Change.Put put -> put.update();
-      case Change.Link link -> link.update();
-      default -> Update.NONE;
-    };
+    if (change instanceof Change.Put put) {
+      return put.update();
+    }
+    return change instanceof Change.Link link ? link.update() : Update.NONE;
   }
 
   /** Reads what a change's effect depends on, and returns whether it may make something new. */
@@ -158,8 +172,7 @@ final class Draft implements Data {
       Vertex to = find(id.to());
       target = from == null || to == null ? null : find(from, id.type(), to, id.key());
     }
-    // A statement adds only to counters.
-    if (target != null && !isInStatement) {
+    if (target != null) {
       for (String name : updateOf(change).add().keySet()) {
         reads.readProperty(target, name);
       }
@@ -200,8 +213,8 @@ final class Draft implements Data {
   @Override
   public @Nullable List<Vertex> vertices(@Nullable String label, long most) {
     reads.readMembers(label);
-    List<Vertex> found = new ArrayList<>();
-    return layer.vertices(label, into(found, most, vertex -> vertex)) ? found : null;
+    var found = new Listing<Vertex>(most, false);
+    return layer.vertices(label, found) ? found.list : null;
   }
 
   @Override
@@ -213,10 +226,10 @@ final class Draft implements Data {
   public @Nullable List<Vertex> verticesWith(Index index, Object value, long most) {
     hasAskedIndex = true;
     reads.readIndex(index, value);
-    List<Vertex> found = new ArrayList<>();
-    boolean isWhole = layer.verticesWith(index, value, into(found, most, vertex -> vertex));
-    found.forEach(vertex -> reads.readProperty(vertex, index.property()));
-    return isWhole ? found : null;
+    var found = new Listing<Vertex>(most, false);
+    boolean isWhole = layer.verticesWith(index, value, found);
+    found.list.forEach(vertex -> reads.readProperty(vertex, index.property()));
+    return isWhole ? found.list : null;
   }
 
   @Override
@@ -251,7 +264,8 @@ final class Draft implements Data {
 
     Walker(Span span) {
       index = span.index();
-      read = new SpanRead(span, reads.keys.size());
+      // The key at its position tells which query a span belongs to, so that must be added.
+      read = new SpanRead(span, reads.startPart());
       spans.add(read);
       reads.readCarriers(index.label());
       rest = layer.walk(span);
@@ -260,22 +274,21 @@ final class Draft implements Data {
 
     @Override
     public @Nullable List<Vertex> next(long most) {
-      List<Vertex> tied = new ArrayList<>();
+      var tied = new Listing<Vertex>(most, false);
       if (next == null) {
         read.reachEnd();
-        return tied;
+        return tied.list;
       }
-      Predicate<Vertex> taker = into(tied, most, vertex -> vertex);
       for (Mark mark = next.mark(); next != null && next.mark().equals(mark); next = rest.get()) {
         Vertex vertex = next.vertex();
         read.meet(next);
         reads.readProperty(vertex, index.property());
         index.groups().forEach(name -> reads.readProperty(vertex, name));
-        if (!taker.test(vertex)) {
+        if (!tied.test(vertex)) {
           return null;
         }
       }
-      return tied;
+      return tied.list;
     }
   }
 
@@ -283,9 +296,8 @@ final class Draft implements Data {
   public @Nullable List<Edge> edges(
       Vertex vertex, @Nullable String type, boolean outgoing, long most) {
     reads.readEdges(vertex.id(), type, outgoing);
-    List<Edge> found = new ArrayList<>();
-    Predicate<Edge> visitor = into(found, most, outgoing ? Edge::to : Edge::from);
-    return layer.edges(vertex, type, outgoing, null, visitor) ? found : null;
+    var found = new Listing<Edge>(most, outgoing);
+    return layer.edges(vertex, type, outgoing, null, found) ? found.list : null;
   }
 
   /** It only picks between two ways to the same rows, so it counts as no read. */
@@ -299,19 +311,35 @@ final class Draft implements Data {
   public @Nullable List<Edge> edgesBetween(
       Vertex from, @Nullable String type, Vertex to, long most) {
     reads.readBetween(from.id(), to.id());
-    List<Edge> found = new ArrayList<>();
-    return layer.edges(from, type, true, to, into(found, most, Edge::to)) ? found : null;
+    var found = new Listing<Edge>(most, true);
+    return layer.edges(from, type, true, to, found) ? found.list : null;
   }
 
   /** Fills a list, and reads that the vertex of each element is there, even of one too many. */
-  private <T> Predicate<T> into(List<T> list, long most, Function<T, Vertex> vertexOf) {
-    long[] bytes = {0};
-    return element -> {
-      reads.readVertex(vertexOf.apply(element).id(), true);
-      bytes[0] += HeapBytes.deep(element);
-      budget.requireRoom(bytes[0]);
+  private final class Listing<T extends Entity> implements Predicate<T> {
+    final List<T> list = new ArrayList<>();
+
+    private final long most;
+    private final boolean outgoing;
+    private long bytes;
+
+    /** An edge's vertex is its far end, which {@code outgoing} tells. */
+    Listing(long most, boolean outgoing) {
+      this.most = most;
+      this.outgoing = outgoing;
+    }
+
+    @Override
+    public boolean test(T element) {
+      if (element instanceof Edge edge) {
+        reads.readVertex((outgoing ? edge.to() : edge.from()).id(), true);
+      } else {
+        reads.readVertex(((Vertex) element).id(), true);
+      }
+      bytes += HeapBytes.deep(element);
+      budget.requireRoom(bytes);
       return list.size() < most && list.add(element);
-    };
+    }
   }
 
   @Override

@@ -58,10 +58,43 @@ final class Footprint {
   /** Past this, it takes no more keys. */
   private static final int MOST_KEYS = Scale.of(1 << 18, 1 << 12);
 
+  private static final int RECENT_KEYS = 512;
+
   final LongArrayList keys = new LongArrayList(64);
 
   /** For each change that it was given, where its keys end. */
   final IntArrayList writeEnds = new IntArrayList();
+
+  /** By its low bits, where a key was last added. It is only a hint, so it is never cleared. */
+  private final int[] places;
+
+  /** Where the keys start that are not added again. */
+  private int partAt;
+
+  Footprint() {
+    this(1);
+  }
+
+  private Footprint(int recentKeys) {
+    places = new int[recentKeys];
+  }
+
+  /** One that leaves out most repeats of a key. It is too large to make for each commit. */
+  static Footprint reusable() {
+    return new Footprint(RECENT_KEYS);
+  }
+
+  void clear() {
+    keys.clear();
+    writeEnds.clear();
+    partAt = 0;
+  }
+
+  /** The keys from here on are whole without those before. Returns where they start. */
+  int startPart() {
+    partAt = keys.size();
+    return partAt;
+  }
 
   /** Whether it may lack some keys. */
   boolean isFull() {
@@ -75,7 +108,7 @@ final class Footprint {
   /** One property, or all if that is null. */
   void readProperty(Entity entity, @Nullable String name) {
     if (entity instanceof Edge edge) {
-      add(Kind.EDGE_PROPERTIES, hash(edge.id().from()), hash(edge.id().to()));
+      add(Kind.EDGE_PROPERTIES, hash(edge.from().id()), hash(edge.to().id()));
     } else {
       add(name == null ? Kind.ANY_PROPERTY : Kind.PROPERTY, hash(((Vertex) entity).id()), of(name));
     }
@@ -184,10 +217,12 @@ final class Footprint {
     update
         .add()
         .forEach((name, addend) -> set(id, vertex, name, null, !Data.isSmallAddend(addend)));
-    for (String label : update.labels().keySet()) {
-      add(Kind.LABELS, vertex, 0);
-      add(Kind.CARRIERS, of(label), 0);
-    }
+    update
+        .labels()
+        .forEach((label, _) -> {
+          add(Kind.LABELS, vertex, 0);
+          add(Kind.CARRIERS, of(label), 0);
+        });
   }
 
   private void set(
@@ -214,8 +249,12 @@ final class Footprint {
   }
 
   private void add(Kind kind, long first, long second) {
-    if (!isFull()) {
-      keys.add(key(kind, first, second));
+    long key = key(kind, first, second);
+    int slot = (int) key & (places.length - 1);
+    int place = places[slot];
+    if ((place < partAt || place >= keys.size() || keys.getLong(place) != key) && !isFull()) {
+      places[slot] = keys.size();
+      keys.add(key);
     }
   }
 
@@ -229,13 +268,18 @@ final class Footprint {
   }
 
   private static long hash(VertexId id) {
-    return ((long) id.label().hashCode() << Integer.SIZE) + of(id.id());
+    long own = id.id() instanceof Long number ? number : of((String) id.id());
+    return ((long) id.label().hashCode() << Integer.SIZE) + own;
+  }
+
+  private static long of(@Nullable String name) {
+    return name == null ? ANY : name.hashCode();
   }
 
   /** Values that are equal in Cypher have the same hash. */
   private static long of(@Nullable Object value) {
     if (value instanceof String text) {
-      return text.hashCode();
+      return of(text);
     }
     return value == null ? ANY : Keys.hashOfValue(value);
   }

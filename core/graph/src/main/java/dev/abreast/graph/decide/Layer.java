@@ -15,9 +15,11 @@ import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.PropertyMap;
 import dev.abreast.transaction.Span;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -62,7 +64,6 @@ final class Layer implements Source {
 
   private final Source base;
   private final Map<VertexId, VertexEdit> vertices = new HashMap<>();
-  private final Map<String, List<VertexEdit>> byLabel = new HashMap<>();
   private final EdgeEdits edges = new EdgeEdits();
   private final Map<String, Set<String>> carriers = new HashMap<>();
 
@@ -71,6 +72,9 @@ final class Layer implements Source {
 
   /** The ordered indexes that have been walked. */
   private final Map<Index, LayerOrder> orders = new HashMap<>();
+
+  /** Most layers are never asked for a label, so it is filled when one first is. */
+  private @Nullable Map<String, List<VertexEdit>> byLabel;
 
   private boolean hasDeleted;
   private int lastHandle = Snapshot.NONE;
@@ -116,10 +120,28 @@ final class Layer implements Source {
     if (edit == null) {
       edit = new VertexEdit(id);
       vertices.put(id, edit);
-      byLabel.computeIfAbsent(id.label(), _ -> new ArrayList<>()).add(edit);
+      if (byLabel != null) {
+        fileByLabel(edit, byLabel);
+      }
     }
-    orders.forEach((_, order) -> order.changed(id));
+    if (!orders.isEmpty()) {
+      orders.forEach((_, order) -> order.changed(id));
+    }
     return edit;
+  }
+
+  private List<VertexEdit> editsOf(String label) {
+    if (byLabel == null) {
+      byLabel = new HashMap<>();
+      for (VertexEdit edit : vertices.values()) {
+        fileByLabel(edit, byLabel);
+      }
+    }
+    return byLabel.getOrDefault(label, List.of());
+  }
+
+  private static void fileByLabel(VertexEdit edit, Map<String, List<VertexEdit>> lists) {
+    lists.computeIfAbsent(edit.id.label(), _ -> new ArrayList<>()).add(edit);
   }
 
   private void put(VertexId id, Update update) {
@@ -128,9 +150,13 @@ final class Layer implements Source {
     }
     VertexEdit edit = editOf(id);
     edit.exists = true;
-    update(edit, update, () -> vertexOf(edit));
-    update.labels().forEach((label, isAdded) -> relabel(edit, label, isAdded));
-    byValue.forEach((index, filed) -> file(edit, index, filed));
+    update(edit, update);
+    if (!update.labels().isEmpty()) {
+      update.labels().forEach((label, isAdded) -> relabel(edit, label, isAdded));
+    }
+    if (!byValue.isEmpty()) {
+      byValue.forEach((index, filed) -> file(edit, index, filed));
+    }
   }
 
   private void relabel(VertexEdit edit, String label, boolean isAdded) {
@@ -141,15 +167,18 @@ final class Layer implements Source {
     }
   }
 
-  private void update(PropertyEdit edit, Update update, Supplier<Entity> entity) {
+  private void update(PropertyEdit edit, Update update) {
     if (update.replace()) {
       edit.clearProperties();
     }
-    update.set().forEach(edit::set);
-    update
-        .add()
-        .forEach(
-            (name, addend) -> edit.set(name, Sums.of(property(entity.get(), name), addend, name)));
+    edit.setAll(PropertyMap.<@Nullable Object>sorted(update.set()));
+    PropertyMap<Number> addends = PropertyMap.sorted(update.add());
+    for (int i = 0; i < addends.size(); i++) {
+      Entity entity =
+          edit instanceof VertexEdit own ? vertexOf(own) : edgeOf((EdgeEdits.Edit) edit);
+      String name = addends.nameAt(i);
+      edit.set(name, Sums.of(property(entity, name), addends.valueAt(i), name));
+    }
   }
 
   private void delete(VertexId id) {
@@ -166,12 +195,12 @@ final class Layer implements Source {
     if (update.ifExists() && find(id) == null) {
       return;
     }
-    boolean isFirst = edges.get(id) == null;
+    boolean replacesLost = hasLostAnEnd(id) && edges.get(id) == null;
     EdgeEdits.Edit edit = edges.link(id);
-    if (isFirst && hasLostAnEnd(id)) {
+    if (replacesLost) {
       edit.clearProperties();
     }
-    update(edit, update, () -> edgeOf(edit));
+    update(edit, update);
   }
 
   private void unlink(EdgePattern pattern) {
@@ -241,6 +270,26 @@ final class Layer implements Source {
     return edit.vertex;
   }
 
+  /**
+   * As {@link Data#created(VertexId)}. Unless it was deleted here, the source has said it lacks it.
+   */
+  Vertex created(VertexId id) {
+    VertexEdit edit = requireNonNull(vertices.get(id));
+    if (!edit.wasDeleted) {
+      edit.vertex = new Vertex(newHandle(), id);
+    }
+    return vertexOf(edit);
+  }
+
+  /** The same for an edge. */
+  Edge created(EdgeId id, Vertex from, Vertex to) {
+    EdgeEdits.Edit edit = requireNonNull(edges.get(id));
+    if (!edit.hidesProperties()) {
+      edit.edge = newEdge(id, from, to);
+    }
+    return edgeOf(edit, from, to);
+  }
+
   /** The lowest layer gives them out, so that no two layers of one stack use the same. */
   private int newHandle() {
     return base instanceof Layer below ? below.newHandle() : --lastHandle;
@@ -294,8 +343,7 @@ final class Layer implements Source {
     if (!base.vertices(label, vertex -> known(vertex.id()) != null || visitor.test(vertex))) {
       return false;
     }
-    for (VertexEdit edit :
-        label == null ? vertices.values() : byLabel.getOrDefault(label, List.of())) {
+    for (VertexEdit edit : label == null ? vertices.values() : editsOf(label)) {
       if (!(edit.exists ? visitor.test(vertexOf(edit)) : pass())) {
         return false;
       }
@@ -318,7 +366,7 @@ final class Layer implements Source {
     Map<Long, Set<VertexEdit>> filed = byValue.get(index);
     if (filed == null) {
       filed = new HashMap<>();
-      for (VertexEdit edit : byLabel.getOrDefault(index.label(), List.of())) {
+      for (VertexEdit edit : editsOf(index.label())) {
         file(edit, index, filed);
       }
       byValue.put(index, filed);
@@ -342,8 +390,8 @@ final class Layer implements Source {
 
   @Override
   public Supplier<@Nullable Filed> walk(Span span) {
-    List<VertexEdit> edits = byLabel.get(span.index().label());
-    if (edits == null) {
+    List<VertexEdit> edits = editsOf(span.index().label());
+    if (edits.isEmpty()) {
       return base.walk(span);
     }
     LayerOrder order = orders.get(span.index());
@@ -400,7 +448,8 @@ final class Layer implements Source {
 
   private boolean visitBelow(Edge edge, boolean outgoing, Predicate<Edge> visitor) {
     boolean isHidden =
-        edges.get(edge.id()) != null || wasDeleted((outgoing ? edge.to() : edge.from()).id());
+        (!edges.isEmpty() && edges.get(edge.id()) != null)
+            || wasDeleted((outgoing ? edge.to() : edge.from()).id());
     return isHidden ? pass() : visitor.test(edge);
   }
 

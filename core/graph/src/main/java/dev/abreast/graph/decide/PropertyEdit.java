@@ -2,6 +2,7 @@ package dev.abreast.graph.decide;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.transaction.PropertyMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,6 +35,21 @@ class PropertyEdit {
     }
     int at = indexOf(name);
     return at < 0 ? otherwise : few[at + 1];
+  }
+
+  final void setAll(PropertyMap<@Nullable Object> values) {
+    boolean fills = few.length == 0 && many == null && values.size() <= FEW;
+    if (fills && !values.isEmpty()) {
+      few = new Object[2 * values.size()];
+    }
+    for (int i = 0; i < values.size(); i++) {
+      if (fills) {
+        few[2 * i] = values.nameAt(i);
+        few[2 * i + 1] = values.valueAt(i);
+      } else {
+        set(values.nameAt(i), values.valueAt(i));
+      }
+    }
   }
 
   final void set(String name, @Nullable Object value) {
