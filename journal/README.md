@@ -51,6 +51,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The leader decides](deciding-on-the-leader.md): why the log holds only a statement's effects.
 - [Where queries ran before](transactions.md): the design of feature levels 2 to 6.
 - [Cypher at the full rate](cypher-at-the-full-rate.md): what limited the leader.
+- [Compiled statements](compiled-statements.md): what a commit's queries cost the leader.
 - [Ranges, limits and searches](natural-writes.md): what commits may use, and how they avoid phantoms.
 - [Editions of Cypher](cypher-editions.md): replaying a commit as it first ran.
 - ["Event exists"](event-exists.md): why a suspected double commit was none.

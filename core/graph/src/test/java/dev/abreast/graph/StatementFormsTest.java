@@ -47,6 +47,15 @@ final class StatementFormsTest {
   }
 
   @Test
+  void aMergeCreatesWhatItsSubqueriesGive() {
+    store.run("CREATE (:A)-[:R]->(:B)");
+    String merge = "MATCH (a:A) MERGE (t:Tally {edges: COUNT { (a)-->() }}) RETURN t.edges";
+    assertThat(store.run(merge)).containsExactly(1L);
+    assertThat(store.run(merge)).containsExactly(1L);
+    assertThat(store.run("MATCH (t:Tally) RETURN t")).hasSize(1);
+  }
+
+  @Test
   void eachCallGivesAnotherUuidAndARetryGivesTheSame() {
     Commit commit =
         Statements.commitOf(

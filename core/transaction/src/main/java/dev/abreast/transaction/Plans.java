@@ -160,6 +160,7 @@ final class Plans {
       case Write.Create create -> create.elements().forEach(element -> plan(element.properties()));
       case Write.Merge merge -> {
         plan(merge.match());
+        plan(merge.create());
         plan(merge.onCreate());
         plan(merge.onMatch());
       }

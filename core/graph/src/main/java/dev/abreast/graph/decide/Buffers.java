@@ -17,8 +17,8 @@ final class Buffers {
   final CommitParts parts = new CommitParts();
   final CommitCodec body = new CommitCodec();
   final Bytes guards = new Bytes();
-  final Footprint reads = Footprint.reusable();
-  final Footprint writes = Footprint.reusable();
+  final Footprint reads = Footprint.withoutRepeats();
+  final Footprint writes = new Footprint();
   final List<Index> wanted = new ArrayList<>();
   final IntArrayList statements = new IntArrayList();
   final IntArrayList guardEnds = new IntArrayList();

@@ -66,22 +66,16 @@ final class Footprint {
   final IntArrayList writeEnds = new IntArrayList();
 
   /** By its low bits, where a key was last added. It is only a hint, so it is never cleared. */
-  private final int[] places;
+  private int @Nullable [] places;
 
   /** Where the keys start that are not added again. */
   private int partAt;
 
-  Footprint() {
-    this(1);
-  }
-
-  private Footprint(int recentKeys) {
-    places = new int[recentKeys];
-  }
-
-  /** One that leaves out most repeats of a key. It is too large to make for each commit. */
-  static Footprint reusable() {
-    return new Footprint(RECENT_KEYS);
+  /** One for reads, which leaves out most repeats. It is too large to make for each commit. */
+  static Footprint withoutRepeats() {
+    Footprint reads = new Footprint();
+    reads.places = new int[RECENT_KEYS];
+    return reads;
   }
 
   void clear() {
@@ -249,13 +243,19 @@ final class Footprint {
   }
 
   private void add(Kind kind, long first, long second) {
-    long key = key(kind, first, second);
-    int slot = (int) key & (places.length - 1);
-    int place = places[slot];
-    if ((place < partAt || place >= keys.size() || keys.getLong(place) != key) && !isFull()) {
-      places[slot] = keys.size();
-      keys.add(key);
+    if (isFull()) {
+      return;
     }
+    long key = key(kind, first, second);
+    if (places != null) {
+      int slot = (int) key & (RECENT_KEYS - 1);
+      int place = places[slot];
+      if (keys.elements()[place] == key && place >= partAt && place < keys.size()) {
+        return;
+      }
+      places[slot] = keys.size();
+    }
+    keys.add(key);
   }
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
