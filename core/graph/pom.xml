@@ -52,6 +52,7 @@
                 <include>RefusalTraceTest</include>
                 <include>NameHistoryTest</include>
                 <include>IndexTest</include>
+                <include>RandomConstraintsTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

@@ -168,6 +168,17 @@ public final class CommitCodec {
   }
 
   /**
+   * Makes a commit with no changes one that holds a command for the constraints.
+   *
+   * @param asked a retry is the same commit when this is the same
+   */
+  public void commandConstraints(byte[] command, byte[] asked) {
+    steps.writeByte(CommitFormat.COMMANDS_CONSTRAINTS).write(command, 0, command.length);
+    identity = asked;
+    level = FeatureLevel.EIGHT;
+  }
+
+  /**
    * Notes that these definitions gave parts of the commit. The log applies it only while they hold.
    *
    * @param call if given, a retry is the same commit when this is the same, whatever its content

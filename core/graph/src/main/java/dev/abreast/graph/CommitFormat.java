@@ -53,6 +53,9 @@ public final class CommitFormat {
   static final int ADDS_DEFINITIONS = 1;
   public static final int REPLACES_ALL_DEFINITIONS = 2;
 
+  /** Or, from feature level 8, in this and a command for the constraints. */
+  public static final int COMMANDS_CONSTRAINTS = 3;
+
   // A change starts with one of these, and the flags of its update.
   public static final int PUT = 0;
   public static final int DELETE = 1;

@@ -1,6 +1,7 @@
 package dev.abreast.graph;
 
 import dev.abreast.cypher.Policies;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -12,13 +13,18 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The named queries, writes and policies in force from one revision on. Nobody changes the map.
+ * The named queries, writes, policies and constraints in force from one revision on. Nobody changes
+ * the maps.
  *
  * @param revision the one that last changed any of them, or 0
  * @param policiesRevision one from which the policies have stayed the same
  */
 public record Definitions(
-    long revision, SortedMap<String, Entry> byName, Policies policies, long policiesRevision) {
+    long revision,
+    SortedMap<String, Entry> byName,
+    Policies policies,
+    long policiesRevision,
+    SortedMap<String, Constraint> constraints) {
   public static final Definitions NONE = new Definitions(0, Collections.emptySortedMap());
 
   /** The outcome of a commit that a node made from definitions that have since changed. */
@@ -32,20 +38,26 @@ public record Definitions(
         revision,
         byName,
         Policies.among(byName.values().stream().map(Entry::definition).toList()),
-        revision);
+        revision,
+        Collections.emptySortedMap());
   }
 
   /** Those that follow these at a revision. */
   public Definitions next(long nextRevision, SortedMap<String, Entry> nextByName) {
     var next = new Definitions(nextRevision, nextByName);
     return next.policies.equals(policies)
-        ? new Definitions(nextRevision, nextByName, policies, policiesRevision)
-        : next;
+        ? new Definitions(nextRevision, nextByName, policies, policiesRevision, constraints)
+        : next.constrained(nextRevision, constraints);
+  }
+
+  /** The same for a revision that leaves these constraints. */
+  public Definitions constrained(long nextRevision, SortedMap<String, Constraint> nextConstraints) {
+    return new Definitions(nextRevision, byName, policies, policiesRevision, nextConstraints);
   }
 
   /** The same, with its policies in another form. */
   public Definitions with(Policies form) {
-    return new Definitions(revision, byName, form, policiesRevision);
+    return new Definitions(revision, byName, form, policiesRevision, constraints);
   }
 
   /** Whether an outcome is {@link #OUTDATED}, on whichever node it was made. */

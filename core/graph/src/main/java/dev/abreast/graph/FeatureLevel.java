@@ -26,11 +26,14 @@ public enum FeatureLevel {
   /** The rules of release 0.7.0. */
   SIX,
 
-  /** The rules from release 0.8.0. */
-  SEVEN;
+  /** The rules of release 0.8.0. */
+  SEVEN,
+
+  /** The rules from release 0.9.0. */
+  EIGHT;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = SEVEN;
+  public static final FeatureLevel NEWEST = EIGHT;
 
   /**
    * The level with this {@link #number}.

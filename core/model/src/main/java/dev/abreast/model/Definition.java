@@ -1,5 +1,6 @@
 package dev.abreast.model;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -9,18 +10,34 @@ public sealed interface Definition {
   /** Whether tokens with the role {@code console} may use it. */
   boolean allowsConsoles();
 
+  /** The types that a caller's parameters must have. */
+  default Map<String, DeclaredType> types() {
+    return Map.of();
+  }
+
   /** A named query. */
-  record Query(Member member, boolean allowsConsoles) implements Definition {}
+  record Query(Member member, boolean allowsConsoles, Map<String, DeclaredType> types)
+      implements Definition {
+    public Query(Member member, boolean allowsConsoles) {
+      this(member, allowsConsoles, Map.of());
+    }
+  }
 
   /**
    * A named write: the guards and changes of a commit.
    *
    * @param seeingAll the indexes of the guards from which no policy hides anything
+   * @param messages by the index of a guard, what any caller is told if it fails
    */
-  record Write(Commit commit, boolean allowsConsoles, Set<Integer> seeingAll)
+  record Write(
+      Commit commit,
+      boolean allowsConsoles,
+      Set<Integer> seeingAll,
+      Map<Integer, String> messages,
+      Map<String, DeclaredType> types)
       implements Definition {
     public Write(Commit commit, boolean allowsConsoles) {
-      this(commit, allowsConsoles, Set.of());
+      this(commit, allowsConsoles, Set.of(), Map.of(), Map.of());
     }
 
     public boolean seesAll(int guard) {

@@ -29,6 +29,7 @@ public final class Limits {
   /** The JSON of all named queries and writes together. */
   public static final int DEFINITION_BYTES = 1 << 20;
 
+  public static final int CONSTRAINTS = 1000;
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 

@@ -21,8 +21,12 @@ import tools.jackson.core.JsonToken;
 
 /** Reads the guards and changes of a commit, strictly. */
 final class CommitReader {
+  private static final int MESSAGE_BYTES = 1000;
   private static final String VERTEX = "a vertex such as [\"Truck\",17]";
   private static final String EDGE = "an edge such as [[\"Load\",5],\"ON\",[\"Truck\",17]]";
+
+  /** What only a definition says of its guards, by their indexes. */
+  record GuardNotes(Set<Integer> seeingAll, Map<Integer, String> messages) {}
 
   private CommitReader() {}
 
@@ -30,10 +34,10 @@ final class CommitReader {
     return guards(in, null);
   }
 
-  /** The same for a definition, which may mark some as seeing all. It adds their indexes. */
-  static List<Guard> guards(JsonInput in, @Nullable Set<Integer> seeingAll) {
+  /** The same for a definition. It adds to the notes. */
+  static List<Guard> guards(JsonInput in, @Nullable GuardNotes notes) {
     var guards = new ArrayList<Guard>();
-    steps(in, () -> guards.add(guard(in, guards.size(), seeingAll)));
+    steps(in, () -> guards.add(guard(in, guards.size(), notes)));
     return guards;
   }
 
@@ -61,7 +65,7 @@ final class CommitReader {
     }
   }
 
-  private static Guard guard(JsonInput in, int index, @Nullable Set<Integer> seeingAll) {
+  private static Guard guard(JsonInput in, int index, @Nullable GuardNotes notes) {
     in.beginObject();
     Target target = null;
     boolean exists = false;
@@ -76,14 +80,11 @@ final class CommitReader {
           exists = name.equals("exists");
           target = target(in);
         }
-        case "sees" -> {
-          if (seeingAll == null) {
+        case "sees", "message" -> {
+          if (notes == null) {
             throw in.bad("goes only with the guards of a named write");
           }
-          in.once(seeingAll.add(index));
-          if (!in.string().equals("all")) {
-            throw in.mustBe("\"all\"");
-          }
+          note(in, name, index, notes);
         }
         case "with" -> {
           in.once(with == null);
@@ -111,6 +112,17 @@ final class CommitReader {
       throw in.bad("has \"with\", which goes only with \"exists\"");
     }
     return new Guard.Absent(target);
+  }
+
+  private static void note(JsonInput in, String name, int index, GuardNotes notes) {
+    if (name.equals("message")) {
+      in.once(notes.messages.put(index, in.within(in.string(), MESSAGE_BYTES)) == null);
+      return;
+    }
+    in.once(notes.seeingAll.add(index));
+    if (!in.string().equals("all")) {
+      throw in.mustBe("\"all\"");
+    }
   }
 
   private static Change change(JsonInput in) {

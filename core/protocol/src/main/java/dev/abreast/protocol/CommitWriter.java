@@ -23,11 +23,12 @@ final class CommitWriter {
   private CommitWriter() {}
 
   static void fields(JsonGenerator out, Commit commit) {
-    fields(out, commit, Set.of());
+    fields(out, commit, Set.of(), Map.of());
   }
 
-  /** The same for a definition, with the indexes of the guards that see all. */
-  static void fields(JsonGenerator out, Commit commit, Set<Integer> seeingAll) {
+  /** The same for a definition, with the indexes of the guards that see all, and their messages. */
+  static void fields(
+      JsonGenerator out, Commit commit, Set<Integer> seeingAll, Map<Integer, String> messages) {
     RetryKey key = commit.retryKey();
     if (key != null) {
       out.writeStringProperty("writer", key.writer());
@@ -45,7 +46,7 @@ final class CommitWriter {
     if (!commit.guards().isEmpty()) {
       out.writeArrayPropertyStart("if");
       for (int i = 0; i < commit.guards().size(); i++) {
-        guard(out, commit.guards().get(i), seeingAll.contains(i));
+        guard(out, commit.guards().get(i), seeingAll.contains(i), messages.get(i));
       }
       out.writeEndArray();
     }
@@ -63,7 +64,8 @@ final class CommitWriter {
     out.writeEndArray();
   }
 
-  private static void guard(JsonGenerator out, Guard guard, boolean seesAll) {
+  private static void guard(
+      JsonGenerator out, Guard guard, boolean seesAll, @Nullable String message) {
     out.writeStartObject();
     if (guard instanceof Guard.Absent absent) {
       target(out, "absent", absent.target());
@@ -75,6 +77,9 @@ final class CommitWriter {
     }
     if (seesAll) {
       out.writeStringProperty("sees", "all");
+    }
+    if (message != null) {
+      out.writeStringProperty("message", message);
     }
     out.writeEndObject();
   }

@@ -2,10 +2,12 @@ package dev.abreast.protocol;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.DeclaredType;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +52,14 @@ public final class DefinitionJson {
         if (definition instanceof Definition.Query query) {
           QueryFields.write(out, "query", query.member());
         } else if (definition instanceof Definition.Write write) {
-          CommitWriter.fields(out, write.commit(), write.seeingAll());
+          CommitWriter.fields(out, write.commit(), write.seeingAll(), write.messages());
+        }
+        if (!definition.types().isEmpty()) {
+          out.writeObjectPropertyStart("types");
+          definition
+              .types()
+              .forEach((param, type) -> out.writeStringProperty(param, type.toString()));
+          out.writeEndObject();
         }
         out.writeBooleanProperty("console", definition.allowsConsoles()).writeEndObject();
       });
@@ -79,7 +88,8 @@ public final class DefinitionJson {
     List<Guard> guards = List.of();
     List<Change> changes = new ArrayList<>();
     Boolean console = null;
-    Set<Integer> seeingAll = new HashSet<>();
+    var notes = new CommitReader.GuardNotes(new HashSet<>(), new HashMap<>());
+    Map<String, DeclaredType> types = Map.of();
     String subject = null;
     String visible = null;
     for (String name; (name = in.nextField()) != null; ) {
@@ -87,13 +97,15 @@ public final class DefinitionJson {
       switch (name) {
         case "query" -> query = in.string();
         case "params" -> params = MemberJson.parameters(in);
-        case "if" -> guards = CommitReader.guards(in, seeingAll);
+        case "if" -> guards = CommitReader.guards(in, notes);
+        case "types" -> types = in.map(DefinitionJson::type);
         case "do" -> CommitReader.changes(in, changes::add);
         case "console" -> console = in.bool();
         case "label", "type" -> subject = in.name();
         case "visible" ->
             visible = in.token().isBoolean() ? String.valueOf(in.bool()) : in.string();
-        default -> throw in.unknownField("query, params, if, do, console, label, type and visible");
+        default ->
+            throw in.unknownField("query, params, types, if, do, console, label, type and visible");
       }
     }
     in.checkName(in.fieldName());
@@ -105,12 +117,24 @@ public final class DefinitionJson {
       return new Definition.Policy(given.contains("type"), subject, visible);
     }
     if (query != null && !given.contains("if") && !given.contains("do")) {
-      return new Definition.Query(new Member(query, params), console == null || console);
+      return new Definition.Query(new Member(query, params), console == null || console, types);
     }
     if (query != null || given.contains("params") || !given.contains("do")) {
       throw in.bad("needs either \"query\", with any \"params\", or \"do\", with any \"if\"");
     }
     return new Definition.Write(
-        new Commit(guards, changes), console != null && console, Set.copyOf(seeingAll));
+        new Commit(guards, changes),
+        console != null && console,
+        Set.copyOf(notes.seeingAll()),
+        Map.copyOf(notes.messages()),
+        types);
+  }
+
+  private static DeclaredType type(JsonInput in) {
+    try {
+      return DeclaredType.parse(in.string());
+    } catch (IllegalArgumentException e) {
+      throw in.bad("is not a type; " + e.getMessage());
+    }
   }
 }

@@ -24,8 +24,7 @@ record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given
   void check(FeatureLevel level) {
     Map<String, Definition> all = new TreeMap<>(mode == Mode.REPLACE ? Map.of() : old.all());
     given.forEach((name, definition) -> all.compute(name, (_, _) -> definition));
-    if (!level.atLeast(FeatureLevel.SEVEN)
-        && all.values().stream().anyMatch(DefinitionChange::needsSeven)) {
+    if (!all.values().stream().map(DefinitionChange::levelNeeded).allMatch(level::atLeast)) {
       throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
     }
     if (mode != Mode.RESTORE) {
@@ -35,9 +34,14 @@ record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given
     }
   }
 
-  private static boolean needsSeven(Definition definition) {
-    return definition instanceof Definition.Policy
-        || (definition instanceof Definition.Write write && !write.seeingAll().isEmpty());
+  private static FeatureLevel levelNeeded(Definition definition) {
+    return switch (definition) {
+      case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
+      case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
+      case Definition.Write write when !write.seeingAll().isEmpty() -> FeatureLevel.SEVEN;
+      case Definition.Policy _ -> FeatureLevel.SEVEN;
+      default -> FeatureLevel.ONE;
+    };
   }
 
   private static void requireOnePolicyEach(Map<String, Definition> all) {
@@ -54,7 +58,7 @@ record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given
   }
 
   private static void requirePermissionsFirst(String name, Definition definition) {
-    if (definition instanceof Definition.Write(var commit, _, var seeingAll)
+    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _)
         && !seeingAll.isEmpty()
         && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
       throw refusal(

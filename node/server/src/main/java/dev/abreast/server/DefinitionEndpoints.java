@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.Query;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
@@ -26,8 +27,10 @@ import dev.abreast.server.port.Route;
 import dev.abreast.transaction.Program;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -125,9 +128,9 @@ record DefinitionEndpoints(Backend backend) {
         switch (definition) {
           case Definition.Query query -> {
             // A read may do more than a guard, such as search for paths.
-            var _ = Cypher.parse(textOf(query.member()));
+            requireUsed(query, openIn(query.member(), Cypher.parse(textOf(query.member()))));
           }
-          case Definition.Write write -> check(write.commit());
+          case Definition.Write write -> requireUsed(write, check(write.commit()));
           case Definition.Policy policy -> Policies.check(policy);
           case null -> {}
         }
@@ -140,19 +143,38 @@ record DefinitionEndpoints(Backend backend) {
     return DefinitionJson.decode(stored, 0, stored.length);
   }
 
-  private static void check(Commit write) {
+  /** A type under a misspelt name would leave the real parameter unchecked. */
+  private static void requireUsed(Definition definition, Set<String> open) {
+    for (String name : definition.types().keySet()) {
+      if (!open.contains(name)) {
+        throw new AbreastException(
+            ErrorCode.BAD_REQUEST, "types: no query of it takes $" + name + " from its caller");
+      }
+    }
+  }
+
+  /** The parameters of a query that its caller gives. */
+  private static Set<String> openIn(Member member, Query query) {
+    Set<String> open = new HashSet<>(query.parameterNames());
+    open.removeIf(name -> member.params().containsKey(name) || Query.isClaim(name));
+    return open;
+  }
+
+  /** Returns the parameters that a caller gives. */
+  private static Set<String> check(Commit write) {
+    Set<String> open = new HashSet<>();
     List<Guard> plainGuards = new ArrayList<>();
     List<Change> plainChanges = new ArrayList<>();
     for (Guard guard : write.guards()) {
       if (guard instanceof Guard.ByQuery byQuery) {
-        check(byQuery.query(), false);
+        open.addAll(check(byQuery.query(), false));
       } else {
         plainGuards.add(guard);
       }
     }
     for (Change change : write.changes()) {
       if (change instanceof Change.Cypher(Member statement)) {
-        check(statement, true);
+        open.addAll(check(statement, true));
       } else {
         plainChanges.add(change);
       }
@@ -167,10 +189,11 @@ record DefinitionEndpoints(Backend backend) {
           mistake.group(1)
               + " would be taken as text; parameters work only in none, some and cypher");
     }
+    return open;
   }
 
-  private static void check(Member member, boolean mayWrite) {
-    var _ = Program.parseNewest(new Member(textOf(member)), mayWrite);
+  private static Set<String> check(Member member, boolean mayWrite) {
+    return openIn(member, Program.parseNewest(new Member(textOf(member)), mayWrite));
   }
 
   private static String textOf(Member member) {

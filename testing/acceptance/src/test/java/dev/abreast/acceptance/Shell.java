@@ -68,6 +68,12 @@ final class Shell implements AutoCloseable {
     return start(command.toArray());
   }
 
+  /** Runs lines of the manual, which stop at the first that fails, against a node. */
+  Program script(String lines, String url, String token) throws IOException {
+    String path = "PATH=" + LAUNCHER.getParent() + ":" + System.getenv("PATH");
+    return start("env", path, "ABREAST_URL=" + url, "ABREAST_TOKEN=" + token, "bash", "-ec", lines);
+  }
+
   Program start(Object... command) throws IOException {
     Path stdout = Files.createTempFile(folder, "program", ".out");
     Path stderr = Files.createTempFile(folder, "program", ".err");

@@ -1,11 +1,15 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Member;
 import dev.abreast.protocol.DefinitionJson;
 import java.io.IOException;
 import java.util.Arrays;
@@ -16,7 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Loads a backup's definitions and graph into a running cluster. */
+/** Loads a backup's definitions, graph and constraints into a running cluster. */
 public final class Restore {
   private static final String DEFINITIONS = "/v1/definitions";
 
@@ -81,7 +85,19 @@ public final class Restore {
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
               .formatted(sent, after));
     }
+    storeConstraints();
     claim.release(done, revision, report);
+  }
+
+  /** They go last, since a large vertex may come in several commits. */
+  private void storeConstraints() {
+    graph
+        .definitions()
+        .constraints()
+        .forEach((name, constraint) -> {
+          String statement = new ConstraintStatement(name, constraint, true).text();
+          var _ = client.commit(Commit.of(new Change.Cypher(new Member(statement)))).join();
+        });
   }
 
   /** How many things {@link #load} has left out. */
@@ -92,7 +108,7 @@ public final class Restore {
   /** They go first, so that a token which can't store them stops the restore before it begins. */
   private void storeDefinitions() throws IOException, InterruptedException {
     Map<String, Definition> missing = graph.definitions().all();
-    if (missing.isEmpty()) {
+    if (missing.isEmpty() && graph.definitions().constraints().isEmpty()) {
       return;
     }
     byte[] json = presentDefinitions();
@@ -125,7 +141,7 @@ public final class Restore {
     } catch (AbreastException e) {
       throw e.code() == ErrorCode.FORBIDDEN
           ? new AbreastException(
-              e.code(), "the backup holds named queries or writes, so it needs an admin token")
+              e.code(), "the backup holds definitions or constraints, so it needs an admin token")
           : e;
     }
   }

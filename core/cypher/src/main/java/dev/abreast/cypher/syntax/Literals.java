@@ -52,6 +52,11 @@ public final class Literals {
     return text.startsWith("`") ? text.substring(1, text.length() - 1).replace("``", "`") : text;
   }
 
+  /** The reverse. */
+  public static String backquote(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
   /** The name that a one-token rule spells. */
   public static String name(ParserRuleContext syntax) {
     return name(syntax.getStart().getText());

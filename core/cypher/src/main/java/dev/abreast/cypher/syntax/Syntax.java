@@ -49,11 +49,15 @@ public final class Syntax {
     return parse(text, Edition.NEWEST, CypherParser::policy).expression();
   }
 
-  private static <T> T parse(String text, Edition edition, Function<CypherParser, T> rule) {
+  static void requireShort(String text) {
     if (text.length() > QueryLimits.TEXT_CHARS) {
       throw new Position(1, 1)
           .tooMany(QueryLimits.TEXT_CHARS, "characters; pass data as parameters");
     }
+  }
+
+  private static <T> T parse(String text, Edition edition, Function<CypherParser, T> rule) {
+    requireShort(text);
     List<CommonToken> tokens = Tokenizer.of(text, edition);
     CypherParser parser = new ShallowParser(new CommonTokenStream(new ListTokenSource(tokens)));
     parser.removeErrorListeners();

@@ -53,7 +53,7 @@ import org.antlr.v4.runtime.misc.IntervalSet;
 final class Tokenizer {
   static final IntervalSet VARIABLE = firstOf(CypherParser.RULE_variable);
 
-  private static final IntervalSet NAME = firstOf(CypherParser.RULE_name);
+  static final IntervalSet NAME = firstOf(CypherParser.RULE_name);
   private static final IntervalSet LITERAL = firstOf(CypherParser.RULE_literal);
 
   /** A list of constants with more tokens than this is parsed as data, in a tenth of the memory. */
@@ -151,7 +151,7 @@ final class Tokenizer {
     return joined;
   }
 
-  private static CommonToken checked(CommonToken token) {
+  static CommonToken checked(CommonToken token) {
     String problem =
         switch (token.getType()) {
           case BAD_NUMBER -> Literals.quote(token.getText()) + " is not a number";

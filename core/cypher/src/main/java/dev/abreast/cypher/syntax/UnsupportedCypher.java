@@ -75,6 +75,7 @@ public final class UnsupportedCypher {
 
   /** Refuses the query if the token at which parsing stopped belongs to Cypher that is left out. */
   static void checkStop(List<? extends Token> tokens, int stop) {
+    checkCommand(tokens);
     Position position = Position.of(tokens.get(stop));
     String word = word(tokens, stop);
     String before = word(tokens, stop - 1);
@@ -123,6 +124,29 @@ public final class UnsupportedCypher {
       checkFunction(tokens.get(first).getText(), start);
       throw start.unsupported(
           "functions in a namespace, such as APOC's, are not supported; use the built-in ones");
+    }
+  }
+
+  private static void checkCommand(List<? extends Token> tokens) {
+    if (!Set.of("CREATE", "DROP", "SHOW").contains(word(tokens, 0))) {
+      return;
+    }
+    // A kind may come first, as in CREATE TEXT INDEX.
+    boolean mayHaveKind = tokens.get(1).getType() == CypherParser.IDENTIFIER;
+    for (int noun = 1; noun <= (mayHaveKind ? 2 : 1) && !word(tokens, 2).equals("="); noun++) {
+      String refusal =
+          switch (word(tokens, noun)) {
+            case "INDEX", "INDEXES" ->
+                "indexes build themselves when a query or a constraint needs one; leave this statement out";
+            case "CONSTRAINT", "CONSTRAINTS" ->
+                word(tokens, 0).equals("SHOW")
+                    ? "send SHOW CONSTRAINTS as a query that starts with just those words"
+                    : "a constraint is created or dropped by a commit of its own; see `abreast commit --cypher`";
+            default -> null;
+          };
+      if (refusal != null) {
+        throw Position.of(tokens.getFirst()).unsupported(refusal);
+      }
     }
   }
 

@@ -3,9 +3,11 @@ package dev.abreast.graph.apply;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +52,9 @@ public final class DefinitionHistory {
 
   DefinitionHistory(Store store) {
     this.store = store;
-    versions = List.of(new Version(load(store.registers.get(Register.DEFINITIONS)), 0));
+    Definitions named = load(store.registers.get(Register.DEFINITIONS));
+    var constraints = ConstraintCodec.decodeAll(store.registers.get(Register.CONSTRAINTS));
+    versions = List.of(new Version(named.constrained(named.revision(), constraints), 0));
   }
 
   /** Those in force at a revision that has been published, or null if they are forgotten. */
@@ -120,15 +125,32 @@ public final class DefinitionHistory {
           "all definitions together would have %d bytes, past the limit of %d"
               .formatted(json.length, Limits.DEFINITION_BYTES));
     }
-    Bytes saved = new Bytes().writeLong(revision).writeSized(json);
-    byName.values().forEach(entry -> saved.writeLong(entry.revision()));
-    store.registers.set(Register.DEFINITIONS, saved.toArray());
+    save(next, json);
     add(
         new Version(
             next,
             BYTES_PER_NAME * (byName.size() + 4L)
                 + (long) BYTES_PER_JSON_BYTE * DefinitionJson.encode(changed).length));
     return null;
+  }
+
+  private void save(Definitions next, byte[] json) {
+    Bytes saved = new Bytes().writeLong(next.revision()).writeSized(json);
+    next.byName().values().forEach(entry -> saved.writeLong(entry.revision()));
+    store.registers.set(Register.DEFINITIONS, saved.toArray());
+  }
+
+  /** For the writer: the newest constraints. */
+  SortedMap<String, Constraint> constraints() {
+    return versions.getFirst().definitions.constraints();
+  }
+
+  /** Puts these constraints in force, in place of all others. */
+  void constrain(SortedMap<String, Constraint> constraints, long revision) {
+    Definitions next = versions.getFirst().definitions.constrained(revision, constraints);
+    save(next, DefinitionJson.encode(next.all()));
+    store.registers.set(Register.CONSTRAINTS, ConstraintCodec.encodeAll(constraints));
+    add(new Version(next, BYTES_PER_NAME * (constraints.size() + 4L)));
   }
 
   private void add(Version next) {

@@ -33,6 +33,7 @@ final class Editor {
 
   private final Store store;
   private final Finder finder;
+  private final Constraints constraints;
   private final Prefetcher prefetcher;
   private final PropertyEditor properties;
   private final EdgeListEditor list;
@@ -49,7 +50,13 @@ final class Editor {
 
   private long effect;
 
-  Editor(Store store, Finder finder, Prefetcher prefetcher, RefusedWork work) {
+  Editor(
+      Store store,
+      Finder finder,
+      Prefetcher prefetcher,
+      RefusedWork work,
+      Constraints constraints) {
+    this.constraints = constraints;
     this.prefetcher = prefetcher;
     this.store = store;
     this.finder = finder;
@@ -108,11 +115,16 @@ final class Editor {
     }
   }
 
-  /** Keeps the step, or undoes it if it is past the limit. */
+  /** Keeps the step, or undoes it if it is past the limit or breaks a constraint. */
   @Nullable Failure end(long revision, @Nullable GraphLimit limit) {
     if (limit != null && limit.isExceededByStep()) {
       store.undoStep();
       return limit.refuseGrowth(revision);
+    }
+    Failure broken = constraints.endStep(revision);
+    if (broken != null) {
+      store.undoStep();
+      return broken;
     }
     store.keepStep();
     return null;
@@ -129,6 +141,7 @@ final class Editor {
     finder.meter.reset();
     rewrites.beginCommit();
     effect = 0;
+    constraints.beginStep();
     store.beginStep();
   }
 
@@ -147,6 +160,7 @@ final class Editor {
       default -> unlink(commit);
     }
     rewrites.endChange();
+    constraints.endChange();
   }
 
   private void put(EncodedCommit commit, int flags) {

@@ -201,7 +201,7 @@ public final class EncodedCommit {
     return changeCount == 0 && changesAt + 1 == guardsAt;
   }
 
-  /** Whether it came from {@link CommitCodec#defining}. */
+  /** Whether it came from {@link CommitCodec#defining}, or holds a command for the constraints. */
   boolean isDefinition() {
     return changeCount == 0 && changesAt + 1 < guardsAt;
   }

@@ -92,7 +92,7 @@ public final class QueryIndexes {
         || (vertices > FEW_VERTICES
             && index.property().length() <= Limits.NAME_BYTES
             && index.groups().stream().allMatch(name -> name.length() <= Limits.NAME_BYTES)
-            && (paid.containsKey(index) || hasRoom(vertices)));
+            && (paid.containsKey(index) || (paid.size() < MAX_COUNT && fits(vertices))));
   }
 
   /**
@@ -131,14 +131,18 @@ public final class QueryIndexes {
     }
   }
 
+  boolean has(IndexDefinition definition) {
+    return paid.keySet().stream().map(IndexDefinition::of).anyMatch(definition::equals);
+  }
+
   /** No node may refuse these indexes, so the log keeps them within what every voter can hold. */
-  private boolean hasRoom(long moreVertices) {
+  boolean fits(long moreVertices) {
     long vertices = moreVertices;
     for (Index index : paid.keySet()) {
       vertices += verticesOf(Name.of(index.label()));
     }
     long pastLimit = limit.usedBytes() + vertices * Indexes.BYTES_PER_VERTEX - limit.bytes();
-    return paid.size() < MAX_COUNT && pastLimit <= limit.bytes() / SHARE_PAST_LIMIT;
+    return pastLimit <= limit.bytes() / SHARE_PAST_LIMIT;
   }
 
   private long verticesOf(Name label) {

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.store.Registers.Register;
@@ -51,6 +53,7 @@ public final class Writer {
   private final Store store;
   private final Origins origins;
   private final Stages stages;
+  private final Constraints constraints;
   private final RefusedWork refusedWork;
   private final Guards guards;
   private final Editor editor;
@@ -89,10 +92,11 @@ public final class Writer {
 
     prefetcher = new Prefetcher(store);
     refusedWork = new RefusedWork(store, retries.subjects);
-    editor = new Editor(store, finder, prefetcher, refusedWork);
     queryDebt = new LogShare(store.registers.get(Register.QUERY_DEBT), QueryShare.MOST_DEBT);
     queryShare = new QueryShare(queryDebt, retries.subjects.queryDebts);
     indexes = new QueryIndexes(store, queryDebt, limit);
+    constraints = new Constraints(store, definitions, indexes);
+    editor = new Editor(store, finder, prefetcher, refusedWork, constraints);
     queries = new LoggedQueries(store, finder, editor, limit, queryShare, indexes);
     guards = new Guards(store, finder, refusedWork);
     turns = new Turns(store.registers);
@@ -133,9 +137,10 @@ public final class Writer {
     }
   }
 
-  /** Builds the indexes that the log's queries count on. */
+  /** Builds the indexes that the log's queries and the constraints count on. */
   public void buildQueryIndexes() {
     indexes.buildAll(revision);
+    constraints.prepare(revision);
   }
 
   /** Brings the registers up to date, for a checkpoint. */
@@ -151,6 +156,9 @@ public final class Writer {
     }
     if (store.level.atLeast(FeatureLevel.SEVEN)) {
       turns.saveRegister();
+    }
+    if (store.level.atLeast(FeatureLevel.EIGHT)) {
+      constraints.save(isForVoter);
     }
   }
 
@@ -194,6 +202,7 @@ public final class Writer {
     }
     editor.rewrites.beginEntry();
     stages.age(retries.ageMillis());
+    constraints.age(retries.ageMillis());
     block.clear().extend(Block.HEADER_BYTES);
     List<Outcome> outcomes = new ArrayList<>(commits.size());
     answerAll(commits, answer, outcomes);
@@ -254,6 +263,7 @@ public final class Writer {
     store.nameRoom.setHeap(Stamp.NO_LIMIT);
     // Nor would any block say that a stage has ended, and a recovery would bring it back.
     stages.dropAll();
+    constraints.stopChecking();
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
@@ -439,6 +449,7 @@ public final class Writer {
 
   /** Applies plain changes, and adds them to the block. */
   private Outcome record(EncodedCommit commit) {
+    constraints.prepare(revision);
     if (commit.stage != null) {
       return recordPart(commit, commit.stage);
     }
@@ -475,7 +486,7 @@ public final class Writer {
 
   private Outcome change(EncodedCommit commit, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
-    Failure failure = commit.isDefinition() ? definitions.apply(commit, revision + 1) : null;
+    Failure failure = commit.isDefinition() ? define(commit) : null;
     failure = failure != null ? failure : editor.apply(commit, revision, within);
     if (failure != null) {
       return failure;
@@ -484,6 +495,18 @@ public final class Writer {
       ownEmptyCommits.incrementAndGet();
     }
     return addRevision(Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt));
+  }
+
+  private @Nullable Failure define(EncodedCommit commit) {
+    if (commit.in.seek(commit.changesAt).readByte() != CommitFormat.COMMANDS_CONSTRAINTS) {
+      return definitions.apply(commit, revision + 1);
+    }
+    ConstraintCommand command = ConstraintCommand.read(commit.in);
+    if (isInBlock) {
+      constraints.note(command, revision);
+      return null;
+    }
+    return constraints.obey(command, revision, retries.ageMillis());
   }
 
   private Committed addRevision(long bodyHash) {

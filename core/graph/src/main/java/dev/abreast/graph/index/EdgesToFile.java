@@ -16,7 +16,7 @@ import java.util.function.LongConsumer;
  * Goes through the edges of one type, a slice at a time. Each slice may be of a newer revision, so
  * it keeps its place by keys. It comes to every edge that is there all along.
  */
-final class EdgesToFile {
+public final class EdgesToFile {
   private final Name type;
   private final TreeWalk members = new TreeWalk();
   private final Cursor edges = new Cursor();
@@ -25,12 +25,12 @@ final class EdgesToFile {
   private long nextEdge;
   private int edgesOf = Snapshot.NONE;
 
-  EdgesToFile(Name type) {
+  public EdgesToFile(Name type) {
     this.type = type;
   }
 
   /** Goes on while it may, which it asks at each vertex and edge, and says if it has ended. */
-  boolean proceed(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
+  public boolean proceed(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
     Names.Entry known = graph.store.types.find(type);
     for (; known != null && nextLabel < graph.store.labels.acceptedSize(); nextLabel++) {
       Names.Entry label = graph.store.labels.get(nextLabel);

@@ -125,6 +125,11 @@ public final class Indexes {
     return index;
   }
 
+  /** Makes an index that was {@linkplain #keep kept} one like any other. */
+  public void release(IndexDefinition definition) {
+    keep(definition).isKept = false;
+  }
+
   /** For any thread: how an index files or is to file. A new box index takes a sample for that. */
   public IndexKeyLayout filingOf(IndexDefinition definition) {
     PropertyIndex index = current(definition);

@@ -51,7 +51,13 @@ public final class Registers {
     /** What those subjects owe for refused work, from feature level 5. It is as SUBJECTS. */
     SUBJECT_REFUSALS,
     /** The position and the trail, from feature level 7. It is current only in a checkpoint. */
-    TURNS
+    TURNS,
+
+    /** The constraints by name, from feature level 8. */
+    CONSTRAINTS,
+
+    /** The constraints that are on trial, from feature level 8. It is set only for a checkpoint. */
+    TRIALS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

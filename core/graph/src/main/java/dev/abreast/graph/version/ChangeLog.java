@@ -61,6 +61,25 @@ public final class ChangeLog {
     stepStart = log.head();
   }
 
+  /** How many touches the open step has made. */
+  public int countInStep() {
+    return (int) ((log.head() - stepStart) / TOUCH_BYTES);
+  }
+
+  /** The subject of one of those: an edge, or a negative number whose low half is a vertex. */
+  public long subjectInStep(int touch) {
+    return log.get(stepStart + (long) touch * TOUCH_BYTES);
+  }
+
+  public long maskInStep(int touch) {
+    return log.get(stepStart + (long) touch * TOUCH_BYTES + Long.BYTES);
+  }
+
+  /** The number of the label in a vertex's subject. For the touch of a key, no label has it. */
+  public static int labelOf(long subject) {
+    return TreeNode.high(subject & ~VERTEX);
+  }
+
   public void undoStep() {
     log.truncate(stepStart);
   }
@@ -78,7 +97,7 @@ public final class ChangeLog {
         long subject = log.get(position);
         long value = log.get(position + Long.BYTES);
         store.horizon.checkRevision(after);
-        int label = TreeNode.high(subject & ~VERTEX);
+        int label = labelOf(subject);
         if (subject >= 0) {
           visitor.edge(subject, value, revision);
         } else if (label == READY_KEY) {
@@ -109,8 +128,7 @@ public final class ChangeLog {
       long subject = log.get(start + touch * TOUCH_BYTES);
       long mask = log.get(start + touch * TOUCH_BYTES + Long.BYTES);
       store.horizon.checkRevision(revision - 1);
-      boolean isWanted =
-          edges ? subject >= 0 : subject < 0 && TreeNode.high(subject & ~VERTEX) != READY_KEY;
+      boolean isWanted = edges ? subject >= 0 : subject < 0 && labelOf(subject) != READY_KEY;
       if (isWanted && !visitor.touch(edges ? subject : (int) subject, mask)) {
         return touch + 1;
       }

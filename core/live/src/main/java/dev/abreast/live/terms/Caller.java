@@ -1,8 +1,10 @@
 package dev.abreast.live.terms;
 
+import dev.abreast.cypher.ConstraintListing;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.value.ValueType;
 import dev.abreast.graph.Definitions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
@@ -43,7 +45,16 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
    * @throws AbreastException if this caller may not use it, or its text is faulty
    */
   public Member resolve(Member asked, Definitions definitions) {
-    return resolve(asked, definitions, Cypher::parse);
+    boolean isListing = !isConfined && ConstraintListing.isAskedBy(asked.query());
+    Member query = isListing ? ConstraintListing.of(asked, definitions.constraints()) : asked;
+    return resolve(query, definitions, Cypher::parse);
+  }
+
+  /** The last revision that may have changed what a member stands for, or 0. */
+  static long definedAt(Member asked, Definitions definitions) {
+    return ConstraintListing.isAskedBy(asked.query())
+        ? definitions.revision()
+        : definitions.revisionOf(asked.name());
   }
 
   public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
@@ -56,7 +67,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
           ErrorCode.FORBIDDEN, "a console's own queries need policies, and the cluster has none");
     }
     Member text =
-        name == null ? withRight(asked) : find(name, Definition.Query.class, definitions).member();
+        name == null ? withRight(asked) : find(asked, Definition.Query.class, definitions).member();
     Member confined = confine(text, definitions.policies(), useOf(asked));
     return bind(confined, parser.apply(confined), asked.params());
   }
@@ -77,10 +88,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return isConfined ? policies.applyTo(member, use) : member;
   }
 
-  /** The definition of this name and kind, if this caller may use it. */
-  public <T extends Definition> T find(String name, Class<T> kind, Definitions definitions) {
+  /** The definition that a call names, if it is of this kind and this caller may use it so. */
+  public <T extends Definition> T find(Member call, Class<T> kind, Definitions definitions) {
+    String name = String.valueOf(call.name());
     Definition found = definitions.find(name);
     if (found != null && kind.isInstance(found) && (!isConfined || found.allowsConsoles())) {
+      requireTypes(found, call.params());
       return kind.cast(found);
     }
     String missing =
@@ -89,6 +102,19 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     throw isConfined
         ? new AbreastException(ErrorCode.FORBIDDEN, missing + " that allows consoles")
         : new AbreastException(ErrorCode.BAD_REQUEST, missing + "; see 'abreast define'");
+  }
+
+  private static void requireTypes(Definition definition, Map<String, @Nullable Object> params) {
+    definition
+        .types()
+        .forEach((name, type) -> {
+          if (!type.allows(params.get(name))) {
+            Object found = params.containsKey(name) ? ValueType.of(params.get(name)) : "missing";
+            throw new AbreastException(
+                ErrorCode.BAD_REQUEST,
+                "params: $%s must be %s, and is %s".formatted(name, type, found));
+          }
+        });
   }
 
   /** Gives the caller's own text the claims that it reads. */

@@ -19,7 +19,7 @@ public final class Fitness {
   /** A message for each of its queries that a console would be refused under some policies. */
   public static List<String> faults(Definition definition, Policies policies) {
     List<String> faults = new ArrayList<>();
-    if (definition instanceof Definition.Query(Member member, boolean allows) && allows) {
+    if (definition instanceof Definition.Query(Member member, boolean allows, _) && allows) {
       check("", policies.applyTo(member, Policies.Use.NAMED), false, faults);
     } else if (definition instanceof Definition.Write write && write.allowsConsoles()) {
       List<Guard> guards = write.commit().guards();

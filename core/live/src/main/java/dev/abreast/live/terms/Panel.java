@@ -25,7 +25,7 @@ public record Panel(
     boolean isConfined) {
   /** Whether resolving it again would give the same. */
   boolean isCurrent(Caller caller, Definitions definitions) {
-    return definedAt == definitions.revisionOf(asked.name())
+    return definedAt == Caller.definedAt(asked, definitions)
         && isConfined == caller.isConfined()
         && caller.agreesWith(member)
         && (!isConfined || hasPoliciesOf(definitions));

@@ -49,7 +49,7 @@ public record Roster(List<Panel> panels) {
     members.forEach((name, asked) -> {
       try {
         Member member = caller.resolve(asked, definitions);
-        long definedAt = definitions.revisionOf(asked.name());
+        long definedAt = Caller.definedAt(asked, definitions);
         panels.add(
             new Panel(
                 name,

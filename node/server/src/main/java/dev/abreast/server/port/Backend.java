@@ -125,6 +125,11 @@ public record Backend(
       BooleanSupplier isLatest,
       BooleanSupplier hasExpired,
       Consumer<Outcome> answer) {
+    ConstraintAdoption adoption = finished.adoption(this, thread, answer);
+    if (adoption != null) {
+      adoption.start(finished.lane);
+      return;
+    }
     BooleanSupplier mayRetry = () -> isLatest.getAsBoolean() && !hasExpired.getAsBoolean();
     byte[] bytes = finished.bytes();
     String subject = finished.consoleSubject();

@@ -3,6 +3,7 @@ package dev.abreast.server.port;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.ClaimHashes;
@@ -12,10 +13,12 @@ import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.NamedRequest;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -36,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +69,18 @@ public final class CommitEncoder {
   private @Nullable Member call;
 
   private boolean usesNames;
+  private int changeCount;
+
+  /** What a statement asks of the constraints. It is then the only change. */
+  private @Nullable ConstraintCommand command;
+
+  /** With a command, the rest of its commit. */
+  private @Nullable Commit commandsRest;
+
+  /** The named write that was called, if it has messages, and where its guards start. */
+  private Definitions.@Nullable Entry withMessages;
+
+  private int firstOwnGuard;
 
   /** Which of the caller's own guards are {@code unchanged}. */
   private final BitSet screenGuards = new BitSet(0);
@@ -98,19 +115,64 @@ public final class CommitEncoder {
 
   /** Takes the next change from a decoder. */
   public void add(Change change) {
+    changeCount++;
     if (change instanceof Change.Cypher(Member statement) && statement.name() != null) {
       call = statement;
       return;
     }
     grant.require(Role.WRITE);
-    codec.add(
-        change instanceof Change.Cypher(Member statement)
-            ? new Change.Cypher(caller.bindText(statement, member -> Program.parse(member, true)))
-            : change);
+    if (change instanceof Change.Cypher(Member statement)) {
+      addStatement(statement);
+    } else {
+      codec.add(change);
+    }
+  }
+
+  /**
+   * Only a text that is no query is tried as a statement about constraints, so queries pay nothing.
+   */
+  private void addStatement(Member statement) {
+    try {
+      codec.add(
+          new Change.Cypher(caller.bindText(statement, member -> Program.parse(member, true))));
+    } catch (AbreastException refused) {
+      ConstraintStatement asked = ConstraintStatement.parse(statement.query());
+      if (asked == null) {
+        throw refused;
+      }
+      grant.require(Role.ADMIN);
+      command = ConstraintCommand.of(asked);
+    }
+  }
+
+  private CommitEncoder finishCommand(ConstraintCommand only, Commit rest) {
+    if (changeCount > 1 || !rest.guards().isEmpty() || rest.stage() != null) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          "a commit that creates or drops a constraint has no other change, no guard and no stage");
+    }
+    commandsRest = rest;
+    bytes = only.asCommit(rest);
+    return this;
+  }
+
+  /** What sends this commit, if it creates a constraint. */
+  @Nullable ConstraintAdoption adoption(
+      Backend backend, Executor thread, Consumer<Outcome> answer) {
+    return command instanceof ConstraintCommand.Add add
+        ? new ConstraintAdoption(
+            backend,
+            add,
+            requireNonNull(commandsRest),
+            outcome -> thread.execute(() -> answer.accept(outcome)))
+        : null;
   }
 
   /** Takes the rest of the commit, which has no changes. */
   public CommitEncoder finish(Commit rest) {
+    if (command != null) {
+      return finishCommand(command, rest);
+    }
     if (call == null || grant.role() != Role.CONSOLE) {
       grant.require(Role.WRITE);
     }
@@ -245,11 +307,11 @@ public final class CommitEncoder {
   /** A write's own guards come after the caller's, so that an error's index fits the request. */
   private void expand(Member named, List<Guard> guards) {
     Caller.refuseClaimsIn(named.params());
-    Definition.Write write =
-        caller.find(String.valueOf(named.name()), Definition.Write.class, definitions);
-    int first = guards.size();
+    Definition.Write write = caller.find(named, Definition.Write.class, definitions);
+    withMessages = write.messages().isEmpty() ? null : definitions.byName().get(named.name());
+    firstOwnGuard = guards.size();
     for (Guard guard : write.commit().guards()) {
-      Policies.Use use = Policies.Use.of(write, guards.size() - first);
+      Policies.Use use = Policies.Use.of(write, guards.size() - firstOwnGuard);
       guards.add(
           guard instanceof Guard.ByQuery byQuery
               ? byQuery.on(bind(byQuery.query(), use, false, named))
@@ -334,29 +396,50 @@ public final class CommitEncoder {
 
   /** An outcome as this client may see it. The log's messages quote ids and values. */
   Outcome disclose(Outcome outcome) {
-    if (!caller.isConfined() || !(outcome instanceof Failure failure)) {
+    if (!(outcome instanceof Failure failure)) {
       return outcome;
     }
-    int index = failure.index();
-    String message =
-        switch (failure.code()) {
-          case OVERLOADED,
-              UNAVAILABLE,
-              BEHIND,
-              UNKNOWN_OUTCOME,
-              OUT_OF_ORDER,
-              EXPIRED,
-              SEQ_REUSED,
-              OUTCOME_FORGOTTEN ->
-              failure.message();
-          case GUARD_FAILED ->
-              index >= 0 && screenGuards.get(index) ? failure.message() : "a guard does not hold";
-          default ->
-              "the write was refused with "
-                  + failure.code().wireName()
-                  + "; a token with the role write is told why";
-        };
+    String message = guardsMessage(failure);
+    if (message == null) {
+      message = caller.isConfined() ? consolesMessage(failure) : failure.message();
+    }
     return new Failure(
-        failure.code(), message, index, failure.revision(), failure.retryAfterMillis());
+        failure.code(), message, failure.index(), failure.revision(), failure.retryAfterMillis());
+  }
+
+  /** A retry's outcome may be that of an older definition, whose guards were others. */
+  private @Nullable String guardsMessage(Failure failure) {
+    return withMessages != null
+            && failure.code() == ErrorCode.GUARD_FAILED
+            && failure.revision() >= withMessages.revision()
+        ? ((Definition.Write) withMessages.definition())
+            .messages()
+            .get(failure.index() - firstOwnGuard)
+        : null;
+  }
+
+  private String consolesMessage(Failure failure) {
+    String constraint = Constraint.withoutOffence(failure);
+    if (constraint != null) {
+      return constraint;
+    }
+    int index = failure.index();
+    return switch (failure.code()) {
+      case OVERLOADED,
+          UNAVAILABLE,
+          BEHIND,
+          UNKNOWN_OUTCOME,
+          OUT_OF_ORDER,
+          EXPIRED,
+          SEQ_REUSED,
+          OUTCOME_FORGOTTEN ->
+          failure.message();
+      case GUARD_FAILED ->
+          index >= 0 && screenGuards.get(index) ? failure.message() : "a guard does not hold";
+      default ->
+          "the write was refused with "
+              + failure.code().wireName()
+              + "; a token with the role write is told why";
+    };
   }
 }

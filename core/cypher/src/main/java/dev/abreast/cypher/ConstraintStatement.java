@@ -1,0 +1,201 @@
+package dev.abreast.cypher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.syntax.Words;
+import dev.abreast.model.Constraint;
+import dev.abreast.model.Constraint.Demand;
+import dev.abreast.model.Constraint.FewEdges;
+import dev.abreast.model.Constraint.Required;
+import dev.abreast.model.Constraint.Typed;
+import dev.abreast.model.Constraint.Unique;
+import dev.abreast.model.DeclaredType;
+import dev.abreast.model.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code CREATE CONSTRAINT} or {@code DROP CONSTRAINT}, as Neo4j 5 spells them.
+ *
+ * @param constraint null to drop the one with this name
+ * @param isLenient whether it has {@code IF NOT EXISTS} or {@code IF EXISTS}
+ */
+public record ConstraintStatement(String name, @Nullable Constraint constraint, boolean isLenient) {
+  private static final int MOST_PROPERTIES = 8;
+  private static final int MOST_EDGES = 100;
+
+  /**
+   * Reads such a statement, or returns null if the text starts like any other.
+   *
+   * @throws dev.abreast.model.AbreastException with the line and column of a fault
+   */
+  public static @Nullable ConstraintStatement parse(String text) {
+    Words words = new Words(text);
+    ConstraintStatement statement;
+    if (words.take("DROP CONSTRAINT")) {
+      statement = new ConstraintStatement(storedName(words), null, words.take("IF EXISTS"));
+    } else if (!words.sees("CREATE CONSTRAINT =") && words.take("CREATE CONSTRAINT")) {
+      statement = create(words);
+    } else {
+      return null;
+    }
+    words.expectEnd();
+    return statement;
+  }
+
+  private static ConstraintStatement create(Words words) {
+    boolean hasName = !words.sees("FOR (") && !words.sees("ON (") && !words.sees("IF NOT");
+    String name = hasName ? storedName(words) : null;
+    boolean isLenient = words.take("IF NOT EXISTS");
+    words.expect("FOR (");
+    boolean isOfEdges = words.take(")");
+    if (isOfEdges) {
+      words.expect(words.sees("<") ? "< - [" : "- [");
+    }
+    String variable = words.name();
+    words.expect(":");
+    String subject = storedName(words);
+    words.expect(!isOfEdges ? ")" : words.sees("] - >") ? "] - > ( )" : "] - ( )");
+    words.expect("REQUIRE");
+    Demand demand =
+        !isOfEdges && words.take("COUNT {")
+            ? fewEdges(words, variable)
+            : ofProperties(words, variable, isOfEdges);
+    Constraint constraint = new Constraint(isOfEdges, subject, demand);
+    return new ConstraintStatement(
+        name == null ? nameFor(constraint) : name, constraint, isLenient);
+  }
+
+  private static String nameFor(Constraint constraint) {
+    byte[] text = new ConstraintStatement("", constraint, false).text().getBytes(UTF_8);
+    return "constraint_" + UUID.nameUUIDFromBytes(text).toString().substring(0, 8);
+  }
+
+  private static Demand fewEdges(Words words, String variable) {
+    words.expect("(");
+    expectVariable(words, variable);
+    words.expect(")");
+    boolean isOutgoing = !words.take("<");
+    words.expect("- [ :");
+    String type = storedName(words);
+    words.expect(isOutgoing ? "] - > ( ) } <=" : "] - ( ) } <=");
+    return new FewEdges(type, isOutgoing, words.number(0, MOST_EDGES));
+  }
+
+  private static Demand ofProperties(Words words, String variable, boolean isOfEdges) {
+    Position start = words.position();
+    List<String> properties = properties(words, variable);
+    boolean isSingle = properties.size() == 1;
+    if (isSingle && (words.take("IS : :") || words.take(": :") || words.take("IS TYPED"))) {
+      return new Typed(properties.getFirst(), type(words));
+    }
+    words.expect("IS");
+    if (isSingle && words.take("NOT NULL")) {
+      return new Required(properties.getFirst());
+    }
+    var _ = isOfEdges ? words.take("RELATIONSHIP") || words.take("REL") : words.take("NODE");
+    boolean isKey = words.take("KEY");
+    if (!isKey && !words.take("UNIQUE")) {
+      throw words.unexpected(
+          isSingle ? "UNIQUE, KEY, NOT NULL, or :: and a type" : "UNIQUE or KEY");
+    }
+    if (properties.size() > (isOfEdges ? 1 : MOST_PROPERTIES)) {
+      throw start.unsupported(
+          "a key has at most %d properties, and an edge's has one; join the values in one property"
+              .formatted(MOST_PROPERTIES));
+    }
+    return new Unique(properties, isKey);
+  }
+
+  private static List<String> properties(Words words, String variable) {
+    List<String> names = new ArrayList<>();
+    boolean isList = words.take("(");
+    do {
+      expectVariable(words, variable);
+      words.expect(".");
+      names.add(storedName(words));
+    } while (isList && words.take(","));
+    if (isList) {
+      words.expect(")");
+    }
+    return names.stream().distinct().toList();
+  }
+
+  private static DeclaredType type(Words words) {
+    Position start = words.position();
+    List<String> parts = new ArrayList<>();
+    for (int depth = 0; !words.isAtEnd() && !words.sees(";"); ) {
+      if (depth == 0 && words.sees("NOT NULL")) {
+        throw words
+            .position()
+            .bad("a type lets the property be absent; add a constraint with IS NOT NULL");
+      }
+      depth += words.sees("<") ? 1 : words.sees(">") ? -1 : 0;
+      int place = words.place();
+      words.skip();
+      parts.add(words.textSince(place));
+    }
+    try {
+      return DeclaredType.parse(String.join(" ", parts));
+    } catch (IllegalArgumentException e) {
+      throw start.bad(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void expectVariable(Words words, String variable) {
+    Position position = words.position();
+    if (!words.name().equals(variable)) {
+      throw position.bad("expected the pattern's variable, " + Literals.quote(variable));
+    }
+  }
+
+  private static String storedName(Words words) {
+    Position position = words.position();
+    String name = words.name();
+    if (name.isEmpty()
+        || name.charAt(0) == 0
+        || name.getBytes(UTF_8).length > Limits.NAME_BYTES
+        || !UTF_8.newEncoder().canEncode(name)) {
+      throw position.bad(
+          "a name here has 1 to "
+              + Limits.NAME_BYTES
+              + " bytes of UTF-8, and doesn't start with U+0000");
+    }
+    return name;
+  }
+
+  /** A text that {@link #parse} reads as this. */
+  public String text() {
+    if (constraint == null) {
+      return "DROP CONSTRAINT " + Literals.backquote(name) + (isLenient ? " IF EXISTS" : "");
+    }
+    String subject = Literals.backquote(constraint.subject());
+    return "CREATE CONSTRAINT %s%s FOR %s REQUIRE %s"
+        .formatted(
+            Literals.backquote(name),
+            isLenient ? " IF NOT EXISTS" : "",
+            constraint.isOfEdges() ? "()-[x:" + subject + "]-()" : "(x:" + subject + ")",
+            textOf(constraint.demand()));
+  }
+
+  private static String textOf(Demand demand) {
+    String properties =
+        demand.properties().stream()
+            .map(property -> "x." + Literals.backquote(property))
+            .collect(Collectors.joining(", ", "(", ")"));
+    return switch (demand) {
+      case Unique unique -> properties + (unique.isKey() ? " IS KEY" : " IS UNIQUE");
+      case Required _ -> properties + " IS NOT NULL";
+      case Typed typed -> properties + " IS :: " + typed.type();
+      case FewEdges(String type, boolean isOutgoing, int most) ->
+          "COUNT { (x)%s[:%s]%s() } <= %s"
+              .formatted(
+                  isOutgoing ? "-" : "<-", Literals.backquote(type), isOutgoing ? "->" : "-", most);
+    };
+  }
+}

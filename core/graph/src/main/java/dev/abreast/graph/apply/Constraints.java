@@ -1,0 +1,277 @@
+package dev.abreast.graph.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.constraint.ConstraintCodec;
+import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.Rule;
+import dev.abreast.graph.constraint.StepCheck;
+import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Registers.Register;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.model.Constraint;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds a voter's commits to the constraints, and runs the trials of new ones. A replica only notes
+ * which are adopted. It is for the writer alone.
+ */
+final class Constraints {
+
+  private static final long TRIAL_MILLIS = 600_000;
+  private static final int MOST_INDEXES = 128;
+
+  private static final class Trial {
+    /** The revision that began it. */
+    long since;
+
+    long renewedMillis;
+
+    /** What has spoiled it, or nothing. */
+    String offence = "";
+  }
+
+  private final Store store;
+  private final DefinitionHistory definitions;
+  private final QueryIndexes queryIndexes;
+  private final Map<Constraint, Trial> trials = new LinkedHashMap<>();
+  private Set<IndexDefinition> keptIndexes = Set.of();
+
+  /** The adopted ones in order of name, and then those on trial. */
+  private List<Constraint> checked = List.of();
+
+  private @Nullable StepCheck check;
+  private boolean isPrepared;
+  private long labelsVersion;
+
+  Constraints(Store store, DefinitionHistory definitions, QueryIndexes queryIndexes) {
+    this.store = store;
+    this.definitions = definitions;
+    this.queryIndexes = queryIndexes;
+    for (Bytes in = new Bytes(0).wrap(store.registers.get(Register.TRIALS)); in.hasMore(); ) {
+      Trial trial = new Trial();
+      trials.put(ConstraintCodec.read(in), trial);
+      trial.since = in.readLong();
+      trial.renewedMillis = in.readLong();
+      trial.offence = in.readString();
+    }
+  }
+
+  /** Writes the register, for a checkpoint. A backup or a replica has no use for the trials. */
+  void save(boolean isForVoter) {
+    Bytes out = new Bytes();
+    if (isForVoter) {
+      trials.forEach((constraint, trial) -> {
+        ConstraintCodec.write(constraint, out);
+        out.writeLong(trial.since).writeLong(trial.renewedMillis);
+        out.writeSized(trial.offence.getBytes(UTF_8));
+      });
+    }
+    store.registers.set(Register.TRIALS, out.toArray());
+  }
+
+  /** Starts a log entry: forgets abandoned trials. */
+  void age(long ageMillis) {
+    if (!trials.isEmpty()
+        && trials.values().removeIf(trial -> ageMillis - trial.renewedMillis > TRIAL_MILLIS)) {
+      isPrepared = false;
+    }
+  }
+
+  /** For a graph that replays blocks, whose commits the voters have checked. */
+  void stopChecking() {
+    trials.clear();
+    check = null;
+    isPrepared = false;
+  }
+
+  /** Gets ready to check a commit, which takes complete indexes. No step may be open. */
+  void prepare(long revision) {
+    if (isPrepared && (check == null || labelsVersion == store.otherLabels.version())) {
+      return;
+    }
+    isPrepared = true;
+    labelsVersion = store.otherLabels.version();
+    checked = new ArrayList<>(definitions.constraints().values());
+    checked.addAll(trials.keySet());
+    Set<IndexDefinition> before = keptIndexes;
+    keptIndexes = new HashSet<>();
+    checked.forEach(constraint -> keptIndexes.addAll(indexesOf(constraint)));
+    before.forEach(this::releaseUnlessNeeded);
+    keptIndexes.forEach(index -> build(index, Integer.MAX_VALUE, revision));
+    check = checked.isEmpty() ? null : new StepCheck(store, checked, keptIndexes);
+  }
+
+  private List<IndexDefinition> indexesOf(Constraint constraint) {
+    return new Rule(constraint, store.otherLabels).indexes();
+  }
+
+  /** Returns how many of the slices are left. */
+  private int build(IndexDefinition definition, int slices, long revision) {
+    PropertyIndex index = store.indexes.keep(definition);
+    int left = slices;
+    while (left > 0 && !index.buildSlice(revision)) {
+      left--;
+    }
+    releaseUnlessNeeded(definition);
+    return left;
+  }
+
+  private void releaseUnlessNeeded(IndexDefinition index) {
+    if (!keptIndexes.contains(index) && !queryIndexes.has(index)) {
+      store.indexes.release(index);
+    }
+  }
+
+  void beginStep() {
+    if (check != null) {
+      check.beginStep();
+    }
+  }
+
+  void endChange() {
+    if (check != null) {
+      check.endChange();
+    }
+  }
+
+  /** Says why the open step must be undone. If this is null, the step must be kept. */
+  @Nullable Failure endStep(long revision) {
+    if (check == null) {
+      return null;
+    }
+    SortedMap<Integer, StepCheck.Offence> offences = check.run();
+    if (offences.isEmpty()) {
+      return null;
+    }
+    SortedMap<String, Constraint> adopted = definitions.constraints();
+    if (offences.firstKey() < adopted.size()) {
+      String name = List.copyOf(adopted.keySet()).get(offences.firstKey());
+      StepCheck.Offence first = offences.firstEntry().getValue();
+      return new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(name, first.text()))
+          .at(check.changeOf(first.touch()), revision);
+    }
+    offences.forEach((number, offence) ->
+        requireNonNull(trials.get(checked.get(number))).offence = offence.text());
+    return null;
+  }
+
+  /** Obeys a command of a voter's log, at the revision after this one, unless it refuses it. */
+  @Nullable Failure obey(ConstraintCommand command, long revision, long ageMillis) {
+    try {
+      switch (command) {
+        case ConstraintCommand.Build(Constraint constraint) -> {
+          requireRoom(constraint);
+          int slices = ConstraintCommand.Build.SLICES;
+          for (IndexDefinition index : indexesOf(constraint)) {
+            slices = build(index, slices, revision);
+          }
+        }
+        case ConstraintCommand.Try(Constraint constraint) ->
+            putOnTrial(constraint, revision, ageMillis);
+        case ConstraintCommand.Add add -> judge(add);
+        case ConstraintCommand.Drop(String name, boolean mayBeAbsent) -> {
+          if (!mayBeAbsent && !definitions.constraints().containsKey(name)) {
+            throw new Refusal(ErrorCode.GUARD_FAILED, "there is no constraint \"" + name + "\"");
+          }
+        }
+      }
+    } catch (Refusal refusal) {
+      Failure failure = refusal.at(0, revision);
+      return failure.code().isTransient() ? ConstraintCommand.UNTRIED : failure;
+    }
+    note(command, revision);
+    return null;
+  }
+
+  /** The same for a command that the voters have obeyed. */
+  void note(ConstraintCommand command, long revision) {
+    SortedMap<String, Constraint> next = new TreeMap<>(definitions.constraints());
+    if (command instanceof ConstraintCommand.Add add && !next.containsValue(add.constraint())) {
+      next.put(add.name(), add.constraint());
+    } else if (command instanceof ConstraintCommand.Drop drop) {
+      next.remove(drop.name());
+    }
+    if (next.size() != definitions.constraints().size()) {
+      definitions.constrain(next, revision + 1);
+      isPrepared = false;
+    }
+  }
+
+  private void putOnTrial(Constraint constraint, long revision, long ageMillis) {
+    requireRoom(constraint);
+    Trial trial = trials.get(constraint);
+    if (trial == null || !trial.offence.isEmpty()) {
+      trial = new Trial();
+      trial.since = revision + 1;
+      trials.put(constraint, trial);
+      isPrepared = false;
+    }
+    trial.renewedMillis = ageMillis;
+  }
+
+  private void requireRoom(Constraint constraint) {
+    if (checked.contains(constraint)) {
+      return;
+    }
+    Set<IndexDefinition> all = new HashSet<>(keptIndexes);
+    boolean needsMore = all.addAll(indexesOf(constraint));
+    if (checked.size() >= Limits.CONSTRAINTS || (needsMore && all.size() > MOST_INDEXES)) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "a graph has at most "
+              + Limits.CONSTRAINTS
+              + " constraints, and the unique ones at most "
+              + MOST_INDEXES
+              + " indexes");
+    }
+    var sizes = StoreSnapshot.ofWriter(store).estimates();
+    if (needsMore && !queryIndexes.fits(all.stream().mapToLong(each -> each.sizeIn(sizes)).sum())) {
+      throw new Refusal(
+          ErrorCode.GRAPH_FULL, "the graph's limit leaves no room for this constraint's index");
+    }
+  }
+
+  private void judge(ConstraintCommand.Add add) {
+    SortedMap<String, Constraint> adopted = definitions.constraints();
+    if (!adopted.getOrDefault(add.name(), add.constraint()).equals(add.constraint())) {
+      throw new Refusal(
+          ErrorCode.GUARD_FAILED,
+          "another constraint is named \"" + add.name() + "\"; drop it first");
+    }
+    for (var each : adopted.entrySet()) {
+      if (each.getValue().equals(add.constraint())) {
+        if (add.mayExist()) {
+          return;
+        }
+        throw new Refusal(
+            ErrorCode.GUARD_FAILED, "this constraint exists already, as \"" + each.getKey() + "\"");
+      }
+    }
+    Trial trial = trials.get(add.constraint());
+    if (trial == null || trial.since > add.scannedFrom()) {
+      throw new Refusal(ConstraintCommand.UNTRIED.code(), ConstraintCommand.UNTRIED.message());
+    }
+    trials.remove(add.constraint());
+    isPrepared = false;
+    String offences = add.offences().isEmpty() ? trial.offence : add.offences();
+    if (!offences.isEmpty()) {
+      throw new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(add.name(), offences));
+    }
+  }
+}

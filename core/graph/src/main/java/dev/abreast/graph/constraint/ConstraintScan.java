@@ -1,0 +1,114 @@
+package dev.abreast.graph.constraint;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.constraint.Rule.Home;
+import dev.abreast.graph.index.EdgesToFile;
+import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.graph.tree.TreeNode;
+import dev.abreast.graph.tree.TreeWalk;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Constraint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * Looks through the stored data for elements that break a constraint, in slices, each of the newest
+ * revision. It comes to every element that is there all along, and the constraint's trial sees to
+ * those that commits touch meanwhile. One thread uses it at a time.
+ */
+public final class ConstraintScan {
+  private static final int ELEMENTS_IN_SLICE = Scale.of(4096, 3);
+  private static final int MOST_NAMED = 5;
+
+  private final Graph graph;
+  private final Rule rule;
+  private final EdgesToFile edges;
+  private final TreeWalk members = new TreeWalk();
+  private final List<String> offences = new ArrayList<>();
+  private int nextHome;
+  private long nextMember;
+
+  /** The graph must have reached the start of the trial. */
+  public ConstraintScan(Graph graph, Constraint constraint) {
+    this.graph = graph;
+    rule = new Rule(constraint, graph.pinNewest().otherLabelsInUse());
+    edges = new EdgesToFile(rule.homes.getFirst().name());
+  }
+
+  /**
+   * Does a slice, and returns whether the scan has ended.
+   *
+   * @throws AbreastException if there is no room for an index, or a revision leaves history within
+   *     its slice. The scan can't go on then
+   */
+  public boolean proceed() {
+    StoreSnapshot data = (StoreSnapshot) graph.pinNewest();
+    // A name that the graph lacks can have no index, and nothing here has a key by it.
+    Names names = rule.constraint.isOfEdges() ? data.store.types : data.store.labels;
+    List<IndexDefinition> indexes = rule.indexes();
+    indexes.removeIf(index ->
+        names.find(index.label()) == null
+            || rule.properties.stream().anyMatch(name -> data.numberOf(name) < 0));
+    for (IndexDefinition index : indexes) {
+      if (!data.indexes().has(index)) {
+        var _ = graph.buildIndex(index);
+        return false;
+      }
+    }
+    Home home = rule.homes.get(nextHome);
+    int[] budget = {ELEMENTS_IN_SLICE};
+    BooleanSupplier mayGoOn = () -> budget[0]-- > 0 && offences.size() <= MOST_NAMED;
+    LongConsumer check = checkIn(data, home, new KeyHolders(data, indexes::contains));
+    if (rule.constraint.isOfEdges()
+        ? edges.proceed(data, mayGoOn, check)
+        : visitMembers(data, home, mayGoOn, check)) {
+      nextHome++;
+      nextMember = 0;
+    }
+    return nextHome == rule.homes.size() || offences.size() > MOST_NAMED;
+  }
+
+  private boolean visitMembers(
+      StoreSnapshot data, Home home, BooleanSupplier mayGoOn, LongConsumer visitor) {
+    Names.Entry label = data.store.labels.find(home.name());
+    if (label == null) {
+      return true;
+    }
+    members.open(data.store.parts, label.members, data.position, nextMember, TreeWalk.END);
+    for (int fetched = 0; mayGoOn.getAsBoolean(); nextMember = members.key() + 1) {
+      if (!members.next()) {
+        return true;
+      }
+      if (fetched-- == 0) {
+        fetched = members.keysAhead();
+        data.prefetchVertices(members, Integer.SIZE);
+      }
+      visitor.accept(TreeNode.high(members.key()));
+    }
+    return false;
+  }
+
+  private LongConsumer checkIn(StoreSnapshot data, Home home, KeyHolders holders) {
+    StoredElement element = new StoredElement(data);
+    return handle -> {
+      if (element.moveTo(rule, home, handle)) {
+        String offence = holders.offenceOf(rule, element, rule.keyOf(element));
+        if (offence != null) {
+          offences.add(offence);
+        }
+      }
+    };
+  }
+
+  /** Names the first few offenders, or is empty if there are none. */
+  public String offences() {
+    return offences.size() > MOST_NAMED
+        ? String.join("; ", offences.subList(0, MOST_NAMED)) + "; and there are more"
+        : String.join("; ", offences);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.abreast.graph.constraint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.Axis;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.IndexDefinition.Field;
+import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
+import dev.abreast.model.Constraint;
+import dev.abreast.model.Constraint.FewEdges;
+import dev.abreast.model.Constraint.Required;
+import dev.abreast.model.Constraint.Typed;
+import dev.abreast.model.Constraint.Unique;
+import dev.abreast.protocol.ValueJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** A constraint, prepared for a graph in which certain labels share a vertex. It is immutable. */
+public final class Rule {
+  private static final Name ID = Name.of("id");
+  private static final int SHOWN_CHARS = 80;
+
+  /**
+   * Where some of its elements are found.
+   *
+   * @param name a first label, or a type
+   * @param mark the hidden property that gives such a vertex the constraint's label, if it needs
+   *     one
+   * @param index that which finds an element by its key, if it takes one
+   */
+  record Home(Name name, @Nullable Name mark, @Nullable IndexDefinition index) {}
+
+  public final Constraint constraint;
+  final List<Name> properties;
+  final List<Home> homes = new ArrayList<>();
+
+  /** Where a vertex's id is among the properties, or -1. */
+  final int idAt;
+
+  /** The type of the edges that it counts, or else its subject. */
+  private final Name counted;
+
+  public Rule(Constraint constraint, OtherLabels labels) {
+    this.constraint = constraint;
+    properties = constraint.demand().properties().stream().map(Name::of).toList();
+    idAt = constraint.isOfEdges() ? -1 : properties.indexOf(ID);
+    Name subject = Name.of(constraint.subject());
+    counted = constraint.demand() instanceof FewEdges few ? Name.of(few.type()) : subject;
+    homes.add(new Home(subject, null, indexIn(subject)));
+    if (!constraint.isOfEdges()) {
+      for (String first : labels.carriersOf(constraint.subject())) {
+        Name mark = Name.of(OtherLabels.property(first, constraint.subject()));
+        homes.add(new Home(Name.of(first), mark, indexIn(Name.of(first))));
+      }
+    }
+  }
+
+  private @Nullable IndexDefinition indexIn(Name home) {
+    if (!isUnique() || idAt >= 0) {
+      return null;
+    }
+    if (properties.size() == 1) {
+      return new IndexDefinition(
+          home, List.of(new Field(properties.getFirst(), Axis.HASH)), constraint.isOfEdges());
+    }
+    List<Field> fields = new ArrayList<>();
+    properties.forEach(name -> fields.add(new Field(name, Axis.GROUP)));
+    fields.add(new Field(null, Axis.RANK));
+    return new IndexDefinition(home, List.copyOf(fields));
+  }
+
+  boolean isUnique() {
+    return constraint.demand() instanceof Unique;
+  }
+
+  /** Those that a search for duplicates needs. */
+  public List<IndexDefinition> indexes() {
+    List<IndexDefinition> indexes = new ArrayList<>();
+    for (Home home : homes) {
+      if (home.index != null) {
+        indexes.add(home.index);
+      }
+    }
+    return indexes;
+  }
+
+  /** What is wrong with one of its elements, leaving duplicates aside, or null. */
+  public @Nullable String faultOf(Element element) {
+    return switch (constraint.demand()) {
+      case Required _ -> missingIn(element);
+      case Unique unique -> unique.isKey() ? missingIn(element) : null;
+      case Typed(String name, var type) -> {
+        Object value = value(element, 0, !type.lists().isEmpty());
+        yield value == null || type.allows(value)
+            ? null
+            : "has %s = %s, which is not %s".formatted(name, shown(value(element, 0, true)), type);
+      }
+      case FewEdges(String type, boolean isOutgoing, int most) ->
+          element.hasMoreEdges(counted, isOutgoing, most)
+              ? "has more "
+                  + (isOutgoing ? "outgoing " : "incoming ")
+                  + type
+                  + " edges than "
+                  + most
+              : null;
+    };
+  }
+
+  private @Nullable String missingIn(Element element) {
+    for (int i = 0; i < properties.size(); i++) {
+      if (value(element, i, false) == null) {
+        return "has no " + properties.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** The values that no other element may have, or null if there are none. */
+  public @Nullable List<Object> keyOf(Element element) {
+    if (!isUnique()) {
+      return null;
+    }
+    List<Object> key = new ArrayList<>(properties.size());
+    for (int i = 0; i < properties.size(); i++) {
+      Object value = value(element, i, true);
+      if (value == null) {
+        return null;
+      }
+      key.add(value);
+    }
+    return key;
+  }
+
+  /** The fault of an element whose key another has too. */
+  String duplicate(List<Object> key) {
+    var text = new StringJoiner(" and ", "has ", ", as another " + constraint.subject() + " does");
+    for (int i = 0; i < key.size(); i++) {
+      text.add(properties.get(i) + " = " + shown(key.get(i)));
+    }
+    return text.toString();
+  }
+
+  private @Nullable Object value(Element element, int at, boolean isWhole) {
+    return at == idAt ? element.id() : element.property(properties.get(at), isWhole);
+  }
+
+  private static String shown(@Nullable Object value) {
+    String json = new String(ValueJson.encode(value), UTF_8);
+    return json.codePointCount(0, json.length()) <= SHOWN_CHARS
+        ? json
+        : json.substring(0, json.offsetByCodePoints(0, SHOWN_CHARS)) + "...";
+  }
+}

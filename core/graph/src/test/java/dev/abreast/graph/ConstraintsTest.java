@@ -1,0 +1,168 @@
+package dev.abreast.graph;
+
+import static dev.abreast.graph.Graphs.put;
+import static dev.abreast.graph.Graphs.truck;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.ConstraintCommand.Add;
+import dev.abreast.graph.constraint.ConstraintCommand.Drop;
+import dev.abreast.graph.constraint.ConstraintCommand.Try;
+import dev.abreast.graph.constraint.ConstraintScan;
+import dev.abreast.graph.index.Indexes;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Constraint;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class ConstraintsTest {
+  private static final Constraint PLATE =
+      ConstrainedCommits.parse("(t:Truck) REQUIRE t.plate IS UNIQUE");
+  private static final Add ADD = new Add("plate", PLATE, false, 0, "");
+
+  private Graph graph = new Graph();
+  private long nowMillis;
+
+  @Test
+  void aRefusalNamesTheConstraintTheOffenderAndTheChange() {
+    adopt(ADD);
+    commit(put(truck(1), "plate", "AB"));
+    assertThat(commit(put(truck(3)), put(truck(2), "plate", "AB"), put(truck(4))))
+        .isEqualTo(
+            new Failure(
+                ErrorCode.BAD_VALUE,
+                "the constraint \"plate\" does not hold: [\"Truck\",2] has plate = \"AB\", as another Truck does",
+                1,
+                graph.revision(),
+                Failure.NONE));
+    assertThat(graph.stats().vertices()).isEqualTo(1);
+  }
+
+  @Test
+  void aListIsHeldToTheTypeOfItsElements() {
+    adopt(
+        new Add(
+            "axles",
+            ConstrainedCommits.parse("(t:Truck) REQUIRE t.axles :: LIST<INTEGER NOT NULL>"),
+            false,
+            0,
+            ""));
+    assertThat(commit(put(truck(1), "axles", List.of(1L, 2L)))).isInstanceOf(Committed.class);
+    assertThat(commit(put(truck(1), "axles", List.of()))).isInstanceOf(Committed.class);
+    assertThat(messageOf(commit(put(truck(1), "axles", List.of(1L, "2")))))
+        .endsWith("has axles = [1,\"2\"], which is not LIST<INTEGER>");
+  }
+
+  @Test
+  void aScanNamesAFewOffenders() {
+    for (int id = 0; id < 20; id++) {
+      commit(put(truck(id), "plate", id / 2L));
+    }
+    assertThat(messageOf(adopt(ADD)))
+        .contains("[\"Truck\",0] has plate = 0", "[\"Truck\",1]")
+        .endsWith("; and there are more");
+    assertThat(commit(put(truck(20), "plate", 0L))).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void aScanFromBeforeTheTrialBeganAgainCountsForNothing() {
+    long first = startTrial();
+    commit(put(truck(1), "plate", 1L), put(truck(2), "plate", 1L));
+    startTrial();
+    assertThat(send(ADD.after(first, ""))).isEqualTo(ConstraintCommand.UNTRIED);
+  }
+
+  @Test
+  void anAbandonedTrialEndsAndNoBackupHasIt() throws IOException {
+    long since = startTrial();
+    Graph backup = Graphs.load(Graphs.bytes(graph.checkpoint(false)), GraphOptions.DEFAULT);
+    for (int second = 0; second < 700; second++) {
+      nowMillis += 1000;
+      commit();
+    }
+    assertThat(send(ADD.after(since, ""))).isEqualTo(ConstraintCommand.UNTRIED);
+    graph = backup;
+    assertThat(send(ADD.after(since, ""))).isEqualTo(ConstraintCommand.UNTRIED);
+  }
+
+  @Test
+  void aRetryGetsItsFirstOutcomeWhateverItsOwnScanFinds() {
+    Commit keyed = Commit.of().withRetryKey(new RetryKey("w", 1));
+    Outcome first = log(ADD.after(startTrial(), "an offender").asCommit(keyed));
+    assertThat(log(ADD.asCommit(keyed))).isEqualTo(first);
+    assertThat(log(ADD.after(startTrial(), "").asCommit(keyed))).isEqualTo(first);
+    assertThat(graph.definitions().constraints()).isEmpty();
+  }
+
+  @Test
+  void aNameStandsForOneConstraint() {
+    adopt(ADD);
+    Constraint other = ConstrainedCommits.parse("(t:Truck) REQUIRE t.plate IS NOT NULL");
+    assertThat(messageOf(send(ADD))).contains("exists already");
+    assertThat(messageOf(send(new Add("plate", other, true, 0, ""))))
+        .contains("another constraint is named");
+    assertThat(send(new Add("again", PLATE, true, 0, ""))).isInstanceOf(Committed.class);
+    assertThat(messageOf(send(new Drop("again", false)))).contains("no constraint");
+    assertThat(send(new Drop("again", true))).isInstanceOf(Committed.class);
+    log(CommitCodec.defining(Map.of(), true));
+    assertThat(graph.definitions().constraints()).containsOnlyKeys("plate");
+  }
+
+  @Test
+  void anIndexLastsAsLongAsItsConstraint() {
+    adopt(ADD);
+    assertThat(indexesAfterIdling()).isEqualTo(1);
+    send(new Drop("plate", false));
+    commit();
+    assertThat(indexesAfterIdling()).isZero();
+  }
+
+  @Test
+  void theyWaitForTheirFeatureLevel() {
+    graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN);
+    assertThat(send(ADD)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
+  }
+
+  private long indexesAfterIdling() {
+    for (int i = 0; i < 3; i++) {
+      nowMillis += Indexes.IDLE_MILLIS;
+      graph.tidyIndexes(nowMillis);
+    }
+    return graph.builtIndexes(0).size();
+  }
+
+  private Outcome adopt(Add add) {
+    long since = ((Committed) send(new Try(add.constraint()))).revision();
+    ConstraintScan scan = new ConstraintScan(graph, add.constraint());
+    while (!scan.proceed()) {}
+    return send(add.after(since, scan.offences()));
+  }
+
+  private long startTrial() {
+    return ((Committed) send(new Try(PLATE))).revision();
+  }
+
+  private Outcome commit(Change... changes) {
+    return log(CommitCodec.encode(Commit.of(changes)));
+  }
+
+  private Outcome send(ConstraintCommand command) {
+    return log(command.asCommit(Commit.of()));
+  }
+
+  private Outcome log(byte[] commit) {
+    return graph.apply(nowMillis, List.of(commit)).outcomes().getFirst();
+  }
+
+  private static String messageOf(Outcome outcome) {
+    return ((Failure) outcome).message();
+  }
+}
