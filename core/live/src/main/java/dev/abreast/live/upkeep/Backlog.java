@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The views that are behind and wait for the scheduler, with their changes. Coordinator only. */
@@ -28,11 +29,13 @@ final class Backlog {
   private final Frontier frontier;
   private final Bursts bursts;
 
-  /** The views that causes have woken beyond their first few, with a list for each cause. */
-  private final List<List<SharedView>> crowds = new ArrayList<>();
+  private final List<Crowd> crowds = new ArrayList<>();
 
   private long touchingRevision;
   private int wokenByCause;
+
+  /** The views that a cause has woken beyond its first few. */
+  private record Crowd(Bursts.Cause cause, List<SharedView> views) {}
 
   Backlog(LiveOptions options, Frontier frontier, Bursts bursts) {
     this.frontier = frontier;
@@ -64,6 +67,11 @@ final class Backlog {
     return wokenByCause >= bursts.few && revision == touchingRevision;
   }
 
+  /** That of the last revision which {@link #hasWokenMany}. */
+  Bursts.Cause cause() {
+    return crowds.getLast().cause;
+  }
+
   /** Keeps a change for a view that is behind, which starts over if there is no room. */
   void addChange(SharedView view, long key, long mask, long detail, long revision) {
     if (!inboxes.add(view, key, mask, detail, revision)) {
@@ -77,6 +85,12 @@ final class Backlog {
     dependent.partsMoved = true;
   }
 
+  /** The same for a part that has only fallen behind. It wakes the view when it is back. */
+  static void partLeft(SharedView part, SharedView dependent) {
+    dependent.fallBehind(part.knownThrough);
+    dependent.partsMoved = true;
+  }
+
   void putBehind(SharedView view, long knownThrough) {
     if (joins(view, knownThrough)) {
       enqueue(view);
@@ -87,13 +101,14 @@ final class Backlog {
     if (!joins(view, knownThrough)) {
       return;
     }
-    if (wokenByCause == bursts.few) {
-      crowds.add(new ArrayList<>());
-    }
     if (wokenByCause++ < bursts.few) {
       enqueue(view);
     } else {
-      crowds.getLast().add(view);
+      crowds.getLast().views.add(view);
+      cause().views++;
+    }
+    if (wokenByCause == bursts.few) {
+      crowds.add(new Crowd(bursts.new Cause(), new ArrayList<>()));
     }
   }
 
@@ -118,31 +133,31 @@ final class Backlog {
     if (crowds.isEmpty()) {
       return;
     }
-    List<List<SharedView>> ended = List.copyOf(crowds);
+    List<Crowd> ended = List.copyOf(crowds);
     crowds.clear();
-    for (List<SharedView> crowd : ended) {
-      readAhead(crowd);
+    for (Crowd crowd : ended) {
+      readAhead(crowd.views);
       List<SharedView> heavy = new ArrayList<>(0);
-      List<SharedView> others = new ArrayList<>(crowd.size());
-      for (SharedView view : crowd) {
+      List<SharedView> others = new ArrayList<>(crowd.views.size());
+      for (SharedView view : crowd.views) {
         if (view.users() > bursts.few) {
           enqueue(view);
         } else {
           (!view.isPart() && isHeavy(view) ? heavy : others).add(view);
         }
       }
-      place(others, false, putOff);
-      place(heavy, true, putOff);
+      place(others, crowd.cause::urgency, putOff);
+      place(heavy, () -> bursts.rankHeavy(heavy.size()), putOff);
     }
   }
 
-  private void place(List<SharedView> views, boolean areHeavy, Consumer<SharedView> putOff) {
+  private void place(List<SharedView> views, Supplier<Urgency> urgency, Consumer<SharedView> putOff) {
     if (views.size() <= bursts.few) {
       views.forEach(this::enqueue);
     } else {
       views.forEach(putOff);
       bursts.add(
-          areHeavy ? bursts.rankHeavy(views.size()) : bursts.rankBurst(views.size()),
+          urgency.get(),
           views,
           some -> some.forEach(this::enqueue));
     }

@@ -29,6 +29,21 @@ final class Bursts {
   private record Burst<T>(
       Urgency urgency, long serial, List<T> items, int from, Consumer<List<T>> release) {}
 
+  /**
+   * What has woken many views. They wait in several lists, by their kinds, and all of those take the
+   * urgency of the whole.
+   */
+  final class Cause {
+    int views;
+    private @Nullable Urgency urgency;
+
+    /** All its views must have been counted. */
+    Urgency urgency() {
+      urgency = urgency == null ? rankBurst(views) : urgency;
+      return urgency;
+    }
+  }
+
   /** So many views or groups of one cause are no burst. */
   final int few;
 

@@ -45,7 +45,7 @@ final class Deferrals {
   private int waitingViews;
 
   /** The views that one revision has added, and where its batch began. */
-  private record Crowd(long revision, IntArrayList ids, long currentAt, long learntMillis) {}
+  private record Crowd(long revision, Bursts.Cause cause, IntArrayList ids, long currentAt, long learntMillis) {}
 
   Deferrals(LiveOptions options, Frontier frontier, Views views, Backlog backlog, Bursts bursts) {
     this.frontier = frontier;
@@ -66,11 +66,12 @@ final class Deferrals {
     if (crowds.size() == crowdsInBursts || crowds.getLast().revision != revision) {
       crowds.add(
           new Crowd(
-              revision, new IntArrayList(), frontier.previous.revision(), frontier.learntMillis));
+              revision, backlog.cause(), new IntArrayList(), frontier.previous.revision(), frontier.learntMillis));
     }
     lastEntries = IntArrays.grow(lastEntries, id + 1);
     if (lastEntries[id] == 0) {
       crowds.getLast().ids.add(id);
+      crowds.getLast().cause.views++;
       waitingViews++;
     }
     entries = LongArrays.grow(entries, end + STRIDE);
@@ -96,7 +97,7 @@ final class Deferrals {
       if (crowd.ids.size() <= bursts.few) {
         release(crowd.ids);
       } else {
-        bursts.add(bursts.rankBurst(crowd.ids.size()), crowd.ids, this::release);
+        bursts.add(crowd.cause.urgency(), crowd.ids, this::release);
       }
     }
   }

@@ -133,7 +133,7 @@ final class Publisher {
 
   private void markLate(SharedView view) {
     view.isLate = true;
-    wakeDependents(view);
+    view.dependents().forEach(dependent -> Backlog.partLeft(view, dependent));
   }
 
   private void wakeDependents(SharedView view) {

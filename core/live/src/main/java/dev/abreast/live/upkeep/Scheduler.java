@@ -129,8 +129,9 @@ final class Scheduler {
   /** As {@link Dispatcher#route}, for the newest batch. */
   boolean route() {
     boolean isRouted = dispatcher.route();
-    deferrals.endBatch();
+    // Parts come first, since their dependents have yet to follow.
     publisher.endCauses();
+    deferrals.endBatch();
     return isRouted;
   }
 
