@@ -4,11 +4,7 @@ import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,38 +15,10 @@ import org.jspecify.annotations.Nullable;
  * revision to its last. A view is then known to be true only at the two ends.
  */
 public final class Batch {
-  enum Kind {
-    VERTEX,
-    EDGE,
-    /** A vertex came or went, and the mask holds the key of its id. */
-    ID
-  }
-
-  /** All that a piece has of one subject: in one revision, or in any if the batch is merged. */
-  static final class Change {
-    final Kind kind;
-    final long subject;
-    final @Nullable Name label;
-    final long revision;
-    long mask;
-
-    /** Whether routing it has walked many edges. */
-    boolean isOfHub;
-
-    private Change(Kind kind, long subject, @Nullable Name label, long mask, long revision) {
-      this.kind = kind;
-      this.subject = subject;
-      this.label = label;
-      this.mask = mask;
-      this.revision = revision;
-    }
-  }
-
   final Snapshot upTo;
   final long after;
   final boolean isMerged;
-  final List<Change> changes = new ArrayList<>();
-  private final Long2ObjectOpenHashMap<Change> lastBySubject = new Long2ObjectOpenHashMap<>();
+  final Changes changes = new Changes();
 
   private Batch(Snapshot upTo, long after, boolean isMerged) {
     this.upTo = upTo;
@@ -86,30 +54,6 @@ public final class Batch {
     return changes.size();
   }
 
-  /** Returns whether the change is now a part of an earlier one. */
-  private boolean absorbs(Change change) {
-    Change earlier = change.kind == Kind.ID ? null : lastBySubject.get(identity(change));
-    boolean fits =
-        earlier != null
-            && (isMerged || earlier.revision == change.revision)
-            && Objects.equals(earlier.label, change.label);
-    if (earlier != null && fits) {
-      earlier.mask |= change.mask;
-    }
-    return fits;
-  }
-
-  private void append(Change change) {
-    changes.add(change);
-    if (change.kind != Kind.ID) {
-      lastBySubject.put(identity(change), change);
-    }
-  }
-
-  private static long identity(Change change) {
-    return change.kind == Kind.VERTEX ? ~change.subject : change.subject;
-  }
-
   private record Hub(long vertex, @Nullable Name label) {}
 
   private static final class Lister implements ChangeVisitor {
@@ -132,23 +76,27 @@ public final class Batch {
     public void vertex(int vertex, Name label, long mask, long revision) {
       long known = routed.isEmpty() ? 0 : routed.getLong(new Hub(vertex, label));
       if (known == 0 || (mask & ~known) != 0) {
-        add(new Change(Kind.VERTEX, vertex, label, mask, revision));
+        add(Changes.Kind.VERTEX, vertex, label, mask, revision);
       }
     }
 
     @Override
     public void edge(long edge, long mask, long revision) {
-      add(new Change(Kind.EDGE, edge, null, mask, revision));
+      add(Changes.Kind.EDGE, edge, null, mask, revision);
     }
 
     @Override
     public void id(long key, int vertex, long revision) {
-      add(new Change(Kind.ID, vertex, null, key, revision));
+      add(Changes.Kind.ID, vertex, null, key, revision);
     }
 
-    private void add(Change change) {
+    private void add(Changes.Kind kind, long subject, @Nullable Name label, long mask, long revision) {
       Batch open = piece;
-      if (open == null || open.absorbs(change)) {
+      if (open == null) {
+        return;
+      }
+      long through = open.isMerged ? open.upTo.revision() : revision;
+      if (open.changes.absorb(kind, subject, label, mask, through)) {
         return;
       }
       if (open.size() >= mostChanges) {
@@ -156,15 +104,16 @@ public final class Batch {
         piece = open;
       }
       if (open != null) {
-        open.append(change);
+        open.changes.add(kind, subject, label, mask, through);
       }
     }
 
     /** The piece after one that has been routed. */
     private Batch follow(Batch taken) {
-      for (Change change : taken.changes) {
-        if (change.isOfHub && taken.isMerged) {
-          routed.mergeLong(new Hub(change.subject, change.label), change.mask, (a, b) -> a | b);
+      Changes changes = taken.changes;
+      for (int i = 0; taken.isMerged && i < changes.size(); i++) {
+        if (changes.isOfHub(i)) {
+          routed.mergeLong(new Hub(changes.subject(i), changes.label(i)), changes.mask(i), (a, b) -> a | b);
         }
       }
       return new Batch(taken.upTo, taken.after, taken.isMerged);

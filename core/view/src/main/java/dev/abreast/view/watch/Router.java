@@ -181,18 +181,20 @@ public final class Router {
     while (hasMoreEvents() && events.size() < SLICE_EVENTS) {
       if (nextRelay < relays.length) {
         nextRelay +=
-            relay(relays[nextRelay], piece.changes.get(nextChange - 1), piece.upTo) ? 1 : 0;
+            relay(relays[nextRelay], piece, nextChange - 1) ? 1 : 0;
         continue;
       }
 
-      Batch.Change change = piece.changes.get(nextChange++);
-      before = piece.isMerged ? piece.after : change.revision - 1;
-      after = piece.isMerged ? piece.upTo.revision() : change.revision;
-      int vertex = (int) change.subject;
-      switch (change.kind) {
-        case VERTEX -> ofVertex(vertex, requireNonNull(change.label), change.mask);
-        case EDGE -> ofEdge(change.subject, change.mask, piece.upTo);
-        case ID -> add(change.mask, Keys.EXISTENCE, vertex, vertex, Events.COMES_OR_GOES);
+      Changes changes = piece.changes;
+      int change = nextChange++;
+      after = changes.revision(change);
+      before = piece.isMerged ? piece.after : after - 1;
+      long mask = changes.mask(change);
+      int vertex = (int) changes.subject(change);
+      switch (changes.kind(change)) {
+        case VERTEX -> ofVertex(vertex, requireNonNull(changes.label(change)), mask);
+        case EDGE -> ofEdge(changes.subject(change), mask, piece.upTo);
+        case ID -> add(mask, Keys.EXISTENCE, vertex, vertex, Events.COMES_OR_GOES);
       }
     }
   }
@@ -254,21 +256,24 @@ public final class Router {
   }
 
   /** Returns whether it has come to the end. */
-  private boolean relay(Interest.Running running, Batch.Change change, Snapshot graph) {
+  private boolean relay(Interest.Running running, Batch piece, int change) {
     int walkedBefore = walk.isUnderWay() ? walk.walked : 0;
     if (!walk.isUnderWay()) {
-      if ((running.mask & change.mask) == 0) {
+      long mask = piece.changes.mask(change);
+      if ((running.mask & mask) == 0) {
         return true;
       }
+      long subject = piece.changes.subject(change);
+      Snapshot graph = piece.upTo;
       switch (running.relay) {
         case Relay.ByValue relay -> {
-          byValue(relay, (int) change.subject, change.mask, graph);
+          byValue(relay, (int) subject, mask, graph);
           return true;
         }
         case Relay.AlongEdges relay ->
-            walk.begin(relay, (int) change.subject, change.mask, graph.at(after));
+            walk.begin(relay, (int) subject, mask, graph.at(after));
         case Relay.Back relay ->
-            walk.begin(relay, change.subject, change.mask, graph.at(before), graph.at(after));
+            walk.begin(relay, subject, mask, graph.at(before), graph.at(after));
       }
     }
     boolean isDone = walk.proceed();
@@ -276,7 +281,9 @@ public final class Router {
     excessEdges += Math.max(0, walk.walked - Math.max(walkedBefore, allowance));
     if (isDone) {
       running.noteWalk(walk.walked);
-      change.isOfHub |= walk.walked > allowance && change.kind == Batch.Kind.VERTEX;
+      if (walk.walked > allowance && piece.changes.kind(change) == Changes.Kind.VERTEX) {
+        piece.changes.markAsOfHub(change);
+      }
     }
     return isDone;
   }
