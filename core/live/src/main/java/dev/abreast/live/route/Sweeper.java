@@ -22,8 +22,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * that have come since the last, on as many threads as its work is worth. No thread waits for
  * another: the last to end a stretch ends the sweep. Any thread may call it.
  *
- * <p>It gives up for good once the revisions that the coordinator has yet to take are so many, or
- * so dear, that they had better be merged.
+ * <p>It gives up for good once the revisions had better be merged: if too many wait for a sweep,
+ * or those that the coordinator has yet to take are too dear. A coordinator that is merely late is no
+ * reason, since it would have to route again what has been swept.
  */
 final class Sweeper {
   private static final long NOTHING_NEW = Long.MIN_VALUE;
@@ -50,7 +51,6 @@ final class Sweeper {
 
   private final List<Sweep> ended = new ArrayList<>();
   private volatile long endedThrough;
-  private volatile long takenThrough;
   private volatile boolean hasGivenUp;
 
   /** A running mean, which belongs to the sweep in progress. */
@@ -62,7 +62,6 @@ final class Sweeper {
     this.askForTurn = askForTurn;
     pacing = context.options.pacing();
     endedThrough = after;
-    takenThrough = after;
   }
 
   /** Has the graph's new revisions routed, if there are any. */
@@ -98,7 +97,6 @@ final class Sweeper {
     if (!ended.isEmpty()) {
       sweeps.addAll(ended);
       ended.clear();
-      takenThrough = endedThrough;
       load.set(0);
     }
   }
@@ -123,7 +121,7 @@ final class Sweeper {
           !hasGivenUp
               && graph.equals(context.graph)
               && context.counters.views.get() > 0
-              && upTo.revision() - takenThrough <= pacing.mergedRevisions();
+              && upTo.revision() - endedThrough <= pacing.mergedRevisions();
       Batch batch = isWanted ? Batch.whole(endedThrough, upTo, pacing.pieceChanges()) : null;
       if (batch == null) {
         leaveToCoordinator();
