@@ -14,6 +14,7 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.terms.ViewKey;
+import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ final class Advance extends Latecomer {
 
   private final Runner runner;
   private final @Nullable Inbox touches;
+  private final int touchCount;
   private final Map<ViewKey, Result> partsBefore;
   final boolean stopsSharing;
 
@@ -79,6 +81,9 @@ final class Advance extends Latecomer {
   @Nullable Version version;
 
   @Nullable Failure failure;
+
+  /** Whether that version differs from the last by more than the passing of time. */
+  boolean changesData;
 
   /** Whether it cost too much without an index that a newer revision has. */
   boolean mayDoBetter;
@@ -106,6 +111,7 @@ final class Advance extends Latecomer {
     this.from = from;
 
     this.touches = touches;
+    touchCount = touches == null ? 0 : touches.size();
     this.parts = parts;
     runner = shared.runner;
     runner.chooseStandIn(shared.groups);
@@ -145,8 +151,25 @@ final class Advance extends Latecomer {
     return Math.min(oldBytes(), work * Frame.BYTES_PER_UNIT);
   }
 
+  /** Brings what settling them uses into the processor's cache, from those of other cores. */
+  static void readAhead(List<Advance> ended) {
+    long read = 0;
+    for (Advance advance : ended) {
+      read += advance.checkedThrough + advance.replacedBytes + advance.shared.readAllAhead();
+    }
+    for (Advance advance : ended) {
+      SharedView view = advance.shared;
+      read += advance.lateThrough() + view.groups.size() + view.client.readAhead();
+    }
+    for (Advance advance : ended) {
+      List<Group> groups = advance.shared.groups;
+      read += groups.isEmpty() ? 0 : groups.getFirst().readAhead();
+    }
+    ReadAhead.keep(read);
+  }
+
   int touchCount() {
-    return touches == null ? 0 : touches.size();
+    return touchCount;
   }
 
   @Override
@@ -259,6 +282,7 @@ final class Advance extends Latecomer {
       step = Step.LAST;
     } else {
       version = before == null ? runner.firstVersion(result) : before.next(result, sameData);
+      changesData = before == null || version.differsInDataFrom(before);
       thresholdMillis = Math.max(view.nextThresholdMillis(), to.timeMillis() + 1);
       step = Step.ENDED;
     }

@@ -187,6 +187,19 @@ final class Backlog {
     return take(queuedParts);
   }
 
+  /** Takes those of the views that {@link #size} counts which need wait for no part. */
+  List<SharedView> takeIndependent() {
+    List<SharedView> taken = new ArrayList<>(queuedViews.size());
+    for (int left = queuedViews.size(); left > 0; left--) {
+      if (queuedViews.element().parts.isEmpty()) {
+        taken.add(take(queuedViews));
+      } else {
+        queuedViews.add(queuedViews.remove());
+      }
+    }
+    return taken;
+  }
+
   @Nullable SharedView next() {
     return take(queuedParts.isEmpty() ? queuedViews : queuedParts);
   }

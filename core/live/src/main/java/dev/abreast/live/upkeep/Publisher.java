@@ -156,7 +156,7 @@ final class Publisher {
       awaitParts(advance);
       return;
     }
-    boolean changed = before == null || version.differsInDataFrom(before);
+    boolean changed = advance.changesData;
     view.wastedAdvances += version == before ? 1 : 0;
     takeParts(view, advance.partKeys);
     boolean wasLate = view.isLate;

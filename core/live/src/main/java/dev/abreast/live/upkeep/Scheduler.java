@@ -48,7 +48,7 @@ final class Scheduler {
   private static final int MOST_UNUSED_CHANGES = 16;
 
   /** What it costs the coordinator to lend a view, to take it back or to cut a group. */
-  private static final int WORK_TO_HANDLE = 6;
+  private static final int WORK_TO_HANDLE = 24;
 
   /** It does so many times more itself for views that would keep many waiting. */
   private static final int SHARED_BATCHES = 4;
@@ -226,6 +226,10 @@ final class Scheduler {
   /** The coordinator lends first, so that it does its own share while the workers do theirs. */
   private void dispatchBatch() {
     Urgency urgency = bursts.rankPrompt(backlog.parts() + backlog.size());
+    if (backlog.parts() > 0 && ownShare(backlog.expectedWork()) == 0) {
+      backlog.takeIndependent().forEach(view -> dispatch(view, urgency, true));
+      toWorkers.flush();
+    }
     for (SharedView part; (part = backlog.nextPart()) != null; ) {
       dispatch(part, urgency, false);
     }
@@ -292,7 +296,7 @@ final class Scheduler {
   private void takeBack(List<Advance> chunk) {
     Urgency urgency = chunk.isEmpty() ? null : chunk.getFirst().urgency;
     if (urgency == null || urgency.isPrompt()) {
-      chunk.forEach(this::takeBack);
+      takeBackNow(chunk);
     } else {
       bursts.add(urgency, chunk, some -> takeBack(some, urgency));
     }
@@ -300,8 +304,13 @@ final class Scheduler {
 
   /** A view that is behind again takes a new rank, or its burst could stay first for ever. */
   private void takeBack(List<Advance> advances, Urgency burst) {
-    advances.forEach(this::takeBack);
+    takeBackNow(advances);
     dispatchBurst(bursts.rankAgain(burst, backlog.size() + backlog.heavy() + backlog.parts()));
+  }
+
+  private void takeBackNow(List<Advance> advances) {
+    Advance.readAhead(advances);
+    advances.forEach(this::takeBack);
   }
 
   private void takeBack(Advance advance) {
