@@ -251,23 +251,47 @@ final class Cutter {
   int review() {
     int count = 0;
     for (; !toReview.isEmpty(); count += run.size()) {
-      reviewSome();
+      takeSome(toReview.size());
+      run.forEach(this::review);
     }
     return count;
   }
 
-  private void reviewSome() {
+  /**
+   * Sends the cuts that lack nothing. It comes before a batch is taken, which they would have to
+   * wait for, and which may put their views behind again.
+   */
+  void sendWhatIsReady() {
+    for (int left = toReview.size(); left > 0; left -= run.size()) {
+      takeSome(left);
+      run.forEach(this::sendIfReady);
+    }
+    wakeLanes();
+  }
+
+  private void sendIfReady(Group group) {
+    if (group.closed) {
+      return;
+    }
+    deferrals.deliverTo(group);
+    // A new group must start at no older a revision than its lane saw, so it needs the batch.
+    if (group.sentRevision() >= 0 && group.hasOnlyCurrentViews()) {
+      review(group);
+      return;
+    }
+    if (group.isComplete()) {
+      send(group, close(group, null), group.dueSinceMillis);
+      group.becomeLate(group.openRevision(), group.openedMillis);
+    }
+    toReview.add(group);
+  }
+
+  private void takeSome(int most) {
     run.clear();
-    while (run.size() < context.options.pacing().chunkViews() && !toReview.isEmpty()) {
+    while (run.size() < Math.min(most, context.options.pacing().chunkViews())) {
       run.add(toReview.remove());
     }
     readAhead();
-    for (Group group : run) {
-      group.queued = false;
-      if (!group.closed) {
-        review(group);
-      }
-    }
   }
 
   /** Brings groups, and then their views, into the processor's cache. */
@@ -285,6 +309,10 @@ final class Cutter {
   }
 
   private void review(Group group) {
+    group.queued = false;
+    if (group.closed) {
+      return;
+    }
     deferrals.deliverTo(group);
     Cut cut = null;
     boolean wasOpen = group.hasOpenCut();
@@ -304,6 +332,10 @@ final class Cutter {
     } else if (wasOpen || group.sentRevision() >= 0) {
       group.mailbox.behindSince(behindMillis);
     }
+    send(group, cut, sinceMillis);
+  }
+
+  private void send(Group group, @Nullable Cut cut, long sinceMillis) {
     if (cut != null && group.mailbox.put(cut, sinceMillis, context.counters)) {
       post(group.mailbox);
     }
