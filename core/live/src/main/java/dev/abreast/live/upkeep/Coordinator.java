@@ -194,9 +194,6 @@ public final class Coordinator {
       frontier.newest = newest;
       return true;
     }
-    if (!replaced) {
-      scheduler.cutter.sendWhatIsReady();
-    }
     frontier.moveTo(graph, newest);
     context.counters.batches.increment();
     if (replaced || !(views.isEmpty() || scheduler.route())) {

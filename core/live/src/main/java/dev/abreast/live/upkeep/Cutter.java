@@ -251,47 +251,23 @@ final class Cutter {
   int review() {
     int count = 0;
     for (; !toReview.isEmpty(); count += run.size()) {
-      takeSome(toReview.size());
-      run.forEach(this::review);
+      reviewSome();
     }
     return count;
   }
 
-  /**
-   * Sends the cuts that lack nothing. It comes before a batch is taken, which they would have to
-   * wait for, and which may put their views behind again.
-   */
-  void sendWhatIsReady() {
-    for (int left = toReview.size(); left > 0; left -= run.size()) {
-      takeSome(left);
-      run.forEach(this::sendIfReady);
-    }
-    wakeLanes();
-  }
-
-  private void sendIfReady(Group group) {
-    if (group.closed) {
-      return;
-    }
-    deferrals.deliverTo(group);
-    // A new group must start at no older a revision than its lane saw, so it needs the batch.
-    if (group.sentRevision() >= 0 && group.hasOnlyCurrentViews()) {
-      review(group);
-      return;
-    }
-    if (group.isComplete()) {
-      send(group, close(group, null), group.dueSinceMillis);
-      group.becomeLate(group.openRevision(), group.openedMillis);
-    }
-    toReview.add(group);
-  }
-
-  private void takeSome(int most) {
+  private void reviewSome() {
     run.clear();
-    while (run.size() < Math.min(most, context.options.pacing().chunkViews())) {
+    while (run.size() < context.options.pacing().chunkViews() && !toReview.isEmpty()) {
       run.add(toReview.remove());
     }
     readAhead();
+    for (Group group : run) {
+      group.queued = false;
+      if (!group.closed) {
+        review(group);
+      }
+    }
   }
 
   /** Brings groups, and then their views, into the processor's cache. */
@@ -309,10 +285,6 @@ final class Cutter {
   }
 
   private void review(Group group) {
-    group.queued = false;
-    if (group.closed) {
-      return;
-    }
     deferrals.deliverTo(group);
     Cut cut = null;
     boolean wasOpen = group.hasOpenCut();
@@ -332,10 +304,6 @@ final class Cutter {
     } else if (wasOpen || group.sentRevision() >= 0) {
       group.mailbox.behindSince(behindMillis);
     }
-    send(group, cut, sinceMillis);
-  }
-
-  private void send(Group group, @Nullable Cut cut, long sinceMillis) {
     if (cut != null && group.mailbox.put(cut, sinceMillis, context.counters)) {
       post(group.mailbox);
     }

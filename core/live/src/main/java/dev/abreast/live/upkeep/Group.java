@@ -177,15 +177,6 @@ final class Group {
     return open != null && emptySlots == 0;
   }
 
-  boolean hasOnlyCurrentViews() {
-    for (SharedView view : views) {
-      if (!view.isCurrent()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   long openRevision() {
     return openRevision;
   }
