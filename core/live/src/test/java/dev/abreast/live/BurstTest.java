@@ -113,6 +113,28 @@ final class BurstTest {
   }
 
   @Test
+  void thePartsThatAHugeCommitWakesLeaveTheWorkersToOtherCommitsToo() {
+    try (var node = new TestNode(SMALL_SLICES)) {
+      node.bulk = node.threads.pool(2);
+      node.commit(hub(0), set("Depot", 0, "n", 0));
+      crowd(node, OWN_VIEW);
+      Screen withParts = node.connect();
+      String ownPart = "MATCH (d:Depot) WITH d.id AS id, sum(d.n + $j) AS n WHERE n > $i RETURN n";
+      for (long j = 1; j <= DRIVERS; j++) {
+        withParts.subscribe(j, Map.of("m", new Member(ownPart, Map.of("i", 0L, "j", j))));
+      }
+      node.settle();
+      withParts.read();
+      node.workers.paused = true;
+
+      node.commit(hub(1), set("Depot", 0, "n", 1));
+
+      assertThat(withParts.read()).hasSize(DRIVERS);
+      node.workers.paused = false;
+    }
+  }
+
+  @Test
   void aBurstEndsThoughEveryTurnHasANewCommit() {
     try (var node = new TestNode(SMALL_SLICES)) {
       node.commit(hub(0));

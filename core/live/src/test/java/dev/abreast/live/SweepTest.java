@@ -79,6 +79,26 @@ final class SweepTest {
     assertThat(node.engine.lagMillis()).isZero();
   }
 
+  @Test
+  void aLateCoordinatorRoutesNothingAgain() {
+    fill();
+    node.commit(drives(1));
+    screen.subscribe(1, LOADS);
+    node.settle();
+
+    node.coordinator.paused = true;
+    int commits = TestNode.OPTIONS.pacing().mergedRevisions() + 10;
+    for (int kg = 1; kg <= commits; kg++) {
+      node.commit(load(1, kg, 1));
+    }
+    long events = node.engine.stats().routing().events();
+    node.coordinator.paused = false;
+    node.settle();
+
+    assertThat(node.engine.stats().routing().events()).isEqualTo(events);
+    assertThat(screen.rows(1, "m")).containsExactly(List.of((long) commits));
+  }
+
   private void fill() {
     node.commit("{'put':['Driver',0]}", truck(1, 0), load(1, 10, 1));
     node.commit(truck(9, 0), load(7, 1, 9), load(8, 1, 9), load(9, 1, 9));

@@ -39,6 +39,9 @@ final class TestNode implements AutoCloseable {
   private Graph graph;
   long wallMillis = START_MILLIS;
 
+  /** The workers, unless a test gives it threads of its own. */
+  Threads.Pool bulk;
+
   /** How far the monotonic clock moves each time that it is read, as if all work took long. */
   long millisAReading;
 
@@ -58,6 +61,7 @@ final class TestNode implements AutoCloseable {
     threads = new Threads(random);
     coordinator = threads.pool(1);
     workers = threads.pool(3);
+    bulk = workers;
     slowLane = threads.pool(2);
     routers = threads.pool(3);
     var host =
@@ -66,7 +70,7 @@ final class TestNode implements AutoCloseable {
             routers,
             workers,
             3,
-            workers,
+            task -> bulk.execute(task),
             slowLane,
             2,
             this::readClock,
