@@ -22,8 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * that have come since the last, on as many threads as its work is worth. No thread waits for
  * another: the last to end a stretch ends the sweep. Any thread may call it.
  *
- * <p>It gives up for good once the revisions had better be merged: if too many wait for a sweep,
- * or those that the coordinator has yet to take are too dear. A coordinator that is merely late is no
+ * <p>It gives up for good once the revisions had better be merged: if too many wait for a sweep, or
+ * those that the coordinator has yet to take are too dear. A coordinator that is merely late is no
  * reason, since it would have to route again what has been swept.
  */
 final class Sweeper {

@@ -151,15 +151,13 @@ final class Backlog {
     }
   }
 
-  private void place(List<SharedView> views, Supplier<Urgency> urgency, Consumer<SharedView> putOff) {
+  private void place(
+      List<SharedView> views, Supplier<Urgency> urgency, Consumer<SharedView> putOff) {
     if (views.size() <= bursts.few) {
       views.forEach(this::enqueue);
     } else {
       views.forEach(putOff);
-      bursts.add(
-          urgency.get(),
-          views,
-          some -> some.forEach(this::enqueue));
+      bursts.add(urgency.get(), views, some -> some.forEach(this::enqueue));
     }
   }
 

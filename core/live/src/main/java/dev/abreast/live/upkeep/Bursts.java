@@ -30,8 +30,8 @@ final class Bursts {
       Urgency urgency, long serial, List<T> items, int from, Consumer<List<T>> release) {}
 
   /**
-   * What has woken many views. They wait in several lists, by their kinds, and all of those take the
-   * urgency of the whole.
+   * What has woken many views. They wait in several lists, by their kinds, and all of those take
+   * the urgency of the whole.
    */
   final class Cause {
     int views;

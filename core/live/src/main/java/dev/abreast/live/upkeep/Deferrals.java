@@ -45,7 +45,8 @@ final class Deferrals {
   private int waitingViews;
 
   /** The views that one revision has added, and where its batch began. */
-  private record Crowd(long revision, Bursts.Cause cause, IntArrayList ids, long currentAt, long learntMillis) {}
+  private record Crowd(
+      long revision, Bursts.Cause cause, IntArrayList ids, long currentAt, long learntMillis) {}
 
   Deferrals(LiveOptions options, Frontier frontier, Views views, Backlog backlog, Bursts bursts) {
     this.frontier = frontier;
@@ -66,7 +67,11 @@ final class Deferrals {
     if (crowds.size() == crowdsInBursts || crowds.getLast().revision != revision) {
       crowds.add(
           new Crowd(
-              revision, backlog.cause(), new IntArrayList(), frontier.previous.revision(), frontier.learntMillis));
+              revision,
+              backlog.cause(),
+              new IntArrayList(),
+              frontier.previous.revision(),
+              frontier.learntMillis));
     }
     lastEntries = IntArrays.grow(lastEntries, id + 1);
     if (lastEntries[id] == 0) {

@@ -48,12 +48,14 @@ final class Scheduler {
   private static final int MOST_UNUSED_CHANGES = 16;
 
   /** What it costs the coordinator to lend a view, to take it back or to cut a group. */
-  private static final int WORK_TO_HANDLE = 24;
+  private static final int WORK_TO_HANDLE = 6;
 
   /** It does so many times more itself for views that would keep many waiting. */
   private static final int SHARED_BATCHES = 4;
 
-  /** A batch is not worth lending if it takes one part in this many of the budget. */
+  /**
+   * One part in this many of the budget is not worth lending, and is the least slice of a burst.
+   */
   private static final int SMALL_SHARE = 8;
 
   final Cutter cutter;
@@ -192,7 +194,7 @@ final class Scheduler {
     drain(null);
     cutter.wakeLanes();
     // However busy the node is, bursts get about half of the coordinator.
-    long end = spent() + Math.max(pacing.batchWork() / 2, spent());
+    long end = spent() + Math.max(pacing.batchWork() / SMALL_SHARE, spent());
     for (Urgency urgency; spent() <= end && (urgency = bursts.next()) != null; ) {
       handledInTurn += bursts.releaseSome();
       drain(urgency);

@@ -90,7 +90,8 @@ public final class Batch {
       add(Changes.Kind.ID, vertex, null, key, revision);
     }
 
-    private void add(Changes.Kind kind, long subject, @Nullable Name label, long mask, long revision) {
+    private void add(
+        Changes.Kind kind, long subject, @Nullable Name label, long mask, long revision) {
       Batch open = piece;
       if (open == null) {
         return;
@@ -113,7 +114,8 @@ public final class Batch {
       Changes changes = taken.changes;
       for (int i = 0; taken.isMerged && i < changes.size(); i++) {
         if (changes.isOfHub(i)) {
-          routed.mergeLong(new Hub(changes.subject(i), changes.label(i)), changes.mask(i), (a, b) -> a | b);
+          routed.mergeLong(
+              new Hub(changes.subject(i), changes.label(i)), changes.mask(i), (a, b) -> a | b);
         }
       }
       return new Batch(taken.upTo, taken.after, taken.isMerged);

@@ -180,8 +180,7 @@ public final class Router {
     nextEvent = 0;
     while (hasMoreEvents() && events.size() < SLICE_EVENTS) {
       if (nextRelay < relays.length) {
-        nextRelay +=
-            relay(relays[nextRelay], piece, nextChange - 1) ? 1 : 0;
+        nextRelay += relay(relays[nextRelay], piece, nextChange - 1) ? 1 : 0;
         continue;
       }
 
@@ -270,8 +269,7 @@ public final class Router {
           byValue(relay, (int) subject, mask, graph);
           return true;
         }
-        case Relay.AlongEdges relay ->
-            walk.begin(relay, (int) subject, mask, graph.at(after));
+        case Relay.AlongEdges relay -> walk.begin(relay, (int) subject, mask, graph.at(after));
         case Relay.Back relay ->
             walk.begin(relay, subject, mask, graph.at(before), graph.at(after));
       }

@@ -31,7 +31,10 @@ final class ChangesTest {
 
     assertThat(
             IntStream.range(0, changes.size())
-                .mapToObj(i -> Map.entry(new Touched(changes.kind(i), changes.subject(i), changes.revision(i)), changes.mask(i)))
+                .mapToObj(i ->
+                    Map.entry(
+                        new Touched(changes.kind(i), changes.subject(i), changes.revision(i)),
+                        changes.mask(i)))
                 .toList())
         .isEqualTo(expected.entrySet().stream().toList());
   }
