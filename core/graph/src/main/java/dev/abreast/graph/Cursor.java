@@ -41,6 +41,7 @@ public final class Cursor {
 
   private boolean prefetchesEdges;
   private int nearEnd;
+  private int type;
   private boolean isOutgoing = true;
   private long firstKey;
   private long lastKey;
@@ -76,7 +77,7 @@ public final class Cursor {
   }
 
   private long edgeOf(long key) {
-    return Edges.inList(nearEnd, lists.type(), isOutgoing, TreeNode.high(key), (int) key);
+    return Edges.inList(nearEnd, type, isOutgoing, TreeNode.high(key), (int) key);
   }
 
   /** A property of the current edge, or null. For an outgoing edge this needs no search. */
@@ -151,14 +152,9 @@ public final class Cursor {
     return this;
   }
 
-  /** Walks the entries from {@code first} to {@code last} of the lists of one type, or of all. */
-  public Cursor openEdges(
-      StoreSnapshot snapshot,
-      int nearEnd,
-      Names.@Nullable Entry type,
-      Direction direction,
-      long first,
-      long last) {
+  /** Walks the entries from {@code first} to {@code last} of all the lists of one direction. */
+  public Cursor openAllLists(
+      StoreSnapshot snapshot, int nearEnd, Direction direction, long first, long last) {
     pointAt(snapshot);
     this.nearEnd = nearEnd;
     isOutgoing = direction == Direction.OUT;
@@ -166,22 +162,20 @@ public final class Cursor {
     lastKey = last;
     openNothing();
     lists.rewind(snapshot.read(nearEnd, record));
-    if (type == null) {
-      source = Source.ALL_LISTS;
-    } else if (lists.seek(EdgeLists.code(type.number, direction))) {
-      lists.open(walk, snapshot.store.parts, snapshot.position, first, last);
-    }
+    source = Source.ALL_LISTS;
     return this;
   }
 
-  /** Walks the list that has this {@linkplain EdgeLists#code code}, if there is one. */
-  public Cursor openList(StoreSnapshot snapshot, int nearEnd, int code) {
+  /** The same for the list that has this {@linkplain EdgeLists#code code}, if there is one. */
+  public Cursor openList(StoreSnapshot snapshot, int nearEnd, int code, long first, long last) {
     pointAt(snapshot);
     this.nearEnd = nearEnd;
     openNothing();
-    if (lists.rewind(snapshot.read(nearEnd, record)).seek(code)) {
-      isOutgoing = lists.isOutgoing();
-      lists.open(walk, snapshot.store.parts, snapshot.position, 0, TreeWalk.END);
+    EdgeLists all = snapshot.edgeLists(nearEnd);
+    if (all.seek(code)) {
+      isOutgoing = all.isOutgoing();
+      type = all.type();
+      all.open(walk, snapshot.store.parts, snapshot.position, first, last);
     }
     return this;
   }
@@ -236,6 +230,7 @@ public final class Cursor {
     }
     while (source == Source.ALL_LISTS && lists.next()) {
       if (lists.isOutgoing() == isOutgoing) {
+        type = lists.type();
         lists.open(walk, at.store.parts, at.position, firstKey, lastKey);
         return true;
       }

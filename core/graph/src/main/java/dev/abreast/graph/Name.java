@@ -18,6 +18,10 @@ public final class Name {
 
   private static final String NO_NAME = "?".repeat(Limits.NAME_BYTES + 1);
 
+  public final KnownNumber asLabel = new KnownNumber();
+  public final KnownNumber asType = new KnownNumber();
+  public final KnownNumber asProperty = new KnownNumber();
+
   private final String text;
   private final long hash;
   private final int keyedHash;

@@ -128,6 +128,8 @@ public interface Snapshot {
 
   Name type(long edge);
 
+  boolean hasType(long edge, Name type);
+
   /** Empty for an edge that has no key. */
   String key(long edge);
 

@@ -175,7 +175,7 @@ public final class EdgesByKey {
       cells.endStep(true);
     }
     int root = 0;
-    Cursor edges = new Cursor().openList(newest, TreeNode.high(list), (int) list);
+    Cursor edges = new Cursor().openList(newest, TreeNode.high(list), (int) list, 0, TreeWalk.END);
     while (edges.next()) {
       root = root != 0 ? root : cells.allocate();
       ends.read(edges.edge(), newest);

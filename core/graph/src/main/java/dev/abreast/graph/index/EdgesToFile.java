@@ -1,5 +1,6 @@
 package dev.abreast.graph.index;
 
+import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
@@ -54,7 +55,7 @@ public final class EdgesToFile {
       LongConsumer visitor) {
     nextEdge = vertex == edgesOf ? nextEdge : 0;
     edgesOf = vertex;
-    edges.openEdges(graph, vertex, known, Direction.OUT, nextEdge, TreeWalk.END);
+    edges.openList(graph, vertex, EdgeLists.code(known.number, Direction.OUT), nextEdge, TreeWalk.END);
     while (mayGoOn.getAsBoolean()) {
       if (!edges.next()) {
         return true;

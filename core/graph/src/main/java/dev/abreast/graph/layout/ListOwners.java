@@ -34,8 +34,8 @@ public final class ListOwners {
     }
   }
 
-  public boolean areAll(int code, Names.Entry label) {
-    return ownerOf(code) == label.number + 1;
+  public boolean areAll(int code, int label) {
+    return ownerOf(code) == label + 1;
   }
 
   private int ownerOf(int code) {

@@ -43,6 +43,11 @@ public final class Properties {
   private int end;
   private int cell;
 
+  /** The number that was last sought, and where the first property that is not before it starts. */
+  private int lastSought = Integer.MAX_VALUE;
+
+  private int lastFoundAt;
+
   /** The root of their tree, or 0. The fields below mean something only if there is one. */
   private int root;
 
@@ -68,6 +73,7 @@ public final class Properties {
   Properties open(Bytes in, Cells parts, long position, int maxBytes) {
     long field = in.readVarlong();
     root = 0;
+    lastSought = Integer.MAX_VALUE;
     if ((field & 1) == 0) {
       cell = 0;
       bytes = in;
@@ -97,6 +103,7 @@ public final class Properties {
 
   public Properties clear() {
     root = 0;
+    lastSought = Integer.MAX_VALUE;
     cell = 0;
     start = 0;
     end = 0;
@@ -199,9 +206,12 @@ public final class Properties {
 
   /** Goes to a property's payload and returns its tag, or {@link Values#NULL} if there is none. */
   private int seek(int number) {
-    for (Bytes in = first(); in.at < end; ) {
+    for (Bytes in = bytes.seek(number >= lastSought ? lastFoundAt : start); in.at < end; ) {
+      int at = in.at;
       int header = in.readVarint();
       if (header >>> Values.TAG_BITS >= number) {
+        lastSought = number;
+        lastFoundAt = at;
         return header >>> Values.TAG_BITS == number ? header & Values.TAG_MASK : Values.NULL;
       }
       Values.skip(header & Values.TAG_MASK, in);

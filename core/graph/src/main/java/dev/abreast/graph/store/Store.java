@@ -1,5 +1,6 @@
 package dev.abreast.graph.store;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -29,8 +30,10 @@ public final class Store {
   public static final int MAX_LABELS_OR_TYPES = 1 << 16;
   static final int MAX_PROPERTY_NAMES = 1 << 20;
 
+  private static final AtomicLong SERIALS = new AtomicLong();
+
   /** Stands for this store in a cache, without keeping it alive. */
-  final Object token = new Object();
+  final long serial = SERIALS.incrementAndGet();
 
   public final Memory memory = new Memory();
   public final Horizon horizon = new Horizon();

@@ -32,11 +32,12 @@ record StoreEstimates(StoreSnapshot at) implements Estimates {
     }
     Scratch scratch = Scratch.ofThread();
     long degree = 0;
-    for (EdgeLists lists = scratch.lists.rewind(at.load(vertex, scratch)); lists.next(); ) {
+    VertexCopy copy = at.load(vertex, scratch);
+    for (EdgeLists lists = copy.lists(); lists.next(); ) {
       if (lists.code == EdgeLists.code(known == null ? lists.type() : known.number, direction)) {
         degree +=
             lists.root == 0
-                ? scratch.vertex.bytes.data[lists.treeAt] & TreeNode.MAX_COUNT
+                ? copy.record.bytes.data[lists.treeAt] & TreeNode.MAX_COUNT
                 : scratch.estimateWalk.estimateSize(at.store.parts, lists.root, at.position);
       }
     }

@@ -1,5 +1,6 @@
 package dev.abreast.graph.store;
 
+import dev.abreast.graph.KnownNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.ChangeVisitor;
@@ -125,7 +126,7 @@ public final class StoreSnapshot implements Snapshot {
     scratch.roots.clear();
     int code = count == 0 ? 0 : EdgeLists.code(ends(edges.applyAsLong(0)).type, Direction.OUT);
     for (int i = 0; i < count; i++) {
-      EdgeLists lists = scratch.lists.rewind(load(from.applyAsInt(i), scratch));
+      EdgeLists lists = load(from.applyAsInt(i), scratch).lists();
       if (lists.seek(code) && lists.root != 0) {
         scratch.roots.add(lists.root);
       }
@@ -180,12 +181,12 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public int findVertex(Name label, Object id) {
-    Names.Entry known = find(store.labels, label);
-    if (known == null) {
+    int known = numberOfLabel(label);
+    if (known < 0) {
       return NONE;
     }
     Scratch scratch = Scratch.ofThread();
-    Bytes identity = scratch.identity.clear().writeVarint(known.number + 1L);
+    Bytes identity = scratch.identity.clear().writeVarint(known + 1L);
     if (id instanceof Long number) {
       Values.writeInteger(number, identity.writeByte(Values.INTEGER));
     } else if (id instanceof String text && Values.isWellFormed(text)) {
@@ -193,20 +194,22 @@ public final class StoreSnapshot implements Snapshot {
     } else {
       return NONE;
     }
-    scratch.cell = NONE;
-    int cell = store.entities.find(identity, position, scratch.vertex);
+    Entity record = scratch.spare.vacate();
+    int cell = store.entities.find(identity, position, record);
     store.horizon.checkPosition(position);
     store.horizon.checkRevision(revision);
-    if (cell == 0 || !scratch.vertex.isAlive()) {
+    if (cell == 0 || !record.isAlive()) {
       return NONE;
     }
-    remember(cell, scratch);
+    if (position != Cells.NEWEST) {
+      scratch.adoptSpare(cell, position).standFor(cell, this);
+    }
     return cell;
   }
 
   @Override
   public boolean hasVertex(int vertex) {
-    return load(vertex, Scratch.ofThread()).isVertex();
+    return load(vertex, Scratch.ofThread()).record.isVertex();
   }
 
   @Override
@@ -223,8 +226,8 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public @Nullable Object vertexProperty(int vertex, Name property) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? null : propertiesOfVertex(vertex).get(known.number);
+    int number = numberOf(property);
+    return number < 0 ? null : propertiesOfVertex(vertex).get(number);
   }
 
   @Override
@@ -236,18 +239,18 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public void readVertexProperty(int vertex, Name property, ValueSink sink, int slot) {
-    Names.Entry known = find(store.propertyNames, property);
-    if (known == null) {
+    int number = numberOf(property);
+    if (number < 0) {
       sink.set(slot, null);
     } else {
-      propertiesOfVertex(vertex).read(known.number, sink, slot);
+      propertiesOfVertex(vertex).read(number, sink, slot);
     }
   }
 
   @Override
   public @Nullable Object vertexOutline(int vertex, Name property) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? null : propertiesOfVertex(vertex).outline(known.number);
+    int number = numberOf(property);
+    return number < 0 ? null : propertiesOfVertex(vertex).outline(number);
   }
 
   @Override
@@ -295,7 +298,19 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean hasEdge(long edge) {
-    return seekEdge(edge, Scratch.ofThread());
+    Scratch scratch = Scratch.ofThread();
+    EdgeEnds ends = scratch.ends.read(edge, this);
+    EdgeLists lists = load(ends.from, scratch).lists();
+    if (!lists.seek(EdgeLists.code(ends.type, Direction.OUT))) {
+      return false;
+    }
+    if (lists.root == 0) {
+      return seekEntry(lists, ends.to, ends.cell, scratch);
+    }
+    // Few edges have long lists at both ends.
+    lists = load(ends.to, scratch).lists();
+    return lists.seek(EdgeLists.code(ends.type, Direction.IN))
+        && seekEntry(lists, ends.from, ends.cell, scratch);
   }
 
   /** The edge with these ends, this type and this key, or -1. Its parallel edges cost nothing. */
@@ -310,12 +325,12 @@ public final class StoreSnapshot implements Snapshot {
     } else {
       Scratch scratch = Scratch.ofThread();
       Bytes identity = Edges.startIdentity(from, known.number, to, scratch.identity);
-      scratch.cell = NONE;
+      Entity record = scratch.spare.vacate();
       int cell =
-          store.entities.find(identity.writeSized(key.getBytes(UTF_8)), position, scratch.vertex);
+          store.entities.find(identity.writeSized(key.getBytes(UTF_8)), position, record);
       store.horizon.checkPosition(position);
       store.horizon.checkRevision(revision);
-      if (cell == 0 || !scratch.vertex.isAlive()) {
+      if (cell == 0 || !record.isAlive()) {
         return -1;
       }
       edge = Edges.ofCell(cell);
@@ -325,13 +340,12 @@ public final class StoreSnapshot implements Snapshot {
 
   /** A property's number among {@link Properties}, or -1 if nothing here has it. */
   public int numberOf(Name property) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? -1 : known.number;
+    return numberOf(store.propertyNames, property, property.asProperty);
   }
 
   /** How many bytes are copied to read a vertex. It has a few for each type of its edges. */
   public int recordBytes(int vertex) {
-    return load(vertex, Scratch.ofThread()).bytes.length;
+    return load(vertex, Scratch.ofThread()).record.bytes.length;
   }
 
   @Override
@@ -346,7 +360,18 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public Name type(long edge) {
-    return name(store.types, Edges.cell(edge) == 0 ? Edges.packedType(edge) : ends(edge).type);
+    return name(store.types, typeOf(edge));
+  }
+
+  @Override
+  public boolean hasType(long edge, Name type) {
+    boolean has = numberOfType(type) == typeOf(edge);
+    store.horizon.checkRevision(revision);
+    return has;
+  }
+
+  private int typeOf(long edge) {
+    return Edges.cell(edge) == 0 ? Edges.packedType(edge) : ends(edge).type;
   }
 
   @Override
@@ -356,24 +381,24 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public @Nullable Object edgeProperty(long edge, Name property) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? null : propertiesOfEdge(edge).get(known.number);
+    int number = numberOf(property);
+    return number < 0 ? null : propertiesOfEdge(edge).get(number);
   }
 
   @Override
   public void readEdgeProperty(long edge, Name property, ValueSink sink, int slot) {
-    Names.Entry known = find(store.propertyNames, property);
-    if (known == null) {
+    int number = numberOf(property);
+    if (number < 0) {
       sink.set(slot, null);
     } else {
-      propertiesOfEdge(edge).read(known.number, sink, slot);
+      propertiesOfEdge(edge).read(number, sink, slot);
     }
   }
 
   @Override
   public @Nullable Object edgeOutline(long edge, Name property) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? null : propertiesOfEdge(edge).outline(known.number);
+    int number = numberOf(property);
+    return number < 0 ? null : propertiesOfEdge(edge).outline(number);
   }
 
   @Override
@@ -413,10 +438,18 @@ public final class StoreSnapshot implements Snapshot {
 
   private Cursor openEdges(
       int vertex, @Nullable Name type, Direction direction, long first, long last, Cursor cursor) {
-    Names.Entry known = type == null ? null : find(store.types, type);
-    return type != null && known == null
+    if (type == null) {
+      return cursor.openAllLists(this, vertex, direction, first, last);
+    }
+    int number = numberOfType(type);
+    return number < 0
         ? cursor.openNothing()
-        : cursor.openEdges(this, vertex, known, direction, first, last);
+        : cursor.openList(this, vertex, EdgeLists.code(number, direction), first, last);
+  }
+
+  /** Those of a vertex, before the first. They are valid until this thread next reads any graph. */
+  public EdgeLists edgeLists(int vertex) {
+    return load(vertex, Scratch.ofThread()).lists();
   }
 
   @Override
@@ -438,11 +471,11 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public boolean leadsOnlyTo(Name type, Direction direction, Name label) {
-    Names.Entry knownType = find(store.types, type);
-    Names.Entry knownLabel = find(store.labels, label);
-    return knownType != null
-        && knownLabel != null
-        && store.owners.areAll(EdgeLists.code(knownType.number, direction.reverse()), knownLabel);
+    int knownType = numberOfType(type);
+    int knownLabel = numberOfLabel(label);
+    return knownType >= 0
+        && knownLabel >= 0
+        && store.owners.areAll(EdgeLists.code(knownType, direction.reverse()), knownLabel);
   }
 
   /** Pulls the vertices of {@code walk}'s leaf, from the current one on, into the cache. */
@@ -452,18 +485,18 @@ public final class StoreSnapshot implements Snapshot {
 
   /** A property of the edge that {@code walk} is at, in an outgoing list. */
   public @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
-    Names.Entry known = find(store.propertyNames, property);
-    return known == null ? null : walk.properties(store.parts, position, scratch).get(known.number);
+    int number = numberOf(property);
+    return number < 0 ? null : walk.properties(store.parts, position, scratch).get(number);
   }
 
   /** The same, into a slot. */
   public void readEdgeProperty(
       TreeWalk walk, Name property, Properties scratch, ValueSink sink, int slot) {
-    Names.Entry known = find(store.propertyNames, property);
-    if (known == null) {
+    int number = numberOf(property);
+    if (number < 0) {
       sink.set(slot, null);
     } else {
-      walk.properties(store.parts, position, scratch).read(known.number, sink, slot);
+      walk.properties(store.parts, position, scratch).read(number, sink, slot);
     }
   }
 
@@ -490,6 +523,28 @@ public final class StoreSnapshot implements Snapshot {
     throw store.horizon.compacted("the revision that a handle came from");
   }
 
+  private int numberOfLabel(Name label) {
+    return numberOf(store.labels, label, label.asLabel);
+  }
+
+  private int numberOfType(Name type) {
+    return numberOf(store.types, type, type.asType);
+  }
+
+  private int numberOf(Names names, Name name, KnownNumber known) {
+    int number = known.in(store.serial);
+    return number >= 0 ? number : lookUp(names, name, known);
+  }
+
+  private int lookUp(Names names, Name name, KnownNumber known) {
+    int accepted = names.acceptedSize();
+    Names.Entry entry = find(names, name);
+    if (entry != null && entry.number < accepted && !entry.canBeFreed()) {
+      known.set(store.serial, (char) entry.number);
+    }
+    return entry == null ? -1 : entry.number;
+  }
+
   // A name is forgotten only after its last use has left history, so these three check the horizon.
 
   Names.@Nullable Entry find(Names names, Name name) {
@@ -513,38 +568,21 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   private Bytes vertexIdentity(int vertex) {
-    Scratch scratch = Scratch.ofThread();
-    if (!load(vertex, scratch).isAlive()) {
-      scratch.cell = NONE;
-    }
-    return identity(vertex, scratch.vertex, false);
+    VertexCopy copy = load(vertex, Scratch.ofThread());
+    return identity(vertex, copy.record.isAlive() ? copy.record : copy.vacate(), false);
   }
 
-  Entity load(int vertex, Scratch scratch) {
-    @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
-    boolean isSameStore = scratch.token == store.token;
-    if (scratch.cell == vertex && scratch.position == position && isSameStore && vertex != NONE) {
+  VertexCopy load(int vertex, Scratch scratch) {
+    VertexCopy copy = position == Cells.NEWEST ? scratch.spare : scratch.copyFor(vertex, position);
+    if (copy.isOf(vertex, this)) {
       store.horizon.checkRevision(revision);
     } else {
-      scratch.cell = NONE;
-      read(vertex, scratch.vertex);
-      remember(vertex, scratch);
-    }
-    return scratch.vertex;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
-  private void remember(int vertex, Scratch scratch) {
-
-    if (position != Cells.NEWEST) {
-      // Under G1, storing a reference in an old object costs a memory fence, even if it was there.
-      if (scratch.token != store.token) {
-        scratch.token = store.token;
-        scratch.edge = NONE;
+      read(vertex, copy.vacate());
+      if (position != Cells.NEWEST) {
+        copy.standFor(vertex, this);
       }
-      scratch.position = position;
-      scratch.cell = vertex;
     }
+    return copy;
   }
 
   /** Whether one of these properties, or all if the name is null, have more than {@code most}. */
@@ -564,18 +602,25 @@ public final class StoreSnapshot implements Snapshot {
   /** They are valid until this thread next reads any graph. */
   public Properties propertiesOfVertex(int vertex) {
     Scratch scratch = Scratch.ofThread();
-    Entity record = load(vertex, scratch);
-    return record.isVertex()
-        ? scratch.properties.open(record.body(), store.parts, position)
-        : scratch.properties.clear();
+    VertexCopy copy = load(vertex, scratch);
+    if (!copy.hasProperties) {
+      if (copy.record.isVertex()) {
+        copy.properties.open(copy.record.body(), store.parts, position);
+      } else {
+        copy.properties.clear();
+      }
+      copy.hasProperties = true;
+      scratch.noteOpened(copy);
+    }
+    return copy.properties;
   }
 
   /** As {@link #propertiesOfVertex}. */
   public Properties propertiesOfEdge(long edge) {
     Scratch scratch = Scratch.ofThread();
     return seekEdge(edge, scratch)
-        ? scratch.edgeWalk.properties(store.parts, position, scratch.properties)
-        : scratch.properties.clear();
+        ? scratch.edgeWalk.properties(store.parts, position, scratch.edgeProperties)
+        : scratch.edgeProperties.clear();
   }
 
   private EdgeEnds ends(long edge) {
@@ -583,28 +628,32 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   /** Puts the scratch walk on the edge's entry in its outgoing list, if it has one. */
-  @SuppressWarnings("ReferenceEquality") // The token has nothing but its identity.
   private boolean seekEdge(long edge, Scratch scratch) {
     if (scratch.edge == edge
         && scratch.edgePosition == position
-        && scratch.token == store.token
+        && scratch.edgeStore == store.serial
         && edge >= 0) {
       store.horizon.checkRevision(revision);
       return true;
     }
-    scratch.edge = NONE;
     EdgeEnds ends = scratch.ends.read(edge, this);
-    EdgeLists lists = scratch.lists.rewind(load(ends.from, scratch));
-    if (!lists.seek(EdgeLists.code(ends.type, Direction.OUT))) {
-      return false;
-    }
-    long key = TreeNode.key(ends.to, ends.cell);
-    lists.open(scratch.edgeWalk, store.parts, position, key, key);
-    boolean isThere = scratch.edgeWalk.next();
+    EdgeLists lists = load(ends.from, scratch).lists();
+    boolean isThere =
+        lists.seek(EdgeLists.code(ends.type, Direction.OUT))
+            && seekEntry(lists, ends.to, ends.cell, scratch);
     if (isThere && position != Cells.NEWEST) {
       scratch.edge = edge;
       scratch.edgePosition = position;
+      scratch.edgeStore = store.serial;
     }
     return isThere;
+  }
+
+  /** Puts the scratch walk on an edge's entry in the current list, if it has one. */
+  private boolean seekEntry(EdgeLists lists, int farEnd, int cell, Scratch scratch) {
+    long key = TreeNode.key(farEnd, cell);
+    scratch.edge = NONE;
+    lists.open(scratch.edgeWalk, store.parts, position, key, key);
+    return scratch.edgeWalk.next();
   }
 }

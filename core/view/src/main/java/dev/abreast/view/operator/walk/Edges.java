@@ -71,7 +71,15 @@ public final class Edges {
   }
 
   public boolean hasTypeOf(long edge, Snapshot graph) {
-    return types.isEmpty() || (sought != null ? sought : types).contains(graph.type(edge));
+    if (sought != null) {
+      return sought.contains(graph.type(edge));
+    }
+    for (Name type : typeOfSegment) {
+      if (type == null || graph.hasType(edge, type)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean leadOnlyTo(Name label, Snapshot graph) {
