@@ -29,6 +29,9 @@ final class Crowd {
     int[] views = ViewBag.empty();
     boolean hasOneBox = true;
 
+    /** The sieve's region, unless the boxes that it is filed under say all of that. */
+    @Nullable FlatRegion region;
+
     private Entry(long mask, int number) {
       this.mask = mask;
       this.number = number;

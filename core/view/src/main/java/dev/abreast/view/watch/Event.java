@@ -28,18 +28,36 @@ public final class Event {
   /** The element at one revision. It reads each value once, however many sieves ask. */
   public final class Side implements Element {
     private static final int REMEMBERED = 8;
+    private static final int MEASURED = 32;
 
     private final @Nullable Load[] loads = new Load[REMEMBERED];
     private final Registers values = new Registers(REMEMBERED);
     private @Nullable Snapshot graph;
     private int count;
+    private final @Nullable Measure[] measures = new Measure[MEASURED];
+    private final long[] measured = new long[MEASURED];
+    private int measureCount;
 
     @Override
     public void read(Load load, Registers row, int slot) {
       row.copy(slot, values, locate(load));
     }
 
+    @SuppressWarnings("ReferenceEquality") // An equal measure is only taken again.
     long measure(Measure measure) {
+      for (int i = Math.min(measureCount, MEASURED) - 1; i >= 0; i--) {
+        if (measures[i] == measure) {
+          return measured[i];
+        }
+      }
+      int at = measureCount % MEASURED;
+      measured[at] = take(measure);
+      measures[at] = measure;
+      measureCount++;
+      return measured[at];
+    }
+
+    private long take(Measure measure) {
       int slot = locate(measure.load());
       boolean isRank = measure.axis() == Axis.RANK && measure.stem() == 0;
       return isRank ? values.rank(slot) : measure.of(values.get(slot));
@@ -63,9 +81,10 @@ public final class Event {
 
     /** Returns null if the element isn't there at this revision. */
     private @Nullable Side at(Snapshot revision, int flags) {
-      values.clear(0, Math.min(count, REMEMBERED));
+      values.dropAllObjects(Math.min(count, REMEMBERED));
       graph = revision;
       count = 0;
+      measureCount = 0;
       boolean exists =
           (flags & Events.COMES_OR_GOES) == 0
               || (edge < 0 ? revision.hasVertex(vertex) : revision.hasEdge(edge));

@@ -37,6 +37,9 @@ final class Filing {
     entries.add(entry);
     List<List<Region.Span>> boxes = boxes(entry);
     entry.hasOneBox = boxes.size() == 1;
+    if (entry.sieve != null && !isJustBoxes(entry.sieve.region)) {
+      entry.region = entry.sieve.flatRegion();
+    }
     for (List<Region.Span> box : boxes) {
       int at = gridFor(box);
       grids.get(at).add(box, entry);
@@ -90,6 +93,15 @@ final class Filing {
 
   private static List<List<Region.Span>> boxes(Entry entry) {
     return boxes(entry.sieve == null ? Region.All.EVERYWHERE : entry.sieve.region);
+  }
+
+  private static boolean isJustBoxes(Region region) {
+    return switch (region) {
+      case Region.All(var parts) ->
+          parts.size() <= 2 && parts.stream().allMatch(Region.Span.class::isInstance);
+      case Region.Any(var parts) -> parts.stream().allMatch(Filing::isJustBoxes);
+      case Region.Span _, Region.Area _ -> true;
+    };
   }
 
   /** Lists of up to two spans each, which together cover a region. */

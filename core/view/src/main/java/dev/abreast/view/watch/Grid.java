@@ -121,8 +121,8 @@ final class Grid {
 
   /** A grid for boxes like this one. */
   Grid(List<Region.Span> box) {
-    first = measure(box, 0);
-    second = measure(box, 1);
+    first = box.isEmpty() ? null : box.get(0).measure().shared();
+    second = box.size() < 2 ? null : box.get(1).measure().shared();
   }
 
   boolean files(List<Region.Span> box) {

@@ -17,9 +17,21 @@ public record Measure(Load load, Axis axis, int stem) {
   private static final int TAIL_BITS = 40;
 
   private static final int STEM_BITS = 22;
+  private static final @Nullable Measure[] RECENT = new Measure[1 << 14];
 
   public Measure(Load load, Axis axis) {
     this(load, axis, 0);
+  }
+
+  /** An equal measure, and mostly the one that other views have, which an event knows at sight. */
+  Measure shared() {
+    int place = HashCommon.mix(hashCode()) & (RECENT.length - 1);
+    Measure known = RECENT[place];
+    if (known == null || !known.equals(this)) {
+      known = this;
+      RECENT[place] = known;
+    }
+    return known;
   }
 
   public long of(@Nullable Object value) {

@@ -91,7 +91,8 @@ public final class Probe {
     Router.Surveyor told = surveyor;
     if (told != null) {
       ViewBag.forEach(entry.views, view -> told.reaches(view, watchers));
-    } else if (passes(entry.sieve, watchers)) {
+    } else if ((entry.region == null || entry.region.mayHold(event()))
+        && passes(entry.sieve, watchers)) {
       overflows = watchers > mostViews - views.size();
       if (!overflows) {
         ViewBag.forEach(entry.views, addView);

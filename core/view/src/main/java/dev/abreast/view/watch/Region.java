@@ -155,21 +155,4 @@ public sealed interface Region {
     }
     parts.add(part);
   }
-
-  /** Whether an event's element may be here, before or after. */
-  default boolean mayHold(Event event) {
-    return mayHold(event.before()) || mayHold(event.after());
-  }
-
-  private boolean mayHold(Event.@Nullable Side element) {
-    if (element == null || !(this instanceof Span || this instanceof All)) {
-      return element != null;
-    }
-    if (this instanceof Span span) {
-      long at = element.measure(span.measure);
-      return (span.low() <= at && at <= span.high()) || span.measure.isOdd(at);
-    }
-    List<Region> parts = ((All) this).parts;
-    return parts.isEmpty() || parts.getFirst().mayHold(element);
-  }
 }

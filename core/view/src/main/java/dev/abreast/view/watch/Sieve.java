@@ -42,6 +42,9 @@ public final class Sieve {
   /** It follows from the other fields. */
   final Region region;
 
+  /** Made when it is first needed. A race costs only a copy. */
+  private @Nullable FlatRegion flatRegion;
+
   private final int hash;
 
   /** Both belong to {@link Sieves}. */
@@ -66,7 +69,16 @@ public final class Sieve {
   /** Whether an event gets through, for a watch that the index didn't hold in time. */
   public boolean passes(Event event) {
     return !test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
-        || (region.mayHold(event) && test.passes(event, this));
+        || (flatRegion().mayHold(event) && test.passes(event, this));
+  }
+
+  FlatRegion flatRegion() {
+    FlatRegion known = flatRegion;
+    if (known == null) {
+      known = FlatRegion.of(region);
+      flatRegion = known;
+    }
+    return known;
   }
 
   @Override
