@@ -1,5 +1,7 @@
 package dev.abreast.view;
 
+import dev.abreast.view.plan.Statistics;
+import dev.abreast.graph.Keys;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.IndexDefinition;
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
 final class PlannedView implements View {
   private static final PendingChanges NO_TOUCHES = new PendingChanges();
+
+  /** Busy keys may waste this much more work than starting over takes, before it does so. */
+  private static final long PATIENCE = 256;
+
+  /** Coarse keys take memory for each row, so a dearer view must have a bound to take them. */
+  private static final long MOST_UNBOUNDED_WORK = 16_384;
 
   private final ShapeKey key;
 
@@ -49,6 +57,14 @@ final class PlannedView implements View {
 
   /** Whether advances that were not whole may have changed the rows. */
   private boolean mayHaveChanged;
+
+  /** The aspects that it has been told of since the last advance ended. */
+  private long causes;
+
+  /** The work of the advances that a sort key caused in vain, less that of later useful ones. */
+  private long wasteOnKeys;
+
+  private boolean mayCoarsenKeys = true;
 
   private @Nullable PendingChanges touches;
   private @Nullable SortedResult result;
@@ -99,13 +115,18 @@ final class PlannedView implements View {
 
   @Override
   public Plan plan() {
-    return (isAlone ? planning.alone : planning.sharing).plan();
+    return planOf(planning);
+  }
+
+  private Plan planOf(Planning plans) {
+    return (isAlone ? plans.alone : plans.sharing).plan();
   }
 
   @Override
   public void touch(long touchedKey, long mask, long detail) {
     touches = touches == null ? new PendingChanges() : touches;
     touches.add(touchedKey, mask, detail);
+    causes |= mask;
   }
 
   @Override
@@ -124,8 +145,16 @@ final class PlannedView implements View {
       restart(planner.plans(key, to));
     } else if (from == null && hasStoppedSharing && !isAlone) {
       restart(planning);
+    } else if (wasteOnKeys > PATIENCE + pipeline.fullWork()) {
+      coarsenKeys(to);
     }
-
+    if (touches != null) {
+      touches.partsBefore.forEach((part, before) -> {
+        if (parts.get(part) instanceof SortedResult now && !now.equals(before)) {
+          causes |= now.causes;
+        }
+      });
+    }
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
     hasSecondTry = hasBegun || pipeline.isHinted();
@@ -134,9 +163,10 @@ final class PlannedView implements View {
 
   @Override
   public boolean proceed(long budget) {
+    Pipeline.Target target = pipeline.target();
+    long workBefore = pipeline.work();
     try {
       boolean shares = !plan().equals(planning.alone.plan());
-      Pipeline.Target target = shares ? pipeline.target() : null;
       if (!pipeline.proceed(budget)) {
         Surprise surprise = pipeline.takeSurprise();
         if (surprise != null && !shares) {
@@ -144,7 +174,7 @@ final class PlannedView implements View {
         }
         return false;
       }
-      if (target != null && !pipeline.canShare()) {
+      if (shares && target != null && !pipeline.canShare()) {
         stopSharing();
         startOver(planning, target);
         return false;
@@ -158,19 +188,32 @@ final class PlannedView implements View {
       pipeline.clear();
       throw failure;
     }
-    mayHaveChanged |= pipeline.mayHaveChanged();
-    if (mayHaveChanged && isWhole()) {
-      mayHaveChanged = false;
-      SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit);
-      if (result == null || !next.isSameAs(result)) {
-        result = next;
-      } else {
-        result.shareRowsOf(next);
-      }
+    boolean hasChanged = takeResult();
+    long work = pipeline.work() - workBefore;
+    if (hasChanged || (causes & Keys.EXISTENCE) != 0) {
+      wasteOnKeys = Math.max(0, wasteOnKeys - work);
+    } else if (target != null && (causes & planning.hiddenKeyMask(target.graph())) != 0) {
+      wasteOnKeys += work;
     }
+    causes = 0;
     return true;
   }
 
+  /** Ends an advance, and returns whether the result has changed. */
+  private boolean takeResult() {
+    mayHaveChanged |= pipeline.mayHaveChanged();
+    if (!mayHaveChanged || !isWhole()) {
+      return false;
+    }
+    mayHaveChanged = false;
+    SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes);
+    if (result != null && next.isSameAs(result)) {
+      result.shareRowsOf(next);
+      return false;
+    }
+    result = next;
+    return true;
+  }
   @Override
   public List<ViewKey> parts() {
     return pipeline.parts();
@@ -227,9 +270,7 @@ final class PlannedView implements View {
   /** Plans again with what it has met. Each new start takes a surprise greater than the last. */
   private void reconsider(Surprise surprise, Pipeline.Target target) {
     if (surprise.fanOut() > fanOuts.getOrDefault(surprise.site(), 0L)) {
-      Map<Object, Long> known = new HashMap<>(fanOuts);
-      known.put(surprise.site(), surprise.fanOut());
-      fanOuts = Map.copyOf(known);
+      fanOuts = fanOutsWith(surprise.site(), surprise.fanOut());
       Planning better = planner.planFor(planning, fanOuts, target.graph());
       if (better != null) {
         startOver(better, target);
@@ -237,9 +278,33 @@ final class PlannedView implements View {
     }
   }
 
+  /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */
+  private void coarsenKeys(Snapshot graph) {
+    wasteOnKeys = 0;
+    if (!mayCoarsenKeys || fanOuts.containsKey(Statistics.BUSY_KEYS)) {
+      return;
+    }
+    Map<Object, Long> met = fanOutsWith(Statistics.BUSY_KEYS, 1);
+    Planning other = planner.planFor(planning, met, graph);
+    boolean isSmall = !plan().hasScreen() && pipeline.fullWork() <= MOST_UNBOUNDED_WORK;
+    if (other != null && (isSmall || planOf(other).hasScreen())) {
+      fanOuts = met;
+      restart(other);
+    } else {
+      mayCoarsenKeys = false;
+    }
+  }
+
+  private Map<Object, Long> fanOutsWith(Object site, long fanOut) {
+    Map<Object, Long> known = new HashMap<>(fanOuts);
+    known.put(site, fanOut);
+    return Map.copyOf(known);
+  }
+
   /** The limits are on the query, and not on an old state, an old plan or a ranking's guess. */
   private void tryAfresh(Pipeline.Target target) {
     hasSecondTry = false;
+    mayCoarsenKeys = false;
     if (pipeline.hasLeapt()) {
       pipeline.stopLeaping();
     }

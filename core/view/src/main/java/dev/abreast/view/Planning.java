@@ -1,5 +1,7 @@
 package dev.abreast.view;
 
+import dev.abreast.graph.Name;
+import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.GraphEstimates;
@@ -40,6 +42,8 @@ final class Planning {
   /** The last state of a graph's labels that {@link #labels} was found to hold for. */
   private volatile @Nullable Checked checked;
 
+  private volatile @Nullable List<Name> hiddenKeys;
+
   private record Checked(OtherLabels inUse, long version) {}
 
   /** Set once the views that run it should start over with a newer plan. */
@@ -75,6 +79,20 @@ final class Planning {
     boolean holds = labels.holds(inUse);
     checked = holds ? new Checked(inUse, version) : null;
     return holds;
+  }
+
+  /** The aspects of the properties that the query only sorts by. */
+  long hiddenKeyMask(Snapshot graph) {
+    List<Name> names = hiddenKeys;
+    if (names == null) {
+      names = HiddenKeys.of(query.tree()).values().stream().map(Name::of).toList();
+      hiddenKeys = names;
+    }
+    long mask = 0;
+    for (Name name : names) {
+      mask |= graph.mask(name);
+    }
+    return mask;
   }
 
   /** For people. A shared part has plans of its own, so it is planned here only to be shown. */

@@ -1,5 +1,7 @@
 package dev.abreast.view;
 
+import dev.abreast.view.rewrite.HiddenKeys;
+import java.util.Collections;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.plan.GraphEstimates;
@@ -51,30 +53,42 @@ final class Shape {
   /** Makes new plans, and keeps them. */
   Planning plan(
       Rewriter rewriter, Statistics statistics, int rowLimit, UnaryOperator<Shape> interner) {
+    Planning made = planVariant(rewriter, statistics, rowLimit, interner, new PlanVariants());
+    planning = made;
+    return made;
+  }
+
+  /** Makes plans for the views that have met what the statistics say. */
+  Planning planVariant(
+      Rewriter rewriter,
+      Statistics statistics,
+      int rowLimit,
+      UnaryOperator<Shape> interner,
+      PlanVariants family) {
     Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
     Planned alone = planAlone(tuned, statistics, rowLimit);
-    Sharing cut = isPart ? null : cut(tuned.tree(), statistics);
+    boolean mayShare = !isPart && !statistics.hasMetFanOuts();
+    Sharing cut = mayShare ? cut(tuned.tree(), statistics) : null;
     Rewritten shown = tuned;
-    if (cut == null && !isPart && !tuned.equals(query) && (split == null || gate != null)) {
+    if (cut == null && mayShare && !tuned.equals(query) && (split == null || gate != null)) {
       // What is shared is tuned by itself, so sharing is the greater gain.
       cut = cut(query.tree(), statistics);
       shown = cut == null ? tuned : query;
+    }
+    // Such a part would wake all its views for each write to the key.
+    if (statistics.hasBusyKeys()
+        && cut != null
+        && gate == null
+        && alone.plan().hasScreen()
+        && !Collections.disjoint(cut.part().columns(), HiddenKeys.of(shown.tree()).keySet())) {
+      cut = null;
+      shown = tuned;
     }
     Planned sharing =
         cut == null
             ? alone
             : Plans.ofSharing(cut, new PartKeys(shown, cut, interner), rowLimit, statistics);
-    var made = new Planning(this, shown, alone, sharing, cut, statistics, new PlanVariants());
-    planning = made;
-    return made;
-  }
-
-  /** Makes a plan that shares nothing, for some views alone. */
-  Planning planVariant(
-      Rewriter rewriter, Statistics statistics, int rowLimit, PlanVariants family) {
-    Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
-    Planned alone = planAlone(tuned, statistics, rowLimit);
-    return new Planning(this, tuned, alone, alone, null, statistics, family);
+    return new Planning(this, shown, alone, sharing, cut, statistics, family);
   }
 
   /** The {@link #gate} holds for every plan, so a shape with one always takes the same part. */

@@ -25,8 +25,12 @@ final class SortedResult extends Output implements Result {
   private final List<String> columns;
   private final @Nullable Failure failure;
 
-  SortedResult(List<String> columns, Output output, int rowLimit) {
+  /** The aspects whose changes led to it. It is only a hint, for the views that take it as a part. */
+  final long causes;
+
+  SortedResult(List<String> columns, Output output, int rowLimit, long causes) {
     super(output);
+    this.causes = causes;
     this.columns = columns;
     QueryError error = error();
     if (error != null) {

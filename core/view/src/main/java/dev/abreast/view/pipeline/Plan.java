@@ -95,6 +95,10 @@ public final class Plan {
     return bytes;
   }
 
+  public boolean hasScreen() {
+    return screen != null;
+  }
+
   public Extent extent() {
     return extent;
   }

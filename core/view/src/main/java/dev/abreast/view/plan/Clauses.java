@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.view.operator.sort.CoarseKeyStep;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -156,7 +157,15 @@ final class Clauses {
       } else {
         Typed typed = expressions.compile(value);
         int slot = typed.slot();
-        if (slot == Typed.COMPUTED) {
+        if (flow.draft.coarseKeys.contains(variable)
+            && value instanceof Expr.Property(Variable subject, String name)
+            && flow.binding(subject) instanceof Binding.Found found
+            && found.kind() == Kind.VERTEX) {
+          slot = flow.newSlot();
+          flow.append(
+              new CoarseKeyStep(found.handle(), found.load(name), found.property(name), slot),
+              "follow the order of " + text);
+        } else if (slot == Typed.COMPUTED) {
           slot = flow.newSlot();
           assignments.add(new Assignment(slot, typed.code(), new Failures(flow).maySkip(value)));
           flow.draft.slopes.put(slot, Slopes.of(value, flow));

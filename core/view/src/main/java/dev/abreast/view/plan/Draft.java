@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import java.util.Set;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.model.AbreastException;
@@ -50,6 +51,9 @@ final class Draft {
   boolean canRelay = true;
 
   LateReads lateReads = LateReads.NONE;
+
+  /** The sort keys that a {@code CoarseKeyStep} is to give. */
+  Set<Variable> coarseKeys = Set.of();
 
   private final List<Line> lines = new ArrayList<>();
   private final Map<String, String> meanings;

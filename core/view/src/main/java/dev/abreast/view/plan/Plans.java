@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -25,19 +26,22 @@ public final class Plans {
 
   private final Flow flow;
 
-  private Plans(Statistics statistics, Facts facts) {
+  private Plans(Statistics statistics, Facts facts, Block query) {
     this.flow = new Flow(new Draft(statistics, facts));
+    if (statistics.hasBusyKeys()) {
+      flow.draft.coarseKeys = HiddenKeys.of(query).keySet();
+    }
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
   public static Planned ofQuery(Rewritten query, int rowLimit, Statistics statistics) {
-    return new Plans(statistics, query.facts()).finish(query.tree(), rowLimit);
+    return new Plans(statistics, query.facts(), query.tree()).finish(query.tree(), rowLimit);
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
   public static Planned ofPart(Rewritten query, Statistics statistics) {
     Block part = query.tree();
-    Plans plans = new Plans(statistics, query.facts());
+    Plans plans = new Plans(statistics, query.facts(), part);
     plans.flow.draft.lateReads = new LateReads(part.clauses());
     new Clauses(plans.flow).plan(part.clauses());
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
@@ -46,7 +50,7 @@ public final class Plans {
   /** As {@link #ofQuery}, but taking the rows of shared parts. */
   public static Planned ofSharing(
       Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
-    Plans plans = new Plans(statistics, Facts.none());
+    Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses());
     new Clauses(plans.flow).plan(sharing.before());
     plans.takePart(sharing, keys);
     return plans.finish(sharing.rest(), rowLimit);

@@ -45,6 +45,16 @@ public record Sharing(
     this(before, vertex, part, rest, properties, apart, null);
   }
 
+  /** All that a view runs itself. It yields what has to be {@link #apart} too. */
+  Block ownClauses() {
+    List<Variable> compared = apart == null ? List.of() : apart;
+    return new Block(
+        List.of(),
+        Stream.concat(before.stream(), rest.clauses().stream()).toList(),
+        Stream.concat(rest.columns().stream(), compared.stream()).toList(),
+        rest.order());
+  }
+
   /** Raises the part's limit by the rows that the view's own ranking skips. */
   public void widenLimit(@Nullable Object[] arguments, @Nullable Object[] ofPart) {
     if (ranking != null && ranking.limit() instanceof Expr.Parameter(int index)) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * made for a graph that is still empty prefers an id to an index, and an index to a scan.
  */
 public final class Statistics {
+  /** In place of a site: a view has met sort keys that change far more often than their order. */
+  public static final Object BUSY_KEYS = "busy keys";
+
   private static final double FEW = 100;
   private static final double LEAST_PER_VALUE = 4;
   private static final double RARE_SHARE = 0.01;
@@ -85,6 +88,15 @@ public final class Statistics {
   public Statistics with(Map<Object, Long> met) {
     fanOuts = met;
     return this;
+  }
+
+  public boolean hasBusyKeys() {
+    return hasSurprised(BUSY_KEYS);
+  }
+
+  /** Whether the plan is for views that have met an unusual fan-out. */
+  public boolean hasMetFanOuts() {
+    return fanOuts.size() > (hasBusyKeys() ? 1 : 0);
   }
 
   /** A guess at a move's fan-out, or what the view has met there if that is more. */

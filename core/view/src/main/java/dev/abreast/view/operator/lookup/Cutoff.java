@@ -64,6 +64,11 @@ public final class Cutoff implements RankBound {
     return screen.sort.equals(ranking) && screen.rankOf(run, screen.sort.layout[0]) > bound;
   }
 
+  @Override
+  public boolean divides(long rank, long other) {
+    return (screen.inOrder(rank) > bound) != (screen.inOrder(other) > bound);
+  }
+
   public void dropHint() {
     yield = FIRST_YIELD;
     screen.yield = FIRST_YIELD;

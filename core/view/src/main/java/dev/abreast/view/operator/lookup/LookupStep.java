@@ -1,5 +1,6 @@
 package dev.abreast.view.operator.lookup;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -250,21 +251,31 @@ public abstract class LookupStep extends StatefulStep {
       hasPrivateTest |= isPrivate;
       hasPrivateTestWithoutRegion |= isPrivate && test.constraint() == null;
     }
-    List<Load> needed = offers.loadsFor(later);
-    loads = needed.toArray(Load[]::new);
-    readsVertexProperty =
-        needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
-    readsEdgeProperty = needed.stream().anyMatch(load -> load.kind() == Load.Kind.EDGE_PROPERTY);
-    prefetches |= needed.stream().anyMatch(Load::readsRecord);
-    isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
+    setLoads(offers.loadsFor(later));
     later.andNot(withScope(offers.among(later), mark));
     kept = withScope(later, earlierMark).stream().toArray();
     later.or(source.reads());
     return later;
   }
 
+  private void setLoads(List<Load> needed) {
+    loads = needed.toArray(Load[]::new);
+    readsVertexProperty =
+        needed.stream().anyMatch(load -> load.kind() == Load.Kind.VERTEX_PROPERTY);
+    readsEdgeProperty = needed.stream().anyMatch(load -> load.kind() == Load.Kind.EDGE_PROPERTY);
+    prefetches |= needed.stream().anyMatch(Load::readsRecord);
+    isBlind = needed.stream().allMatch(load -> load.kind() == Load.Kind.PRESENCE);
+  }
+
   /** Ends planning, once the step has its screen if it is to have one. It may use the last slot. */
   public final void finish(int frameWidth) {
+    if (screen != null) {
+      // No later step reads a key that is taken coarsely.
+      setLoads(
+          Stream.concat(Stream.of(loads), offers.loadsFor(screen.reads).stream())
+              .distinct()
+              .toList());
+    }
     width = frameWidth;
     sourceOnly = new int[] {frameWidth - 1};
     sourceAndKept = IntStream.concat(IntStream.of(sourceOnly), IntStream.of(kept)).toArray();

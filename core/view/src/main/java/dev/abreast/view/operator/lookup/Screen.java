@@ -1,5 +1,7 @@
 package dev.abreast.view.operator.lookup;
 
+import dev.abreast.view.operator.sort.CoarseKeyStep;
+import java.util.HashMap;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
@@ -145,6 +147,7 @@ public final class Screen {
     BitSet available = (BitSet) lookup.liveOut.clone();
     BitSet branching = assignedTwice(later);
     List<Assignment> known = new ArrayList<>();
+    Map<Integer, Integer> exactKeys = new HashMap<>();
     int depth = 0;
     boolean isGrouped = false;
     boolean skipsSome = false;
@@ -162,9 +165,15 @@ public final class Screen {
                     && lead.descends() == sort.order.descends())
                 ? lead.argument()
                 : sort.layout[0];
-        return available.get(key)
+        key = exactKeys.getOrDefault(key, key);
+        return (available.get(key) || exactKeys.containsValue(key))
             ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()), skipsSome)
             : null;
+      }
+      if (step instanceof CoarseKeyStep coarse
+          && depth == 0
+          && lookup.offers.load(coarse.exactKey) != null) {
+        exactKeys.put(coarse.key, coarse.exactKey);
       }
       if (step instanceof PartStep) {
         return null;
@@ -192,6 +201,20 @@ public final class Screen {
       }
     }
     return null;
+  }
+
+  /** The slots that it reads for more than to compare them with the span of its region. */
+  BitSet readsBeyondSpan() {
+    BitSet slots = load == null ? (BitSet) reads.clone() : Step.without(reads, Step.slotSet(key));
+    for (Assignment each : foreseen) {
+      slots.or(each.value().reads());
+    }
+    return slots;
+  }
+
+  /** The load of that span, if its region is one. */
+  @Nullable Load spanned() {
+    return load;
   }
 
   /** Whether it runs code of later steps, which may read any argument. */
@@ -234,18 +257,27 @@ public final class Screen {
                 && frame.get(slot) instanceof String text
             ? TextRanks.around(near, text)
             : frame.rank(slot);
+    return inOrder(rank);
+  }
+
+  /** Turns a value's rank into one that rises along the ranking, and back. */
+  long inOrder(long rank) {
     return descends ? ~rank : rank;
   }
 
-  /** Where the elements lie that may be within a bound, for the frame's row. */
-  Region region(Frame frame, long bound) {
-    long limit = descends ? ~bound : bound;
+  /**
+   * Where the elements lie that may be within a bound, for the frame's row.
+   *
+   * @param quiet as in a {@link Region.Span}
+   */
+  Region region(Frame frame, long bound, long quiet) {
+    long limit = inOrder(bound);
     if (!succeeds(ofRow, frame)) {
       return Region.All.EVERYWHERE;
     }
     if (load != null) {
       return new Region.Span(
-          new Measure(load, Axis.RANK), within(frame, limit), Region.Width.ONE_VALUE, 0);
+          new Measure(load, Axis.RANK), within(frame, limit), Region.Width.ONE_VALUE, Ranks.isOfString(limit) ? 0 : quiet);
     }
     try {
       return sortKey == null

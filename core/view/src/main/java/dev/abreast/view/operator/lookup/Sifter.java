@@ -82,6 +82,9 @@ final class Sifter implements Sieve.Test {
     screen = canScreen ? own : null;
 
     BitSet wanted = Step.slotSet(step.output);
+    if (own != null && !canScreen) {
+      wanted.or(own.reads);
+    }
     BitSet read = new BitSet();
     BitSet used = new BitSet();
     for (Condition test : step.tests) {
@@ -110,7 +113,10 @@ final class Sifter implements Sieve.Test {
     constraints = tests.stream().map(Condition::constraint).filter(Objects::nonNull).toList();
 
     BitSet others = (BitSet) shown.clone();
-    others.or(screen == null ? shown : screen.reads);
+    others.or(screen == null ? shown : screen.readsBeyondSpan());
+    if (screen != null && screen.spanned() != null) {
+      compared.add(screen.spanned());
+    }
     for (Condition test : tests) {
       if (test.constraint() instanceof Constraint.Compare compare && compare.isOrder()) {
         compared.add(compare.load());
@@ -159,7 +165,8 @@ final class Sifter implements Sieve.Test {
               : constraint.region(run));
     }
     if (screen != null && bound != Sieve.NO_BOUND) {
-      parts.add(screen.region(run, bound));
+      Load key = screen.spanned();
+      parts.add(screen.region(run, bound, key == null ? 0 : quiet(key, run.graph())));
     }
     return Region.all(parts);
   }
