@@ -9,23 +9,27 @@ final class Statistics {
   private Statistics() {}
 
   static double deviation(List<?> values, boolean ofSample) {
-    List<Number> numbers = sorted("stDev()", values);
-    if (numbers.size() < 2) {
+    ExactSum total = new ExactSum();
+    for (Object value : values) {
+      total.addReal(number("stDev()", value).doubleValue(), 1);
+    }
+    if (values.size() < 2) {
       return 0.0;
     }
-    ExactSum total = new ExactSum();
-    numbers.forEach(number -> total.add(number.doubleValue(), 1));
-    double mean = (Double) total.sum() / numbers.size();
+    double mean = (Double) total.sum() / values.size();
     ExactSum squares = new ExactSum();
-    numbers.forEach(number -> squares.add(StrictMath.pow(number.doubleValue() - mean, 2), 1));
-    return Math.sqrt((Double) squares.sum() / (numbers.size() - (ofSample ? 1 : 0)));
+    for (Object value : values) {
+      double distance = ((Number) value).doubleValue() - mean;
+      squares.addReal(distance * distance, 1);
+    }
+    return Math.sqrt((Double) squares.sum() / (values.size() - (ofSample ? 1 : 0)));
   }
 
   static @Nullable Object percentile(List<?> values, double fraction, boolean interpolate) {
     if (!(fraction >= 0 && fraction <= 1)) {
       throw new QueryError("a percentile must be between 0.0 and 1.0");
     }
-    List<Number> numbers = sorted("a percentile", values);
+    List<Number> numbers = sorted(values);
     if (numbers.isEmpty()) {
       return null;
     }
@@ -38,15 +42,17 @@ final class Statistics {
     return below == above ? below : below + (above - below) * (position - Math.floor(position));
   }
 
-  private static List<Number> sorted(String who, List<?> values) {
-    List<Number> numbers = new ArrayList<>();
-    for (Object value : values) {
-      if (!(value instanceof Number number)) {
-        throw new QueryError(who + " needs numbers");
-      }
-      numbers.add(number);
-    }
+  private static List<Number> sorted(List<?> values) {
+    List<Number> numbers = new ArrayList<>(values.size());
+    values.forEach(value -> numbers.add(number("a percentile", value)));
     numbers.sort(Order.TOTAL);
     return numbers;
+  }
+
+  private static Number number(String who, @Nullable Object value) {
+    if (!(value instanceof Number number)) {
+      throw new QueryError(who + " needs numbers");
+    }
+    return number;
   }
 }
