@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A view whose arguments make the plan that suits most a very bad one. */
@@ -21,8 +20,7 @@ final class SurpriseTest {
   @AutoClose private final Warehouse warehouse = new Warehouse(1);
 
   /** Customer 0 and agent 1 are hubs, so neither end suits every view. */
-  @BeforeEach
-  void fileTickets() {
+  private void fileTickets() {
     List<Change> batch = new ArrayList<>();
     for (int i = 0; i < TICKETS; i++) {
       var ticket = new VertexId("Ticket", i);
@@ -40,6 +38,7 @@ final class SurpriseTest {
 
   @Test
   void itLeavesAHubForTheOtherEnd() {
+    fileTickets();
     for (int[] ends : new int[][] {{0, 2}, {TICKETS / 10, 1}}) {
       String query =
           "MATCH (:Customer {id: %d})<-[:FROM]-(t:Ticket)-[:FOR]->(:Agent {id: %d}) RETURN count(t)"
@@ -51,6 +50,45 @@ final class SurpriseTest {
       assertThat(watched.workWithParts()).as(query).isLessThan(OF_THE_HUB);
       assertThat(watched.watchCount()).as(query).isLessThan(100);
       watched.close();
+    }
+  }
+
+  @Test
+  void itLeavesASmallHubWhoseEdgesAreDearAndGoesDownATree() {
+    fileDocuments();
+    String query =
+            """
+            MATCH (d:Doc)-[:TAGGED]->(t:Tag) WHERE t.name IN ['tag 0']
+            AND EXISTS { (d)-[:UNDER*1..6]->(:Folder)<-[:OWNS]-(:User {id: 1}) } RETURN count(d)
+            """;
+    var watched = new Watched(warehouse.planner, warehouse.key(query), warehouse.graph);
+    watched.budget = 1000;
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(40L));
+    assertThat(watched.watchCount()).isLessThan(1000);
+  }
+
+  /** Each user owns 100 documents, four folders deep, and 4,000 of all have the first tag. */
+  private void fileDocuments() {
+    for (int owner = 0; owner < 100; owner++) {
+      var user = new VertexId("User", owner);
+      var folder = new VertexId("Folder", owner);
+      warehouse.commit(put(user, Map.of()), put(folder, Map.of()), link(user, "OWNS", folder));
+      for (int depth = 1; depth < 4; depth++) {
+        VertexId above = folder;
+        folder = new VertexId("Folder", 100 * depth + owner);
+        warehouse.commit(put(folder, Map.of()), link(folder, "UNDER", above));
+      }
+      for (int i = 0; i < 100; i++) {
+        var document = new VertexId("Doc", 100 * owner + i);
+        int number = i < 40 ? 0 : 1 + (60 * owner + i) % 2000;
+        var tag = new VertexId("Tag", number);
+        warehouse.commit(
+            put(document, Map.of()),
+            put(tag, Map.of("name", "tag " + number)),
+            link(document, "UNDER", folder),
+            link(document, "TAGGED", tag));
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.graph.Direction;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -307,11 +308,7 @@ final class MoveOrder {
       boolean closes = !unbound.contains(far.variable());
       draft.charge(hop.types().size());
       var follow = new Move.Follow(near, hop, fromLeft, far, closes);
-      double degree =
-          moves.contains(new Move.Scan(near))
-              ? statistics.meanDegree(near.label(), hop.types(), follow.directions())
-              : statistics.atLeastAsMet(
-                  follow, statistics.degree(near.label(), hop.types(), follow.directions()));
+      double degree = degree(follow);
       Hop.Length length = hop.length();
       double visits = closes ? 1 - CLOSING_SHARE / degree : degree;
       double share = closes ? CLOSING_SHARE : shareKept(List.of(far.variable(), hop.edge()));
@@ -324,10 +321,37 @@ final class MoveOrder {
             fromLeft
                 && match.conditions().stream().anyMatch(each -> StepRule.of(each, hop) != null);
         double walked = paths(degree, 1, length.max());
-        visits = walked * (isRuled ? CONDITION_SHARE : 1);
+        visits = Math.min(walked, mostPaths(follow, degree)) * (isRuled ? CONDITION_SHARE : 1);
         share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
       }
       options.add(new Option(follow, visits, visits * share));
+    }
+
+    /** One hub says little about a scan that keeps most of its label. */
+    private double degree(Move.Follow follow) {
+      String label = follow.near().label();
+      List<String> types = follow.hop().types();
+      int scan = moves.indexOf(new Move.Scan(follow.near()));
+      double guess =
+          scan < 0
+              ? statistics.degree(label, types, follow.directions())
+              : statistics.meanDegree(label, types, follow.directions());
+      return scan < 0 || starts.soughtShares.containsKey(follow.near().variable())
+          ? statistics.atLeastAsMet(follow, guess)
+          : guess;
+    }
+
+    /** Down a tree there is one path to each vertex, and most of those have no children. */
+    private double mostPaths(Move.Follow follow, double degree) {
+      List<String> types = follow.hop().types();
+      List<Direction> directions = follow.directions();
+      boolean descends =
+          types.size() == 1
+              && directions.size() == 1
+              && statistics.neverBranches(types.getFirst(), directions.getFirst().reverse());
+      return descends
+          ? Math.max(degree, statistics.reach(types, directions))
+          : Double.POSITIVE_INFINITY;
     }
 
     private static double paths(double degree, int shortest, int longest) {

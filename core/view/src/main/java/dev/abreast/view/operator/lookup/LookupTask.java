@@ -26,6 +26,9 @@ final class LookupTask extends Task {
   private static final int REVISIT_WORK = 2;
   private static final int FETCHED_TOGETHER = 32;
 
+  /** A walk whose elements each cause so much work is a surprise that many times sooner. */
+  private static final int DEAR_ELEMENT_WORK = 16;
+
   private final Lookup lookup;
   private final LookupStep step;
   private @Nullable Matches matches;
@@ -55,6 +58,7 @@ final class LookupTask extends Task {
 
   private boolean isOpen;
   private long walked;
+  private long workBeforeWalk;
   private long surprisingAt;
 
   /** How many input rows share the walk: one, or two of which one replaces the other. */
@@ -335,8 +339,13 @@ final class LookupTask extends Task {
     lookup.aim(run, own);
     walk = own;
     walked = 0;
-    surprisingAt = (long) Surprise.GROWTH * run.state.setting.tuning().hubEdges();
+    workBeforeWalk = run.work();
+    surprisingAt = Math.max(Surprise.GROWTH, longWalk(run) / DEAR_ELEMENT_WORK);
     return own;
+  }
+
+  private static long longWalk(Run run) {
+    return (long) Surprise.GROWTH * run.state.setting.tuning().hubEdges();
   }
 
   private void endWalk(Walk own) {
@@ -351,7 +360,10 @@ final class LookupTask extends Task {
     if (walked++ == surprisingAt
         && step.site != null
         && !(own.scans && own.listed == null && !lookup.admitsAll(own, run.graph()))) {
-      run.surprise = new Surprise(step.site, surprisingAt);
+      if (surprisingAt >= longWalk(run)
+          || run.work() - workBeforeWalk >= DEAR_ELEMENT_WORK * surprisingAt) {
+        run.surprise = new Surprise(step.site, surprisingAt);
+      }
       surprisingAt *= Surprise.GROWTH;
     }
     boolean moved = own.listed != null ? own.listed.advance(own) : lookup.advance(own, run.graph());
