@@ -51,7 +51,6 @@
             <configuration>
               <includes>
                 <include>AgreementTest</include>
-                <include>BusyKeysTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

@@ -1,10 +1,9 @@
 package dev.abreast.view;
 
-import dev.abreast.view.plan.Statistics;
-import dev.abreast.graph.Keys;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -12,6 +11,7 @@ import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.pipeline.Pipeline;
 import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
 import java.util.HashMap;
@@ -214,6 +214,7 @@ final class PlannedView implements View {
     result = next;
     return true;
   }
+
   @Override
   public List<ViewKey> parts() {
     return pipeline.parts();

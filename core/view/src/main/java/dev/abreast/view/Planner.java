@@ -164,7 +164,11 @@ public final class Planner {
             graph,
             () ->
                 current.shape.planVariant(
-                    rewriter, statisticsOf(graph).with(fanOuts), limits.rows(), shapes::intern, current.variants));
+                    rewriter,
+                    statisticsOf(graph).with(fanOuts),
+                    limits.rows(),
+                    shapes::intern,
+                    current.variants));
     boolean isBetter =
         other != null
             && !other.alone.explanation().equals(current.alone.explanation())

@@ -1,7 +1,6 @@
 package dev.abreast.view;
 
 import dev.abreast.graph.Name;
-import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.GraphEstimates;
@@ -11,6 +10,7 @@ import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.QueryText;
 import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.rewrite.Rewritten;
 import dev.abreast.view.rewrite.Rule;

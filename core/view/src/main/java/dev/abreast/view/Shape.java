@@ -1,7 +1,5 @@
 package dev.abreast.view;
 
-import dev.abreast.view.rewrite.HiddenKeys;
-import java.util.Collections;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.plan.GraphEstimates;
@@ -11,8 +9,10 @@ import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Split;
 import dev.abreast.view.plan.Statistics;
+import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.rewrite.Rewritten;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

@@ -25,7 +25,9 @@ final class SortedResult extends Output implements Result {
   private final List<String> columns;
   private final @Nullable Failure failure;
 
-  /** The aspects whose changes led to it. It is only a hint, for the views that take it as a part. */
+  /**
+   * The aspects whose changes led to it. It is only a hint, for the views that take it as a part.
+   */
   final long causes;
 
   SortedResult(List<String> columns, Output output, int rowLimit, long causes) {

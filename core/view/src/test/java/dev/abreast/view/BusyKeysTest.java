@@ -94,7 +94,7 @@ final class BusyKeysTest {
               .toList();
       for (Watched each : views) {
         each.copies = random.nextBoolean() ? 1 : 10;
-        each.budget = 1 + random.nextInt(100);
+        each.budget = 1L + random.nextInt(100);
         each.buildIndexes();
       }
       countUp(warehouse, views);

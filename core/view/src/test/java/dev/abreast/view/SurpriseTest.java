@@ -57,10 +57,10 @@ final class SurpriseTest {
   void itLeavesASmallHubWhoseEdgesAreDearAndGoesDownATree() {
     fileDocuments();
     String query =
-            """
-            MATCH (d:Doc)-[:TAGGED]->(t:Tag) WHERE t.name IN ['tag 0']
-            AND EXISTS { (d)-[:UNDER*1..6]->(:Folder)<-[:OWNS]-(:User {id: 1}) } RETURN count(d)
-            """;
+        """
+        MATCH (d:Doc)-[:TAGGED]->(t:Tag) WHERE t.name IN ['tag 0']
+        AND EXISTS { (d)-[:UNDER*1..6]->(:Folder)<-[:OWNS]-(:User {id: 1}) } RETURN count(d)
+        """;
     var watched = new Watched(warehouse.planner, warehouse.key(query), warehouse.graph);
     watched.budget = 1000;
 

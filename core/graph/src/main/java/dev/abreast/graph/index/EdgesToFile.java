@@ -1,10 +1,10 @@
 package dev.abreast.graph.index;
 
-import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.store.StoreSnapshot;
@@ -55,7 +55,8 @@ public final class EdgesToFile {
       LongConsumer visitor) {
     nextEdge = vertex == edgesOf ? nextEdge : 0;
     edgesOf = vertex;
-    edges.openList(graph, vertex, EdgeLists.code(known.number, Direction.OUT), nextEdge, TreeWalk.END);
+    edges.openList(
+        graph, vertex, EdgeLists.code(known.number, Direction.OUT), nextEdge, TreeWalk.END);
     while (mayGoOn.getAsBoolean()) {
       if (!edges.next()) {
         return true;

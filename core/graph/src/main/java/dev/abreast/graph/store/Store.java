@@ -1,6 +1,5 @@
 package dev.abreast.graph.store;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -23,6 +22,7 @@ import dev.abreast.graph.version.History;
 import dev.abreast.graph.version.Horizon;
 import dev.abreast.graph.version.UndoLog;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a graph that its writer and its readers share. */

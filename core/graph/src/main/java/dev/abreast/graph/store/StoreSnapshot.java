@@ -1,6 +1,5 @@
 package dev.abreast.graph.store;
 
-import dev.abreast.graph.KnownNumber;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.ChangeVisitor;
@@ -10,6 +9,7 @@ import dev.abreast.graph.Estimates;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.IndexLookups;
 import dev.abreast.graph.Keys;
+import dev.abreast.graph.KnownNumber;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
@@ -326,8 +326,7 @@ public final class StoreSnapshot implements Snapshot {
       Scratch scratch = Scratch.ofThread();
       Bytes identity = Edges.startIdentity(from, known.number, to, scratch.identity);
       Entity record = scratch.spare.vacate();
-      int cell =
-          store.entities.find(identity.writeSized(key.getBytes(UTF_8)), position, record);
+      int cell = store.entities.find(identity.writeSized(key.getBytes(UTF_8)), position, record);
       store.horizon.checkPosition(position);
       store.horizon.checkRevision(revision);
       if (cell == 0 || !record.isAlive()) {

@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.view.operator.sort.CoarseKeyStep;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -22,6 +21,7 @@ import dev.abreast.view.operator.calculate.UnwindStep;
 import dev.abreast.view.operator.reduce.Aggregator;
 import dev.abreast.view.operator.reduce.Listing;
 import dev.abreast.view.operator.reduce.ReduceStep;
+import dev.abreast.view.operator.sort.CoarseKeyStep;
 import dev.abreast.view.operator.sort.SortStep;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.graph.Direction;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -8,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.graph.Direction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

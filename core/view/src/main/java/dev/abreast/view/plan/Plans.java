@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -13,6 +12,7 @@ import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.rewrite.Facts;
+import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.view.rewrite.Rewritten;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package dev.abreast.view.rewrite;
 
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Parts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,7 +54,8 @@ public final class HiddenKeys {
     Trees.expressions(clause).forEach(this::visit);
     Trees.blocks(clause).forEach(block -> visit(block, !(clause instanceof Clause.Apply)));
     // The values of two clauses would be compared with each other.
-    for (Variable each : clause instanceof Clause.Apply ? List.<Variable>of() : Trees.binds(clause)) {
+    for (Variable each :
+        clause instanceof Clause.Apply ? List.<Variable>of() : Trees.binds(clause)) {
       if (!bound.add(each)) {
         seen.add(each);
       }

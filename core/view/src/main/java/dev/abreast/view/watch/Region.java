@@ -10,7 +10,6 @@ import dev.abreast.model.TextRanks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where an element must lie to matter to a lookup. It may take in too much, but never too little.

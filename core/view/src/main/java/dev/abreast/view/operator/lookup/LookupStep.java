@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -31,6 +30,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.view.operator.sort.CoarseKeyStep;
-import java.util.HashMap;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
@@ -17,6 +15,7 @@ import dev.abreast.view.operator.nested.ForkStep;
 import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.operator.reduce.ReduceStep;
+import dev.abreast.view.operator.sort.CoarseKeyStep;
 import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.operator.walk.Position;
 import dev.abreast.view.watch.Load;
@@ -25,6 +24,7 @@ import dev.abreast.view.watch.Region;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -205,7 +205,7 @@ public final class Screen {
 
   /** The slots that it reads for more than to compare them with the span of its region. */
   BitSet readsBeyondSpan() {
-    BitSet slots = load == null ? (BitSet) reads.clone() : Step.without(reads, Step.slotSet(key));
+    BitSet slots = Step.without(reads, Step.slotSet(key));
     for (Assignment each : foreseen) {
       slots.or(each.value().reads());
     }
@@ -277,7 +277,10 @@ public final class Screen {
     }
     if (load != null) {
       return new Region.Span(
-          new Measure(load, Axis.RANK), within(frame, limit), Region.Width.ONE_VALUE, Ranks.isOfString(limit) ? 0 : quiet);
+          new Measure(load, Axis.RANK),
+          within(frame, limit),
+          Region.Width.ONE_VALUE,
+          Ranks.isOfString(limit) ? 0 : quiet);
     }
     try {
       return sortKey == null

@@ -113,9 +113,12 @@ final class Sifter implements Sieve.Test {
     constraints = tests.stream().map(Condition::constraint).filter(Objects::nonNull).toList();
 
     BitSet others = (BitSet) shown.clone();
-    others.or(screen == null ? shown : screen.readsBeyondSpan());
-    if (screen != null && screen.spanned() != null) {
+    // No other sieve has the bound in its region.
+    if (screen != null && screen.spanned() != null && sees == Sees.ELEMENT) {
       compared.add(screen.spanned());
+      others.or(screen.readsBeyondSpan());
+    } else if (screen != null) {
+      others.or(screen.reads);
     }
     for (Condition test : tests) {
       if (test.constraint() instanceof Constraint.Compare compare && compare.isOrder()) {

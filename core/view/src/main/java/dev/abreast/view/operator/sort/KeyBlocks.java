@@ -1,6 +1,5 @@
 package dev.abreast.view.operator.sort;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -13,6 +12,7 @@ import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.watch.LeavesBlock;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The vertices of a {@link CoarseKeyStep}, each with the key that was last read of it. Around the
