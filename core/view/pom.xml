@@ -51,6 +51,7 @@
             <configuration>
               <includes>
                 <include>AgreementTest</include>
+                <include>ListingsTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

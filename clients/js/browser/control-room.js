@@ -159,6 +159,20 @@ async function theHeaderTellsTheTruthInBothTabs(page) {
   await shows(page, "#live", "live");
 }
 
+async function theSearchIsLiveAndPaged(page) {
+  await page.click("#show-search");
+  await shows(page, "#shown", "the first");
+  const first = await page.locator("#found tbody tr").count();
+  await page.click("#more");
+  await shows(page, "#shown", `the first ${first + 12} found`);
+  await page.locator("#typed").pressSequentially("skoda lia");
+  await shows(page, "#shown", /^0 found/);
+  await client.commit({ do: [{ put: ["Truck", 900002], set: { model: "LIAZ Škoda" } }] });
+  await shows(page, "#found td", "T900002");
+  await page.click("#show-room");
+  await shows(page, "#live", "live");
+}
+
 async function advances(page) {
   await page.waitForFunction(
     (least) => Number(document.getElementById("revision").textContent.replaceAll(",", "")) > least,
@@ -246,6 +260,7 @@ await withPage(pageUrl, async (page, open) => {
   }
   await phone.close();
   await theHeaderTellsTheTruthInBothTabs(page);
+  await theSearchIsLiveAndPaged(page);
   await anOutageMisleadsNobody(open);
   await aSmallPhoneShowsAllAndKeepsItsDesk(open);
   await theNodeThatServesThePageCanBeKilled(page);

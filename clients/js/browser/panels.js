@@ -2,16 +2,13 @@
 // components always show one revision while commits land. The node must allow the page's origin.
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import { fileURLToPath } from "node:url";
-import { build, preview } from "vite";
+
 import { connect } from "../src/node.js";
 import { withPage } from "./page.js";
+import { serve } from "./serve.js";
 
 const [node, port, outDir] = process.argv.slice(2);
-const root = fileURLToPath(new URL("panels", import.meta.url));
-const config = { root, logLevel: "warn", build: { outDir, emptyOutDir: true } };
-await build(config);
-const server = await preview({ ...config, preview: { host: "127.0.0.1", port: Number(port) } });
+const server = await serve("panels", port, outDir);
 
 const client = connect(node);
 const addOne = (id) => ({

@@ -1,10 +1,12 @@
-/** @import { ClientOptions, Commit, CommitResult, ConnectionState, ErrorListener, FeedListener, GroupState, Members } from "./types.js" */
+/** @import { ClientOptions, Commit, CommitResult, ConnectionState, ErrorListener, FeedListener, GroupState, Member, Members, PageOptions, PagesState } from "./types.js" */
 import { call } from "./call.js";
-import { AbreastError, refuseOthers, report } from "./error.js";
+import { AbreastError, refuseOthers, report, tell } from "./error.js";
 import { Feed } from "./feed.js";
 import { copy } from "./json.js";
 import { OpenCommits } from "./open-commits.js";
+import { Pages } from "./pages.js";
 import { Session } from "./session.js";
+import { SharedGroup } from "./shared-group.js";
 import { noteQueries } from "./unchanged.js";
 import { WATCHES, Watch } from "./watch.js";
 import { Writer } from "./writer.js";
@@ -161,6 +163,29 @@ export class Client {
     };
     WATCHES.set(group, watch);
     return group;
+  }
+
+  /**
+   * Watches the first pages of a long list as one group. The query gives at most `$limit` rows, whose
+   * keys come after `$after` and not after `$until`. Either of those may be null.
+   * @param {Member} member
+   * @param {PageOptions} options
+   * @param {(state: PagesState) => void} onState
+   * @param {ErrorListener} [onError] hears why there are no rows; by default that is thrown
+   */
+  watchPages(member, options, onState, onError = report) {
+    const pages = new Pages(new SharedGroup(this));
+    pages.start(copy(member), options);
+    /** @type {AbreastError | undefined} */
+    let told;
+    pages.subscribe(() => {
+      const { state, error } = pages.getResult();
+      const isNew = error?.message !== told?.message && this.connection.status !== "closed";
+      told = error;
+      if (state) tell(onState, state);
+      if (error && isNew) tell(onError, error);
+    });
+    return { loadMore: pages.loadMore, close: () => pages.stop() };
   }
 
   /**

@@ -16,6 +16,8 @@ export { Client };
 /** @typedef {import("./types.js").Guard} Guard */
 /** @typedef {import("./types.js").Member} Member */
 /** @typedef {import("./types.js").MemberResult} MemberResult */
+/** @typedef {import("./types.js").PageOptions} PageOptions */
+/** @typedef {import("./types.js").PagesState} PagesState */
 /** @typedef {import("./types.js").Property} Property */
 /** @typedef {import("./types.js").Revision} Revision */
 /** @typedef {import("./types.js").Row} Row */

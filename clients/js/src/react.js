@@ -2,7 +2,7 @@
 /** @import { ReactNode } from "react" */
 /** @import { Client } from "./client.js" */
 /** @import { Snapshot, Want } from "./shared-group.js" */
-/** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, Value } from "./types.js" */
+/** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, PageOptions, Value } from "./types.js" */
 import {
   createContext,
   createElement,
@@ -18,6 +18,7 @@ import {
 } from "react";
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy } from "./json.js";
+import { Pages } from "./pages.js";
 import { records } from "./records.js";
 import { SharedGroup } from "./shared-group.js";
 
@@ -96,7 +97,7 @@ export function useGroup(...given) {
  */
 export function useQuery(query, params, options) {
   const shared = useShared(undefined);
-  const member = typeof query === "string" ? { query, params } : { name: query.name, params };
+  const member = memberOf(query, params);
   const needsRevision = useRef(false);
   const { state, error, want, shown } = useMembers(
     shared,
@@ -155,6 +156,51 @@ export function useQuery(query, params, options) {
     optimistic,
   };
 }
+
+/**
+ * Watches the first pages of a long list as part of the provider's group, as `client.watchPages`
+ * does. It starts again from one page when the query, its parameters or the options change.
+ * @template {object} [Row=Record<string, Value>]
+ * @param {string | { name: string }} query its text, or the name of a defined query
+ * @param {Member["params"]} params
+ * @param {PageOptions} options
+ */
+export function usePages(query, params, options) {
+  const shared = useShared(undefined);
+  const pages = useMemo(() => new Pages(shared), [shared]);
+  const { value: asked, fault } = useCopy({ member: memberOf(query, params), options });
+  const [refusal, setRefusal] = useState(/** @type {AbreastError | undefined} */ (undefined));
+  const { state, member, error } = useSyncExternalStore(
+    pages.subscribe,
+    pages.getResult,
+    pages.getResult,
+  );
+  useFreshPaint(() => state === pages.getResult().state);
+  useEffect(() => () => pages.stop(), [pages]);
+  useEffect(() => {
+    try {
+      if (!asked) throw fault;
+      pages.start(asked.member, asked.options ?? {});
+      setRefusal(undefined);
+    } catch (bad) {
+      if (!(bad instanceof AbreastError)) throw bad;
+      pages.stop();
+      setRefusal(bad);
+    }
+  }, [pages, asked, fault]);
+  return {
+    rows: /** @type {readonly Readonly<Row>[] | undefined} */ (state?.rows),
+    hasMore: state?.hasMore ?? false,
+    loadMore: pages.loadMore,
+    revision: state?.revision,
+    live: member === asked?.member && (state?.live ?? false),
+    error: refusal ?? error,
+  };
+}
+
+/** @type {(query: string | { name: string }, params: Member["params"]) => Member} */
+const memberOf = (query, params) =>
+  typeof query === "string" ? { query, params } : { name: query.name, params };
 
 /** @param {Client | undefined} client */
 function useShared(client) {
@@ -242,12 +288,19 @@ function useSnapshot(shared, isNews) {
     [shared, isNews],
   );
   const snapshot = useSyncExternalStore(subscribe, shared.getSnapshot, shared.getSnapshot);
-  // React would paint a hidden Activity's old rows once more as it shows it again.
+  useFreshPaint(() => snapshot === shared.getSnapshot());
+  return snapshot;
+}
+
+/**
+ * React would paint a hidden Activity's old rows once more as it shows it again.
+ * @param {() => boolean} isFresh whether what this render has read is still the newest
+ */
+function useFreshPaint(isFresh) {
   const [, refresh] = useReducer((count) => count + 1, 0);
   useBeforePaint(() => {
-    if (snapshot !== shared.getSnapshot()) refresh();
-  }, [shared, snapshot]);
-  return snapshot;
+    if (!isFresh()) refresh();
+  });
 }
 
 /**
@@ -271,18 +324,31 @@ function differ(want, before, after) {
  * @returns {{ want?: Want, fault?: AbreastError }}
  */
 function useWant(members) {
+  const { value, fault } = useCopy({ members });
+  return useMemo(() => {
+    if (!value) return { fault };
+    const entries = Object.entries(value.members);
+    return { want: new Map(entries.map(([name, member]) => [name, JSON.stringify(member)])) };
+  }, [value, fault]);
+}
+
+/**
+ * A copy of part of a request, which stays the same object while its values do.
+ * @template {object} T
+ * @param {T} part
+ * @returns {{ value?: T, fault?: AbreastError }}
+ */
+function useCopy(part) {
   let text;
   try {
-    text = JSON.stringify({ members: Object.entries(copy({ members }).members) });
+    text = JSON.stringify({ value: copy(part) });
   } catch (error) {
     if (!(error instanceof AbreastError)) throw error;
     text = JSON.stringify({ fault: { code: error.code, message: error.message } });
   }
   return useMemo(() => {
-    /** @type {{ members: [string, Member][], fault?: AbreastError }} */
-    const { members: entries, fault } = JSON.parse(text);
-    if (fault) return { fault: new AbreastError(fault) };
-    return { want: new Map(entries.map(([name, member]) => [name, JSON.stringify(member)])) };
+    const { value, fault } = JSON.parse(text);
+    return fault ? { fault: new AbreastError(fault) } : { value };
   }, [text]);
 }
 

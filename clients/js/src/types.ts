@@ -149,6 +149,19 @@ export interface GroupState<Name extends string = string> extends Committed {
   readonly staleReason: string | null;
 }
 
+export interface PageOptions {
+  /** The columns that the rows are sorted by, which together tell each row from all others. */
+  by: readonly string[];
+  /** The rows that each page begins with. Default: 50. */
+  size?: number;
+}
+
+/** The first rows of a long list at one revision. It is frozen. */
+export interface PagesState<Item = Record<string, Value>> extends Omit<GroupState, "members"> {
+  readonly rows: readonly Readonly<Item>[];
+  readonly hasMore: boolean;
+}
+
 /** What the client needs of a WebSocket. */
 export interface Socket {
   send(message: string): void;

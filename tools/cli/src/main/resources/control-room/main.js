@@ -4,9 +4,13 @@ import { byId, element, keyedList, showStatus } from "../page/dom.js";
 import { endOutage, notifyOfOutage } from "./notice.js";
 import { startOwnQueries } from "./own.js";
 import { startRoom } from "./room.js";
+import { startSearch } from "./search.js";
 
 /** @typedef {{ name: string, url: string, role: string, ready: boolean, revision: number }} NodeCard */
 
+/** @typedef {Omit<GroupState, "members">} State */
+
+const TABS = ["room", "search", "own"];
 const POLL_MS = 400;
 const RATE_WINDOW_MS = 3000;
 
@@ -15,9 +19,9 @@ const fetchNodes = async () => (await fetch("nodes")).json();
 
 const client = connect((await fetchNodes()).map(({ url }) => url));
 
-/** @type {Map<string, GroupState>} */
+/** @type {Map<string, State>} */
 const states = new Map();
-/** @type {GroupState[]} */
+/** @type {State[]} */
 let recent = [];
 let tab = "room";
 let shownRevision = 0;
@@ -26,7 +30,7 @@ let kills = 0;
 
 /**
  * @param {string} source the tab whose group this is
- * @param {GroupState | string} state or why the tab has none that is up to date
+ * @param {State | string} state or why the tab has none that is up to date
  */
 function onState(source, state) {
   if (typeof state === "string") {
@@ -48,7 +52,7 @@ function onState(source, state) {
   }
 }
 
-/** @param {GroupState} state */
+/** @param {State} state */
 function showRevision({ revision, live, staleReason }) {
   if (revision < shownRevision) {
     showStatus("updating");
@@ -62,7 +66,7 @@ function showRevision({ revision, live, staleReason }) {
 /** @param {string} name */
 function showTab(name) {
   tab = document.body.dataset.tab = name;
-  for (const each of ["room", "own"]) byId(`show-${each}`).ariaPressed = String(each === name);
+  for (const each of TABS) byId(`show-${each}`).ariaPressed = String(each === name);
   const state = states.get(name);
   if (state) showRevision(state);
   else showStatus("stopped");
@@ -116,8 +120,8 @@ async function pollNodes() {
 }
 
 byId("kill").onclick = () => kill("leader");
-byId("show-room").onclick = () => showTab("room");
-byId("show-own").onclick = () => showTab("own");
+for (const name of TABS) byId(`show-${name}`).onclick = () => showTab(name);
+startSearch(client, (state) => onState("search", state));
 const syncs = new Map([
   ["room", startRoom(client, (state) => onState("room", state))],
   ["own", startOwnQueries(client, (state) => onState("own", state))],

@@ -74,6 +74,10 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
     return fields.getFirst().axis == Axis.HASH;
   }
 
+  public boolean isOfOrder() {
+    return !isOfValues() && !isOfBoxes();
+  }
+
   public boolean isOfGroups() {
     return fields.getFirst().axis == Axis.GROUP;
   }

@@ -26,6 +26,12 @@ public interface IndexLookups {
   Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor);
 
   /**
+   * The same for a term that {@linkplain Terms#areStarts is a start}. It reads no vertex, and one
+   * comes once for each of its keys that has the start.
+   */
+  Cursor verticesStarting(IndexDefinition index, String start, Cursor cursor);
+
+  /**
    * Points {@code cursor} at the vertices in an interval of an {@linkplain IndexDefinition#ofOrder
    * ordered index}, by rising or falling rank. A few just beyond its ends may come too.
    */

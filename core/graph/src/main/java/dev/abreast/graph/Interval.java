@@ -1,4 +1,6 @@
 package dev.abreast.graph;
+import dev.abreast.model.Ranks;
+import dev.abreast.model.TextRanks;
 
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,11 @@ public record Interval(long low, long high, @Nullable String first, @Nullable St
 
   public Interval(long low, long high) {
     this(low, high, null, null);
+  }
+
+  /** The strings that start with this one. */
+  public static Interval ofStart(String start) {
+    return new Interval(Ranks.of(start), TextRanks.lastWithPrefix(start), start, start);
   }
 
   /** What is in both, given the order of strings. */

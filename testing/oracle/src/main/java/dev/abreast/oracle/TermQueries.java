@@ -1,7 +1,7 @@
 package dev.abreast.oracle;
 
 /**
- * Queries that find vertices by a list's elements or by strings in one case, or edges by a value.
+ * Queries that find vertices by a list's elements, by words or by strings in one case, or edges by a value.
  */
 final class TermQueries {
   private final Dice dice;
@@ -54,7 +54,7 @@ final class TermQueries {
     String text = dice.pick("toLower", "toUpper") + dice.pick("(v.s)", "(v.s)", "(v.s)", "(v.m)");
     String sought =
         dice.pick("'a'", "'ba'", "'B'", "'AB'", "''", "u.s", "toLower(u.s)", "u.m", "toUpper(u.m)");
-    return switch (dice.below(10)) {
+    return switch (dice.below(12)) {
       case 0, 1 -> element + " IN " + list;
       case 2 -> "any(x IN %s WHERE x = %s)".formatted(list, element);
       case 3 -> "any(x IN %s WHERE x IN %s)".formatted(list, elements);
@@ -62,6 +62,7 @@ final class TermQueries {
       case 5 -> "any(x IN %s WHERE %s = x)".formatted(elements, dice.pick("v.n", "v.id", text));
       case 6 -> text + " = " + sought;
       case 7 -> text + " IN " + dice.pick("['a', 'BA', 'ba']", "[u.s, 'b']", "u.m");
+      case 8, 9 -> "search(%s, %s)".formatted(dice.pick("v.s", "v.s", "v.m"), sought);
       default -> text + " STARTS WITH " + sought;
     };
   }

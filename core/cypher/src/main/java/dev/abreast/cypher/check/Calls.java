@@ -1,4 +1,5 @@
 package dev.abreast.cypher.check;
+import java.util.Set;
 
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
@@ -49,6 +50,9 @@ final class Calls {
           "stdevp", ScalarFunction.POPULATION_DEVIATION,
           "percentilecont", ScalarFunction.CONTINUOUS_PERCENTILE,
           "percentiledisc", ScalarFunction.DISCRETE_PERCENTILE);
+
+  /** Those that the editions of old logs lack. */
+  private static final Set<String> NEWEST_FUNCTIONS = Set.of("normalize", "search");
 
   private final Checker checker;
 
@@ -118,6 +122,9 @@ final class Calls {
     Variable key = scope.grouped().isEmpty() ? null : scope.grouped().get(Phrase.of(syntax));
     if (key != null) {
       return key;
+    }
+    if (NEWEST_FUNCTIONS.contains(name) && !checker.edition.atLeast(Edition.SIXTH)) {
+      throw Position.of(syntax).bad("there is no function " + label(syntax));
     }
     return switch (name) {
       case "timestamp" -> {
@@ -195,9 +202,6 @@ final class Calls {
 
   /** Its form is a word, and not a value. */
   private Expr normalize(CallAtomContext syntax, Scope scope) {
-    if (!checker.edition.atLeast(Edition.SIXTH)) {
-      throw Position.of(syntax).bad("there is no function " + label(syntax));
-    }
     checkArity(syntax, 1, 2);
     String form =
         syntax.expression().size() == 1

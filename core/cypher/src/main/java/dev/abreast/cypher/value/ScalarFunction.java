@@ -53,6 +53,7 @@ public enum ScalarFunction {
   TO_LOWER("toLower()", STRING, 1, STRING),
   TO_UPPER("toUpper()", STRING, 1, STRING),
   NORMALIZE("normalize()", STRING, 1, STRING, STRING),
+  SEARCH("search()", BOOLEAN, 2, ANY, ANY),
   TRIM("trim()", STRING, 1, STRING),
   LTRIM("ltrim()", STRING, 1, STRING),
   RTRIM("rtrim()", STRING, 1, STRING),
@@ -248,6 +249,7 @@ public enum ScalarFunction {
       case TO_LOWER -> Bounds.checked(LetterCase.lower(in.text(0)));
       case TO_UPPER -> Bounds.checked(LetterCase.upper(in.text(0)));
       case NORMALIZE -> NormalForms.apply(in.text(0), in.text(1));
+      case SEARCH -> Strings.test(in.get(0), in.get(1), Words::match);
       case HAS_TYPE -> ValueType.of(in.get(0)).name().equals(in.text(1));
       case TRIM -> in.text(0).strip();
       case LTRIM -> in.text(0).stripLeading();

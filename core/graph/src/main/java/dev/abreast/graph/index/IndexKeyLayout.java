@@ -1,4 +1,5 @@
 package dev.abreast.graph.index;
+import dev.abreast.graph.Terms;
 
 import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
@@ -41,7 +42,7 @@ public sealed interface IndexKeyLayout
 
     @Override
     public boolean file(@Nullable Object value, @Nullable Object none, int vertex, IndexEntry out) {
-      start(Ranks.of(value), value instanceof String text ? text : null, out).finish(vertex);
+      start(Terms.ODD.equals(value) ? Ranks.NULL : Ranks.of(value), value instanceof String text ? text : null, out).finish(vertex);
       return true;
     }
 

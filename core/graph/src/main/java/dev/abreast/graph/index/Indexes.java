@@ -139,7 +139,7 @@ public final class Indexes {
     if (definition.isOfBoxes()) {
       return new ZOrder(definition, store.history.pinNewest());
     }
-    return definition.isOfValues() ? new IndexKeyLayout.ByHash() : new IndexKeyLayout.InOrder();
+    return definition.isOfValues() && !definition.terms().areStarts() ? new IndexKeyLayout.ByHash() : new IndexKeyLayout.InOrder();
   }
 
   /** For any thread, as {@link dev.abreast.graph.IndexLookups#miss}. */
@@ -256,7 +256,7 @@ public final class Indexes {
       Names.Entry first = nameOf(fields.getFirst());
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
       boolean comesOrGoes =
-          (mask & Keys.EXISTENCE) != 0 && index.keyLayout instanceof IndexKeyLayout.InOrder;
+          (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
       if (index.definition.isOfEdges()
           || (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0)) {
         continue;
@@ -269,8 +269,8 @@ public final class Indexes {
         note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
         continue;
       }
-      Set<Object> staying = terms.of(after.get(requireNonNull(first).number));
-      for (Object term : terms.of(old)) {
+      Set<Object> staying = terms.keysOf(after.get(requireNonNull(first).number));
+      for (Object term : terms.keysOf(old)) {
         if (!staying.contains(term) && index.keyLayout.file(term, null, vertex, from)) {
           note(index, vertex, HAD_ENTRY);
         }

@@ -35,6 +35,11 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
   }
 
   @Override
+  public Cursor verticesStarting(IndexDefinition index, String start, Cursor cursor) {
+    return hasNoValues(index) ? cursor.openNothing() : verticesWithin(index, Interval.ofStart(start), false, cursor);
+  }
+
+  @Override
   public Cursor verticesWithin(
       IndexDefinition index,
       List<? extends @Nullable Object> group,

@@ -1,4 +1,8 @@
 package dev.abreast.view.plan;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import dev.abreast.view.eval.Scalar;
+import dev.abreast.cypher.value.QueryError;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -39,6 +43,14 @@ final class Constraints {
 
   /** For a condition that is not tracked, and has no subquery. */
   @Nullable Constraint of(Expr condition) {
+    for (TieBreak tie : TieBreak.in(condition)) {
+      Load key = load(tie.key());
+      List<Code> risks = new ArrayList<>();
+ if (key != null && tie.limits().stream().allMatch(this::isApart) && failsOnlyApart(condition, risks)) {
+        // It is only one part of what the condition asks.
+        return new Constraint.AllOf(List.of(new Constraint.Compare(key, tie.operator(), limit(tie, risks))));
+      }
+    }
     return switch (condition) {
       case Expr.Binary(var operator, var left, var right) -> {
         BinaryOperator mirrored = MIRRORED.get(operator);
@@ -118,6 +130,34 @@ final class Constraints {
     return first != null && second != null && first.canChange() && second.canChange()
         ? new Position(new Measure(first, across), new Measure(second, down))
         : null;
+  }
+
+  /** Whether an expression can fail only in parts that are apart, which it adds to a list. */
+  private boolean failsOnlyApart(Expr expr, List<Code> risks) {
+    if (!isApart(expr)) {
+      return !flow.draft.facts.failsByItself(expr) && expr.children().stream().allMatch(part -> failsOnlyApart(part, risks));
+    }
+    if (mayFail(expr)) {
+      risks.add(compile(expr));
+    }
+    return true;
+  }
+
+  /** It fails, and so rules nothing out, if the condition may fail or has no bound. */
+  private Code limit(TieBreak tie, List<Code> risks) {
+    List<Code> limits = tie.limits().stream().map(this::compile).toList();
+    Scalar limit = frame -> {
+      risks.forEach(risk -> risk.scalar().eval(frame));
+      Object value = limits.getFirst().scalar().eval(frame);
+      if (tie.isOfList() && value instanceof List<?> list && !list.isEmpty()) {
+        return list.getFirst();
+      }
+      if (!tie.isOfList() && limits.stream().allMatch(each -> Objects.equals(value, each.scalar().eval(frame)))) {
+        return value;
+      }
+      throw new QueryError("it sets no bound");
+    };
+    return Code.over(limit, Stream.concat(limits.stream(), risks.stream()).toArray(Code[]::new)).failingIf(true);
   }
 
   private Code compile(Expr expr) {

@@ -44,6 +44,9 @@ final class Filters {
   /** Tests of the next lookup that follow from conditions which it can't test itself. */
   private List<Condition> fenced = List.of();
 
+  /** The conditions that the last lookup tests itself. */
+  private List<Expr> ofLookup = List.of();
+
   /** The slot that holds a row's least error so far. */
   private int mark = Conditions.NO_MARK;
 
@@ -149,6 +152,10 @@ final class Filters {
     passed(List.of());
   }
 
+  boolean isTestedByLookup(Expr condition) {
+    return ofLookup.contains(condition);
+  }
+
   /** Drops a condition that a lookup ensures by itself. */
   void drop(Expr condition) {
     waiting.remove(condition);
@@ -252,7 +259,8 @@ final class Filters {
 
   /** Gives a lookup its tests, of which the pattern itself implies the first few. */
   private void test(LookupStep lookup, Tests tests, int implied, boolean keepsOrder) {
-    var constraints = new Constraints(lookup, flow);
+    ofLookup = tests.shown;
+var constraints = new Constraints(lookup, flow);
     List<Condition> conditions = new ArrayList<>(fenced);
     fenced = List.of();
     boolean isSealed = holdback.seals(tests.shown);

@@ -1,4 +1,5 @@
 package dev.abreast.view.plan;
+import dev.abreast.cypher.value.Entities;
 
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
@@ -162,13 +163,22 @@ final class Holdback {
         .forEach(property -> {
           List<Expr> bounds =
               conditions.stream()
-                  .filter(each -> isBound(each, (Expr.Property) property))
+                  .filter(each -> isBound(each, (Expr.Property) property) || isBoundThenId(each, (Expr.Property) property))
                   .filter(each -> Collections.disjoint(Parts.freeVariables(each), unknown))
                   .toList();
           if (property.equals(sought) || bounds.size() > 1) {
             letThrough.addAll(bounds);
           }
         });
+  }
+
+  /** Whether it bounds the property, and breaks ties by nothing but the vertex's id. */
+  private boolean isBoundThenId(Expr condition, Expr.Property property) {
+    Set<Expr> keys = Set.copyOf(List.of(property, new Expr.Property(property.subject(), Entities.ID)));
+    return TieBreak.in(condition).stream().anyMatch(tie -> tie.key().equals(property))
+        && !Forms.isCostly(condition)
+        && flow.draft.within(condition).filter(keys::contains).count()
+            == flow.draft.within(condition).filter(property.subject()::equals).count();
   }
 
   /** Whether it compares the property, or a distance from it, with what is not of its vertex. */

@@ -207,14 +207,18 @@ final class Patterns {
   private void seekTerms(Move.Seek seek, Code value) {
     PatternVertex node = seek.node();
     Code term =
-        unwind(SeekStep.termsToSeek(SeekStep.valuesToSeek(value, seek.anyOf()), seek.terms()));
+        unwind(SeekStep.termsToSeek(value, seek.anyOf(), seek.terms()));
     Function<String, SeekStep> search =
         first -> SeekStep.withTerm(Name.of(first), seek.property(), seek.terms(), term);
     String text = "seek " + Text.of(node) + " by " + Text.of(seek.condition());
     if (isSpread(node)) {
       findSpread(node, search, text);
     } else {
-      find(node, search.apply(requireNonNull(node.label())), text);
+      SeekStep step = search.apply(requireNonNull(node.label()));
+      find(node, step, text);
+      if (filters.isTestedByLookup(seek.condition())) {
+        step.narrowTo(value);
+      }
     }
     if (seek.anyOf() && seek.terms() == Terms.ELEMENTS) {
       Code list = expressions.compile(new Expr.Property(node.variable(), seek.property())).code();

@@ -96,6 +96,9 @@ final class Starts {
     if (condition instanceof Expr.Quantified loop && loop.quantifier() == Quantifier.ANY) {
       addSharedElement(loop);
     }
+    for (TieBreak tie : TieBreak.in(condition)) {
+      addBound(tie.key(), tie.limits(), !tie.isUpper(), tie.isUpper());
+    }
     if (condition instanceof Expr.Or(var operands)) {
       addAlternatives(condition, operands);
     }
@@ -128,6 +131,9 @@ final class Starts {
         addSeek(
             condition, argumentOf(ScalarFunction.TO_UPPER, left), Terms.UPPER_STARTS, right, false);
       }
+    }
+    if (condition instanceof Expr.Call(var function, var arguments) && function == ScalarFunction.SEARCH) {
+      addSeek(condition, arguments.getFirst(), Terms.WORD_STARTS, arguments.getLast(), false);
     }
     if (condition instanceof Expr.Call(var function, var arguments)
         && function == ScalarFunction.WITHIN_BOX) {

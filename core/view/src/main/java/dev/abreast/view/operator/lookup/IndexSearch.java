@@ -1,4 +1,6 @@
 package dev.abreast.view.operator.lookup;
+import java.util.function.IntPredicate;
+import static java.util.Objects.requireNonNullElse;
 
 import static java.util.Objects.requireNonNull;
 
@@ -23,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Takes a scan of a label through an index, for the frame's row. */
 final class IndexSearch {
   /** Counting so many entries of an index is a unit of work. */
-  private static final int COUNTED_A_UNIT = 8;
+  static final int COUNTED_A_UNIT = 8;
+
+  /** A walk passes over at most so many at once, so that it can be put aside. */
+  private static final int MOST_PASSED = Scale.of(1024, 2);
 
   private final Run run;
   private final Walk walk;
@@ -68,8 +73,24 @@ final class IndexSearch {
       walk.cursor.openNothing();
       walk.listed = new Outwards(order, nearness, best);
     } else {
-      inOrder(order, screen, best);
+      inOrder(order, screen, best, _ -> true);
+ walk.cursor.prefetchVertices();
     }
+    return true;
+  }
+
+  /**
+   * Takes some vertices best first, or returns false if no index has them so. A few others come
+   * too, which the seek has to test.
+   */
+  boolean openAmong(VertexSet wanted, Shortlist best) {
+    Index order = usable(step.choice().order());
+    Screen screen = requireNonNull(step.screen);
+    if (order == null || !order.definition().isOfOrder() || !screen.canRank(run)) {
+      return false;
+    }
+    inOrder(order, screen, best, wanted::has);
+    walk.scans = true;
     return true;
   }
 
@@ -105,21 +126,21 @@ final class IndexSearch {
     return count <= few;
   }
 
-  private void inOrder(Index order, Screen screen, Shortlist best) {
-    if (!point(order, region, screen.descends())) {
-      graph
-          .indexes()
-          .verticesWithin(order.definition(), Interval.ALL, screen.descends(), walk.cursor)
-          .prefetchVertices();
-    }
+  private void inOrder(Index order, Screen screen, Shortlist best, IntPredicate isWanted) {
+    Interval interval = requireNonNullElse(interval(order.measures().getFirst(), region), Interval.ALL);
+    graph.indexes().verticesWithin(order.definition(), interval, screen.descends(), walk.cursor);
     Load load = order.measures().getFirst().load();
     Cutoff cutoff = requireNonNull(Cutoff.of(run));
     boolean isFirst = best.isUnused();
     walk.listed =
         own -> {
-          if (!own.cursor.next()) {
-            return false;
-          }
+          int passed = 0;
+          do {
+            if (!own.cursor.next()) {
+              return false;
+            }
+          } while (!isWanted.test(own.cursor.vertex()) && ++passed < MOST_PASSED);
+          own.passed += passed / COUNTED_A_UNIT;
           own.vertex = own.cursor.vertex();
           own.read(load, run, step.sourceSlot());
           Object key = run.get(step.sourceSlot());

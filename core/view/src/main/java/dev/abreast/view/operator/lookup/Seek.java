@@ -85,6 +85,9 @@ final class Seek extends Lookup {
     }
     if (step.mode == Mode.PROPERTY && !source.equals(SeekStep.EVERY)) {
       if (IndexSearch.has(run, step.indexOfValues())) {
+        if (step.seeksStarts() && source instanceof String start) {
+          return StartSearch.open(run, walk, step, start, best);
+        }
         graph.indexes().verticesWith(step.indexOfValues(), source, walk.cursor);
         return true;
       }
@@ -93,8 +96,7 @@ final class Seek extends Lookup {
         walk.scans = table.open(run, walk, source);
         return walk.scans;
       }
-    }
-    if (!step.choice().equals(IndexChoice.NONE)) {
+    } else if (!step.choice().equals(IndexChoice.NONE)) {
       var search = new IndexSearch(run, walk, step, best == null ? bound(run) : best.bound());
       if (search.open(step.choice(), best)) {
         return true;

@@ -1,4 +1,5 @@
 package dev.abreast.view.operator.lookup;
+import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -60,6 +61,9 @@ public final class SeekStep extends LookupStep {
   private final @Nullable IndexDefinition ofValues;
   private boolean keepsUnmatched;
 
+  /** What was typed, if the step itself tests for all of its starts. */
+  private @Nullable Code typed;
+
   /** If it may run as an {@link Anchor}: where a view has its vertex, and the key of its watch. */
   int anchorAt = Shelf.NOWHERE;
 
@@ -100,24 +104,39 @@ public final class SeekStep extends LookupStep {
     return new SeekStep(term, Mode.PROPERTY, label, Name.of(property), terms);
   }
 
-  /** The list of terms that stand for those {@link #valuesToSeek}, with the odd one. */
-  public static Code termsToSeek(Code values, Terms terms) {
+  /** The list of terms to seek for a value, or for any of a list, with the odd one. */
+  public static Code termsToSeek(Code value, boolean anyOf, Terms terms) {
+    Code values = valuesToSeek(value, anyOf);
     Scalar all =
         frame -> {
           Set<Object> sought = new LinkedHashSet<>();
-          for (Object value : Lists.unwind(values.scalar().eval(frame))) {
-            if (EVERY.equals(value) || (terms.areStarts() && "".equals(value))) {
-              return EVERY;
-            }
-            sought.add(
-                terms.areStarts() && value instanceof String start
-                    ? Terms.ofStart(start)
-                    : requireNonNull(value));
+          for (Object each : Lists.unwind(values.scalar().eval(frame))) {
+            sought.add(terms.areStarts() && each instanceof String text ? rarest(terms.startsIn(text)) : requireNonNull(each));
           }
           sought.add(Terms.ODD);
-          return List.copyOf(sought);
+          return sought.contains(EVERY) ? EVERY : List.copyOf(sought);
         };
     return Code.over(all, values);
+  }
+
+  /** A guess at the start that fewest values have: the longest, but a number before any word. */
+  private static Object rarest(List<String> starts) {
+    Comparator<String> byDigits = Comparator.comparing(start -> start.chars().anyMatch(Character::isDigit));
+    return starts.isEmpty() ? EVERY : Collections.max(starts, byDigits.thenComparingInt(String::length));
+  }
+
+  /** Lets it pass over the vertices that lack any start in a text, which its own tests reject. */
+  public void narrowTo(Code text) {
+    typed = text.reads().isEmpty() ? text : null;
+  }
+
+  /** A term, and any others that a vertex needs in order to pass. */
+  List<String> startsBeside(String term, Run run) {
+    return typed != null && typed.scalar().eval(run) instanceof String text ? indexOfValues().terms().startsIn(text) : List.of(term);
+  }
+
+  boolean seeksStarts() {
+    return ofValues != null && ofValues.terms().areStarts();
   }
 
   /** Finds the vertices whose id or property equals a value, which is not tracked. */
@@ -208,7 +227,7 @@ public final class SeekStep extends LookupStep {
     IndexChoice known = choice;
     if (known == null) {
       known =
-          mode == Mode.SCAN && label != null
+          (mode == Mode.SCAN || seeksStarts()) && label != null
               ? IndexChoice.of(label, tests, screen)
               : IndexChoice.NONE;
       choice = known;
@@ -240,12 +259,10 @@ public final class SeekStep extends LookupStep {
 
   @Override
   public List<IndexDefinition> indexes() {
-    return ofValues != null
-        ? List.of(ofValues)
-        : Stream.of(choice().filter(), choice().order())
+    Stream<IndexDefinition> chosen = Stream.of(choice().filter(), choice().order())
             .filter(Objects::nonNull)
-            .map(index -> index.definition())
-            .toList();
+            .map(index -> index.definition());
+    return Stream.concat(Stream.ofNullable(ofValues), chosen).toList();
   }
 
   @Override

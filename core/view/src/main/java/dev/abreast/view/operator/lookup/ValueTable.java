@@ -56,13 +56,10 @@ final class ValueTable extends IndexTable {
 
   @Override
   void enter(Snapshot graph, int vertex) {
-    int first = entries.size();
-    for (Object term : index.terms().of(graph.vertexProperty(vertex, property))) {
-      long entry = entry(term, vertex);
-      if (!entries.subList(first, entries.size()).contains(entry)) {
-        entries.add(entry);
-      }
-    }
+    index.terms().of(graph.vertexProperty(vertex, property)).stream()
+        .mapToLong(term -> entry(term, vertex))
+        .distinct()
+        .forEach(entries::add);
   }
 
   @Override

@@ -71,8 +71,7 @@ public sealed interface Constraint {
             given instanceof String prefix
                 ? new Region.Span(
                     new Measure(load, Axis.RANK),
-                    new Interval(
-                        Ranks.of(prefix), TextRanks.lastWithPrefix(prefix), prefix, prefix),
+                    Interval.ofStart(prefix),
                     Region.Width.SOME_VALUES,
                     0)
                 : Region.Any.NOWHERE;

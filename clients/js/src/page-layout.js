@@ -1,0 +1,143 @@
+/** @import { Want } from "./shared-group.js" */
+/** @import { Member, PageOptions, Value } from "./types.js" */
+import { AbreastError, refuseOthers } from "./error.js";
+import { copy, encode } from "./json.js";
+
+/** @typedef {Readonly<Record<string, Value>>} Item */
+
+const LARGEST_SIZE = 1000;
+
+/** The limit of a page with two ends. It is split long before that, unless rows come in bulk. */
+const PINNED_LIMIT = 10_000;
+
+/** A list that grows by itself keeps this many pages more than were asked for. */
+const MOST_GROWTH = 50;
+
+/**
+ * Where a list is cut into pages. It never changes.
+ *
+ * Each page begins after the end of the one before, so no row can fall between two. A last member,
+ * the tail, has the next page's rows. It shows only while the list is open, which is until the tail
+ * is full and gets an end of its own.
+ */
+export class PageLayout {
+  #member;
+  #by;
+  #size;
+  #ends;
+  #isOpen;
+  #asked;
+
+  /**
+   * @param {Member} member
+   * @param {PageOptions} options
+   * @param {Value[][]} ends the keys that end the pages
+   */
+  constructor(member, { by, size = 50, ...others }, ends = [], isOpen = true, asked = 1) {
+    refuseOthers("a list of pages", others);
+    if (!Array.isArray(by) || by.length === 0) refuse("`by` must list the columns that sort it");
+    if (!Number.isInteger(size) || size < 1 || size > LARGEST_SIZE) {
+      refuse(`\`size\` must be a whole number from 1 to ${LARGEST_SIZE}`);
+    }
+    for (const name of ["after", "until", "limit"]) {
+      if (member.query?.includes(`$${name}`) === false) refuse(`the query must use $${name}`);
+      if (member.params?.[name] !== undefined) refuse(`the client sets $${name} itself`);
+    }
+    this.#member = member;
+    this.#by = by;
+    this.#size = size;
+    this.#ends = ends;
+    this.#isOpen = isOpen;
+    this.#asked = asked;
+    /** @type {Want} */
+    this.want = new Map(
+      [...ends, null].map((until, i) => [
+        `page ${i + 1}`,
+        this.#memberKey(ends[i - 1] ?? null, until),
+      ]),
+    );
+  }
+
+  /**
+   * The start of the whole list, with no gap. So it stops at a page that has reached its limit.
+   * @param {Item[][]} pages the rows of each member
+   */
+  read(pages) {
+    const overfull = pages.findIndex(({ length }) => length >= PINNED_LIMIT);
+    const known = (overfull < 0 ? pages : pages.slice(0, overfull + 1)).flat();
+    if (new Set(known.map((row) => encode(this.#key(row)))).size < known.length) {
+      refuse(
+        "two rows have the same key; end `by` with an id, and check the use of $after and $until",
+      );
+    }
+    const ahead = (pages.at(-1)?.length ?? 0) - (this.#isOpen ? this.#size : 0);
+    const rows = overfull < 0 && ahead > 0 ? known.slice(0, -ahead) : known;
+    return { rows: Object.freeze(rows), hasMore: overfull >= 0 || ahead > 0 };
+  }
+
+  /**
+   * The layout that suits these rows, which is mostly this one. It pins a full tail, splits long
+   * pages and joins short ones. A list opens again once its tail or all that it shows is empty.
+   * @param {Item[][]} pages
+   */
+  fit(pages) {
+    const size = this.#size;
+    /** @type {Value[][]} */
+    const ends = [];
+    let joined = 0;
+    for (const [i, end] of this.#ends.entries()) {
+      const rows = pages[i] ?? [];
+      for (let count = size; count + size < rows.length; count += size)
+        ends.push(this.#key(rows[count - 1]));
+      joined += rows.length;
+      if (i + 1 < this.#ends.length && joined + (pages[i + 1]?.length ?? 0) <= size) continue;
+      ends.push(end);
+      joined = 0;
+    }
+    const tail = pages.at(-1) ?? [];
+    const pins = this.#isOpen && tail.length > size;
+    if (pins) ends.push(this.#key(tail[size - 1]));
+    const dropped = ends.splice(this.#asked + MOST_GROWTH);
+    const hasRunOut = tail.length === 0 || pages.slice(0, -1).every(({ length }) => length === 0);
+    const isOpen = dropped.length === 0 && (this.#isOpen ? !pins : hasRunOut);
+    const isSame =
+      ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
+    return isSame && isOpen === this.#isOpen ? this : this.#with(ends, isOpen, this.#asked);
+  }
+
+  /** The layout that shows one more page. */
+  opened() {
+    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1);
+  }
+
+  /** @type {(ends: Value[][], isOpen: boolean, asked: number) => PageLayout} */
+  #with(ends, isOpen, asked) {
+    return new PageLayout(this.#member, { by: this.#by, size: this.#size }, ends, isOpen, asked);
+  }
+
+  /** @type {(after: Value, until: Value) => string} */
+  #memberKey(after, until) {
+    const limit = BigInt(until ? PINNED_LIMIT : this.#size + 1);
+    const params = { ...this.#member.params, after, until, limit };
+    return JSON.stringify(copy({ ...this.#member, params }));
+  }
+
+  /** @param {Item | undefined} row */
+  #key(row) {
+    return this.#by.map((name) => {
+      const value = row?.[name];
+      if (value === undefined) refuse(`the query must return the column "${name}"`);
+      if (value === null || Number.isNaN(value))
+        refuse(`"${name}" must not be ${value} in any row`);
+      return value;
+    });
+  }
+}
+
+/**
+ * @param {string} problem
+ * @returns {never}
+ */
+function refuse(problem) {
+  throw new AbreastError({ code: "bad_request", message: `in a list of pages, ${problem}` });
+}

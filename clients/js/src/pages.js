@@ -1,0 +1,134 @@
+/** @import { Item } from "./page-layout.js" */
+/** @import { SharedGroup, Snapshot } from "./shared-group.js" */
+/** @import { Member, MemberResult, PageOptions, PagesState } from "./types.js" */
+import { AbreastError } from "./error.js";
+import { PageLayout } from "./page-layout.js";
+import { records } from "./records.js";
+
+/**
+ * @typedef {object} PagesResult
+ * @property {PagesState} [state]
+ * @property {Member} [member] the one that the state is of
+ * @property {AbreastError} [error]
+ */
+
+/**
+ * A long list, whose pages are members of one group. The group changes from one layout's members
+ * to the next one's in a single state, so there is always a layout that it has whole.
+ */
+export class Pages {
+  /** @type {PagesResult} */
+  #result = {};
+  /** @type {Set<() => void>} */
+  #listeners = new Set();
+  #shared;
+  /**
+   * From the one that is wanted back to the one that shows.
+   * @type {{ layout: PageLayout, member: Member }[]}
+   */
+  #layouts = [];
+  /** @type {{ layout: PageLayout, results: MemberResult[], rows: readonly Item[], hasMore: boolean } | undefined} */
+  #read;
+  /** @type {(() => void) | undefined} */
+  #release;
+  /** @type {(() => void) | undefined} */
+  #stopListening;
+
+  /** @param {SharedGroup} shared */
+  constructor(shared) {
+    this.#shared = shared;
+  }
+
+  getResult = () => this.#result;
+
+  /** @param {() => void} listener */
+  subscribe = (listener) => {
+    this.#listeners.add(listener);
+    return () => void this.#listeners.delete(listener);
+  };
+
+  /**
+   * Starts again from the first page of a query. The old rows stay, stale, until the new come.
+   * @param {Member} member
+   * @param {PageOptions} options
+   */
+  start(member, options) {
+    this.#want(new PageLayout(member, options), member);
+    this.#stopListening ??= this.#shared.subscribe(() => this.#update());
+    this.#update();
+  }
+
+  /** Shows one more page, unless that is under way or there is none. */
+  loadMore = () => {
+    const [wanted] = this.#layouts;
+    if (!wanted || wanted.member !== this.#result.member || !this.#result.state?.hasMore) return;
+    this.#want(wanted.layout.opened(), wanted.member);
+    this.#update();
+  };
+
+  stop() {
+    this.#stopListening?.();
+    this.#release?.();
+    this.#stopListening = this.#release = undefined;
+    this.#layouts = [];
+    this.#result = {};
+  }
+
+  /**
+   * @param {PageLayout} layout
+   * @param {Member} member
+   */
+  #want(layout, member) {
+    if (layout === this.#layouts[0]?.layout) return;
+    this.#release?.();
+    this.#release = this.#shared.hold(layout.want);
+    this.#layouts.unshift({ layout, member });
+  }
+
+  #update() {
+    try {
+      this.#result = this.#resultAt(this.#shared.getSnapshot());
+    } catch (error) {
+      if (!(error instanceof AbreastError)) throw error;
+      this.#result = { error };
+    }
+    for (const listener of [...this.#listeners]) listener();
+  }
+
+  /**
+   * @param {Snapshot} snapshot
+   * @returns {PagesResult}
+   */
+  #resultAt({ state, results, refusals, error }) {
+    const [wanted] = this.#layouts;
+    if (!wanted) return {};
+    const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
+    const refusal = keysOf(wanted.layout)
+      .map((key) => refusals.get(key))
+      .find(Boolean);
+    if (refusal) return { error: refusal };
+    const shown = this.#layouts.find(({ layout }) =>
+      keysOf(layout).every((key) => results.has(key)),
+    );
+    if (!shown || !state) return { error };
+    this.#layouts.length = this.#layouts.indexOf(shown) + 1;
+
+    const { layout, member } = shown;
+    const own = keysOf(layout).map((key) => /** @type {MemberResult} */ (results.get(key)));
+    if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
+      const pages = own.map((result) => records(result));
+      this.#read = { layout, results: own, ...layout.read(pages) };
+      if (shown === wanted) this.#want(layout.fit(pages), member);
+    }
+    const { rows, hasMore } = this.#read;
+    const { revision, time } = state;
+    const staleReason =
+      member === wanted.member ? state.staleReason : "the rows asked for have not come yet";
+    const live = staleReason === null;
+    return {
+      state: Object.freeze({ rows, hasMore, revision, time, live, staleReason }),
+      member,
+      error,
+    };
+  }
+}

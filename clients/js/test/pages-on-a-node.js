@@ -1,0 +1,65 @@
+// Usage: node pages-on-a-node.js URL   Checks every state of a list of pages against a read at its revision.
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, records } from "../src/node.js";
+
+const client = connect(process.argv[2]);
+const rest = "RETURN m.at AS at, m.id AS id ORDER BY at, id LIMIT $limit";
+const query = `MATCH (m:Note) WHERE ($after IS NULL OR [m.at, m.id] > $after)
+  AND ($until IS NULL OR [m.at, m.id] <= $until) ${rest}`;
+const options = { by: ["at", "id"], size: 5 };
+const states = [];
+const list = client.watchPages({ query }, options, (state) => states.push(state));
+
+async function shows(count, hasMore) {
+  for (
+    let tries = 0;
+    states.at(-1)?.rows.length !== count || states.at(-1).hasMore !== hasMore;
+    tries++
+  ) {
+    assert.ok(tries < 3000, `it has ${states.at(-1)?.rows.length} rows, and not ${count}`);
+    await sleep(10);
+  }
+}
+
+/** A key survives the round trip only with all of its id's bits, and its time's nanoseconds. */
+let nextId = 2n ** 60n;
+function add(count, second) {
+  const at = { $datetime: `2027-01-05T10:00:${second}.000000001Z` };
+  return client.commit({
+    do: Array.from({ length: count }, () => ({ put: ["Note", nextId++], set: { at } })),
+  });
+}
+
+await shows(0, false);
+await add(12, 30);
+await shows(5, true);
+list.loadMore();
+list.loadMore();
+await shows(10, true);
+// The ends are pinned, so rows that come before them push none out.
+while (states.at(-1).rows.length === 10) await add(1, 20);
+// More rows than a page can have come at once. The list then lets its last pages go.
+await add(11_000, 10);
+await shows(52 * 5, true);
+await client.commit({ do: [{ cypher: "MATCH (m:Note) WHERE m.at.second < 30 DELETE m" }] });
+await shows(5, true);
+while (states.at(-1).hasMore) await sleep(10, list.loadMore());
+await add(1, 40);
+await shows(13, false);
+list.close();
+
+for (const { rows, hasMore, revision } of states) {
+  const all = { query: `MATCH (m:Note) ${rest}`, params: { limit: rows.length + 1 } };
+  const expected = records((await client.query({ all }, { at: revision })).members.all);
+  assert.deepEqual(rows, expected.slice(0, rows.length));
+  assert.equal(hasMore, expected.length > rows.length);
+}
+
+const failure = (member, given) =>
+  new Promise((_, reject) => client.watchPages(member, given, () => {}, reject));
+await assert.rejects(failure({ query: "RETURN 1" }, options), /must use \$after/);
+await assert.rejects(failure({ query }, { by: ["when"] }), /must return the column "when"/);
+await assert.rejects(failure({ query }, { by: ["at"] }), /two rows have the same key/);
+await assert.rejects(failure({ query: `${query} (` }, options), { code: "bad_query" });
+client.close();

@@ -1,0 +1,119 @@
+package dev.abreast.cypher.value;
+
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The words of a text as {@code search()} sees them, which is without case or accents. */
+public final class Words {
+  /** No more words of a search count, so its time is linear in the text. */
+  private static final int MOST_SOUGHT = 32;
+
+  /** Nor do more characters of any word. */
+  private static final int MOST_CHARS = 64;
+
+  private static final char GAP = ' ';
+
+  /** What each character of the basic plane folds to, once it has been met. Races do no harm. */
+  private static final @Nullable String[] FOLDED = new String[Character.MAX_VALUE + 1];
+
+  private Words() {}
+
+  /** Whether each word of a search begins some word of a text. */
+  static boolean match(String text, String search) {
+    List<String> missing = sought(search);
+    forEach(text, word -> {
+      missing.removeIf(word::startsWith);
+      return !missing.isEmpty();
+    });
+    return missing.isEmpty();
+  }
+
+  /** The words of a search. */
+  public static List<String> sought(String search) {
+    List<String> words = new ArrayList<>();
+    forEach(search, word -> words.add(word) && words.size() < MOST_SOUGHT);
+    return words;
+  }
+
+  /** Gives each word to a taker, until that returns false. */
+  public static void forEach(String text, Predicate<String> taker) {
+    var word = new StringBuilder();
+    for (int at = 0; at <= text.length(); ) {
+      int codePoint = at < text.length() ? text.codePointAt(at) : GAP;
+      at += Character.charCount(codePoint);
+      String folded = folded(codePoint);
+      for (int i = 0; i < folded.length(); i++) {
+        if (folded.charAt(i) == GAP) {
+          if (!word.isEmpty() && !taker.test(word.toString())) {
+            return;
+          }
+          word.setLength(0);
+        } else if (word.length() < MOST_CHARS) {
+          word.append(folded.charAt(i));
+        }
+      }
+    }
+  }
+
+  private static String folded(int codePoint) {
+    if (codePoint >= FOLDED.length) {
+      return fold(codePoint);
+    }
+    String known = FOLDED[codePoint];
+    if (known == null) {
+      known = fold(codePoint);
+      FOLDED[codePoint] = known;
+    }
+    return known;
+  }
+
+  /** The way through capitals makes ß into ss, and ς into σ. A sign such as ™ spells no word. */
+  private static String fold(int codePoint) {
+    if (Character.getType(codePoint) == Character.OTHER_SYMBOL) {
+      return String.valueOf(GAP);
+    }
+    var folded = new StringBuilder();
+    Normalizer.normalize(Character.toString(codePoint), Normalizer.Form.NFKD)
+        .codePoints()
+        .filter(part -> !isIgnored(part))
+        .mapToObj(part -> Character.toString(Character.toLowerCase(part)))
+        .flatMapToInt(part -> part.toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT).codePoints())
+        .forEach(part -> folded.append(plain(part)));
+    return folded.toString();
+  }
+
+  /** Accents, optional vowel points and invisible characters. Other marks are parts of letters. */
+  private static boolean isIgnored(int codePoint) {
+    int type = Character.getType(codePoint);
+    return type == Character.FORMAT
+        || switch (Character.UnicodeScript.of(codePoint)) {
+          case INHERITED, HEBREW, ARABIC -> type == Character.NON_SPACING_MARK;
+          default -> false;
+        };
+  }
+
+  /** Unicode doesn't take these letters apart. An ideograph is a word by itself. */
+  private static String plain(int codePoint) {
+    return switch (codePoint) {
+      case 'æ' -> "ae";
+      case 'œ' -> "oe";
+      case 'ø' -> "o";
+      case 'đ', 'ð' -> "d";
+      case 'ħ' -> "h";
+      case 'ł' -> "l";
+      case 'þ' -> "th";
+      default ->
+          Character.isIdeographic(codePoint)
+              ? GAP + Character.toString(codePoint) + GAP
+              : Character.toString(isInWords(codePoint) ? codePoint : GAP);
+    };
+  }
+
+  private static boolean isInWords(int codePoint) {
+    return Character.isLetterOrDigit(codePoint) || NormalForms.isMark(codePoint);
+  }
+}
