@@ -23,7 +23,8 @@ async function shows(count, hasMore) {
 }
 
 /** A key survives the round trip only with all of its id's bits, and its time's nanoseconds. */
-let nextId = 2n ** 60n;
+const FIRST_ID = 2n ** 60n;
+let nextId = FIRST_ID;
 function add(count, second) {
   const at = { $datetime: `2027-01-05T10:00:${second}.000000001Z` };
   return client.commit({
@@ -42,7 +43,8 @@ while (states.at(-1).rows.length === 10) await add(1, 20);
 // More rows than a page can have come at once. The list then lets its last pages go.
 await add(11_000, 10);
 await shows(52 * 5, true);
-await client.commit({ do: [{ cypher: "MATCH (m:Note) WHERE m.at.second < 30 DELETE m" }] });
+const later = Array.from({ length: Number(nextId - FIRST_ID) - 12 }, (_, i) => nextId - BigInt(i + 1));
+await client.commit({ do: later.map((id) => ({ delete: ["Note", id] })) });
 await shows(5, true);
 while (states.at(-1).hasMore) await sleep(10, list.loadMore());
 await add(1, 40);

@@ -30,7 +30,8 @@ export function startSearch(client, onState) {
   /** @param {PagesState} state */
   function show(state) {
     showRows(state.rows);
-    byId("shown").textContent = `${state.hasMore ? "the first " : ""}${count(state.rows.length)} found`;
+    byId("shown").textContent =
+      `${state.hasMore ? "the first " : ""}${count(state.rows.length)} found`;
     byId("more").toggleAttribute("disabled", !state.hasMore);
     onState(state);
   }

@@ -1,7 +1,7 @@
 package dev.abreast.graph;
+
 import dev.abreast.model.Ranks;
 import dev.abreast.model.TextRanks;
-
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

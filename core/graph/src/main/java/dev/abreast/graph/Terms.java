@@ -1,15 +1,14 @@
 package dev.abreast.graph;
-import java.util.HashSet;
-import dev.abreast.cypher.value.Words;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.LetterCase;
+import dev.abreast.cypher.value.Words;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Scale;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,8 +17,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How keys are derived from a property. An index files it under its <b>keys</b>, and a watch finds it
- * by its <b>terms</b>. Those are the same, unless the terms {@linkplain #areStarts are starts}.
+ * How keys are derived from a property. An index files it under its <b>keys</b>, and a watch finds
+ * it by its <b>terms</b>. Those are the same, unless the terms {@linkplain #areStarts are starts}.
  */
 public enum Terms {
   /** The value itself. */
@@ -81,13 +80,13 @@ public enum Terms {
               : Set.of(ODD);
       case LOWER, LOWER_STARTS -> ofText(stored, LetterCase::lower);
       case UPPER, UPPER_STARTS -> ofText(stored, LetterCase::upper);
- case WORD_STARTS -> stored instanceof String text ? wordsOf(text) : Set.of();
+      case WORD_STARTS -> stored instanceof String text ? wordsOf(text) : Set.of();
     };
   }
 
   /** Whether a stored value has a term. */
   public boolean has(Object stored, Object term) {
-    
+
     return this == VALUE ? Values.equal(stored, term) : of(stored).contains(term);
   }
 
@@ -108,10 +107,12 @@ public enum Terms {
 
   private static Set<Object> wordsOf(String text) {
     Set<Object> words = new HashSet<>();
-    Words.forEach(text, word -> {
-      words.add(cut(word));
-      return words.size() <= MOST;
-    });
+    Words.forEach(
+        text,
+        word -> {
+          words.add(cut(word));
+          return words.size() <= MOST;
+        });
     return words.size() <= MOST ? words : Set.of(ODD);
   }
 

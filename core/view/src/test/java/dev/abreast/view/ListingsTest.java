@@ -40,15 +40,19 @@ final class ListingsTest {
     try (Graph graph = new Graph()) {
       for (int step = 0; step < 16; step++) {
         for (int i = 0; i < (step == 1 ? PEOPLE : 8); i++) {
-Commit commit = Commit.of(change(), change(), change());
-        naive.apply(step, commit);
-        graph.apply(step, commit);
-}
+          Commit commit = Commit.of(change(), change(), change());
+          naive.apply(step, commit);
+          graph.apply(step, commit);
+        }
         views.computeIfAbsent(query(), member -> watch(planner, member, graph));
         views.forEach((member, watched) -> {
           MemberResult expected = NaiveEvaluator.evaluate(member, naive.newest());
-          assertThat(watched.catchUp().toMemberResult()).as("a view of %s", member).isEqualTo(expected);
-          assertThat(Watched.read(planner, planner.key(member), graph.pinNewest()).toMemberResult()).as("a read of %s", member).isEqualTo(expected);
+          assertThat(watched.catchUp().toMemberResult())
+              .as("a view of %s", member)
+              .isEqualTo(expected);
+          assertThat(Watched.read(planner, planner.key(member), graph.pinNewest()).toMemberResult())
+              .as("a read of %s", member)
+              .isEqualTo(expected);
         });
       }
       views.values().forEach(Watched::close);
@@ -70,7 +74,8 @@ Commit commit = Commit.of(change(), change(), change());
     return switch (random.nextInt(10)) {
       case 0 -> new Change.Delete(person);
       case 1 -> Warehouse.link(person, "R", new VertexId("P", random.nextInt(PEOPLE)));
-      case 2, 3, 4 -> Warehouse.put(person, Map.of("n", pick(0L, 1L, 2L, 2.0, 3L, 4.5, "a", Double.NaN)));
+      case 2, 3, 4 ->
+          Warehouse.put(person, Map.of("n", pick(0L, 1L, 2L, 2.0, 3L, 4.5, "a", Double.NaN)));
       case 5 -> Warehouse.put(person, Map.of("mail", pick(text(), text(), 7L)));
       default -> Warehouse.put(person, Map.of("name", text()));
     };
@@ -78,10 +83,19 @@ Commit commit = Commit.of(change(), change(), change());
 
   private Member query() {
     boolean hasUser = random.nextInt(3) == 0;
-    return new Member((hasUser ? "MATCH (u:P {id: 1}) MATCH " : "MATCH ") + pick("(p:P)", "(p:P)", "(p:P)-[:R]->()")
-            + " WHERE (" + condition(hasUser) + ")"
+    return new Member(
+        (hasUser ? "MATCH (u:P {id: 1}) MATCH " : "MATCH ")
+            + pick("(p:P)", "(p:P)", "(p:P)-[:R]->()")
+            + " WHERE ("
+            + condition(hasUser)
+            + ")"
             + pick("", " AND (" + condition(false) + ")")
-            + pick(" RETURN p.id, p.name", " RETURN count(*)", " RETURN p.id ORDER BY p.name LIMIT 2", " RETURN p.id ORDER BY p.n, p.id LIMIT 3", " RETURN p.name ORDER BY p.n DESC, p.id DESC LIMIT 1"));
+            + pick(
+                " RETURN p.id, p.name",
+                " RETURN count(*)",
+                " RETURN p.id ORDER BY p.name LIMIT 2",
+                " RETURN p.id ORDER BY p.n, p.id LIMIT 3",
+                " RETURN p.name ORDER BY p.n DESC, p.id DESC LIMIT 1"));
   }
 
   private String condition(boolean hasUser) {
@@ -89,16 +103,25 @@ Commit commit = Commit.of(change(), change(), change());
     String key = hasUser ? pick("u.n", "6 / u.n") : pick("1", "2", "2.0", "3", "'a'", "null");
     String order = pick("<", ">", "<=", ">=");
     return switch (random.nextInt(8)) {
-      case 0 -> "toLower(p." + pick("name", "name", "mail") + ") STARTS WITH toLower(" + typed + ")";
+      case 0 ->
+          "toLower(p." + pick("name", "name", "mail") + ") STARTS WITH toLower(" + typed + ")";
       case 1 -> "search(p.name, %s) OR search(p.mail, %<s)".formatted(typed);
-      case 2 -> "[p.n, p.id] " + order + pick("[" + key + ", 60]", "[" + key + "]", "[]", " " + key);
-      case 3 -> "p.n %s %s OR (p.n = %s AND %s)".formatted(order, key, pick(key, key, key, "1"), pick("p.id > 60", "p.id > 1 / 0", "p.mail < 'b'", "6 / (p.id % 9) > 1"));
+      case 2 ->
+          "[p.n, p.id] " + order + pick("[" + key + ", 60]", "[" + key + "]", "[]", " " + key);
+      case 3 ->
+          "p.n %s %s OR (p.n = %s AND %s)"
+              .formatted(
+                  order,
+                  key,
+                  pick(key, key, key, "1"),
+                  pick("p.id > 60", "p.id > 1 / 0", "p.mail < 'b'", "6 / (p.id % 9) > 1"));
       default -> "search(p." + pick("name", "name", "mail") + ", " + typed + ")";
     };
   }
 
   private String text() {
-    return Stream.generate(() -> pick("a", "An", "ann", "Änne", "ANNA", "b", "Bø", "bob", "ß", "1", "12", "-", "京"))
+    return Stream.generate(() ->
+            pick("a", "An", "ann", "Änne", "ANNA", "b", "Bø", "bob", "ß", "1", "12", "-", "京"))
         .limit(pick(0, 1, 1, 2, 2, 2, 3))
         .collect(joining(" "));
   }

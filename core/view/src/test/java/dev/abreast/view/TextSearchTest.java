@@ -34,12 +34,15 @@ final class TextSearchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "search(p.name, 'muller007 DR zoe000')",
-    "search(p.name, 'muller007 zoe000') OR search(p.mail, 'muller007 zoe000')",
-    "toLower(p.name) STARTS WITH 'dr zoë000 müller007'"})
+  @ValueSource(
+      strings = {
+        "search(p.name, 'muller007 DR zoe000')",
+        "search(p.name, 'muller007 zoe000') OR search(p.mail, 'muller007 zoe000')",
+        "toLower(p.name) STARTS WITH 'dr zoë000 müller007'"
+      })
   void aSelectiveSearchReadsLittleAndSleepsThroughOtherNames(String condition) {
-    Watched watched = town.watch("MATCH (p:Person) WHERE " + condition + " RETURN p.id ORDER BY p.id");
+    Watched watched =
+        town.watch("MATCH (p:Person) WHERE " + condition + " RETURN p.id ORDER BY p.id");
     assertThat(watched.view.result().rows()).containsExactly(List.of(7L));
     assertThat(watched.view.work()).isLessThan(PEOPLE / 100);
 
@@ -54,7 +57,11 @@ final class TextSearchTest {
   @ParameterizedTest
   @CsvSource({"'', 0", "m, 0", "zoe1, 20000"})
   void theFirstRowsOfAWideSearchComeWithoutReadingTheRest(String typed, long first) {
-    Watched watched = town.watch("MATCH (p:Person) WHERE search(p.name, '" + typed + "') RETURN p.id ORDER BY p.name LIMIT 2");
+    Watched watched =
+        town.watch(
+            "MATCH (p:Person) WHERE search(p.name, '"
+                + typed
+                + "') RETURN p.id ORDER BY p.name LIMIT 2");
     assertThat(watched.view.result().rows()).containsExactly(List.of(first), List.of(first + 1));
     assertThat(watched.view.work()).isLessThan(PEOPLE / 4);
   }

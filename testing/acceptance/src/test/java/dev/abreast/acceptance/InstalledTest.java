@@ -124,10 +124,18 @@ class InstalledTest extends InShell {
   @Test
   void aSearchedListLosesNoRowBetweenItsPages() throws Exception {
     requireJavaScriptTools();
-    run("abreast cluster --dir data -- --allow-origin http://127.0.0.1:" + pagePort).awaitOutput("ready");
+    run("abreast cluster --dir data -- --allow-origin http://127.0.0.1:" + pagePort)
+        .awaitOutput("ready");
     String node = "127.0.0.1:" + port;
     shell.start("node", JS.resolve("test/pages-on-a-node.js"), node).result();
-    shell.start("node", JS.resolve("browser/directory.js"), node, pagePort, shell.folder.resolve("page")).result();
+    shell
+        .start(
+            "node",
+            JS.resolve("browser/directory.js"),
+            node,
+            pagePort,
+            shell.folder.resolve("page"))
+        .result();
   }
 
   @Test

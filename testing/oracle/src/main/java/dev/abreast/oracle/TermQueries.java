@@ -1,7 +1,8 @@
 package dev.abreast.oracle;
 
 /**
- * Queries that find vertices by a list's elements, by words or by strings in one case, or edges by a value.
+ * Queries that find vertices by a list's elements, by words or by strings in one case, or edges by
+ * a value.
  */
 final class TermQueries {
   private final Dice dice;

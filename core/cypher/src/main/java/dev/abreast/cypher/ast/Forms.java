@@ -48,7 +48,9 @@ public final class Forms {
     boolean compares =
         switch (part) {
           case Expr.Binary test -> test.operator().compareTo(BinaryOperator.IN) <= 0;
-          case Expr.Call call -> call.function() == ScalarFunction.WITHIN_BOX || call.function() == ScalarFunction.SEARCH;
+          case Expr.Call call ->
+              call.function() == ScalarFunction.WITHIN_BOX
+                  || call.function() == ScalarFunction.SEARCH;
           default -> false;
         };
     return compares && Parts.freeVariables(part).size() > 1;

@@ -1,5 +1,4 @@
 package dev.abreast.cypher.check;
-import java.util.Set;
 
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;

@@ -25,10 +25,12 @@ public final class Words {
   /** Whether each word of a search begins some word of a text. */
   static boolean match(String text, String search) {
     List<String> missing = sought(search);
-    forEach(text, word -> {
-      missing.removeIf(word::startsWith);
-      return !missing.isEmpty();
-    });
+    forEach(
+        text,
+        word -> {
+          missing.removeIf(word::startsWith);
+          return !missing.isEmpty();
+        });
     return missing.isEmpty();
   }
 

@@ -8,22 +8,25 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class WordsTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      Zoë Müller-Lüdenscheidt | lud ZOE | true
-      Zoe Muller | mül zoë | true
-      Große Straße | strass | true
-      Łódź Ørsted Æsir | lodz orst aes | true
-      İSTANBUL ırmak | istan IRM | true
-      ΟΔΟΣΗΜΑ | οδός | true
-      Ｔｒｕｃｋ №１２ | truck | true
-      東京都 | 京都 | true
-      किताब | कि | true
-      किताब | कत | false
-      Zoë Müller | ller | false
-      Zoë Müller | zoe x | false
-      Zoë | zoey | false
-      Zoë | ' ?! ' | true
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Zoë Müller-Lüdenscheidt | lud ZOE | true
+          Zoe Muller | mül zoë | true
+          Große Straße | strass | true
+          Łódź Ørsted Æsir | lodz orst aes | true
+          İSTANBUL ırmak | istan IRM | true
+          ΟΔΟΣΗΜΑ | οδός | true
+          Ｔｒｕｃｋ №１２ | truck | true
+          東京都 | 京都 | true
+          किताब | कि | true
+          किताब | कत | false
+          Zoë Müller | ller | false
+          Zoë Müller | zoe x | false
+          Zoë | zoey | false
+          Zoë | ' ?! ' | true
+          """)
   void eachWordOfASearchMustBeginAWordOfTheText(String text, String search, boolean matches) {
     assertThat(Words.match(text, search)).isEqualTo(matches);
   }

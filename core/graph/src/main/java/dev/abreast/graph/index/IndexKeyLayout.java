@@ -1,8 +1,8 @@
 package dev.abreast.graph.index;
-import dev.abreast.graph.Terms;
 
 import dev.abreast.graph.Interval;
 import dev.abreast.graph.Keys;
+import dev.abreast.graph.Terms;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
@@ -42,7 +42,11 @@ public sealed interface IndexKeyLayout
 
     @Override
     public boolean file(@Nullable Object value, @Nullable Object none, int vertex, IndexEntry out) {
-      start(Terms.ODD.equals(value) ? Ranks.NULL : Ranks.of(value), value instanceof String text ? text : null, out).finish(vertex);
+      start(
+              Terms.ODD.equals(value) ? Ranks.NULL : Ranks.of(value),
+              value instanceof String text ? text : null,
+              out)
+          .finish(vertex);
       return true;
     }
 

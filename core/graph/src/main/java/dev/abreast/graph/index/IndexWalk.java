@@ -11,10 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks part of an index as of one snapshot. It holds the vertices of one leaf, or the places of
- * its edges, and goes down from the root again for the next.
+ * its edges, and that leaf's parent, in which it mostly finds the next.
  */
 public final class IndexWalk {
-  private final Page page = new Page();
+  private Page page = new Page();
+  private Page parent = new Page();
+
+  /** The next leaf's place in the parent, or 0 if the way to it begins at the root. */
+  private int sibling;
+
+
   private final IntArrayList vertices = new IntArrayList();
   private int taken;
   private @Nullable PropertyIndex index;
@@ -61,6 +67,7 @@ public final class IndexWalk {
     index = of;
     descends = backwards;
     corners = boxes;
+ sibling = 0;
     hasMore = first.compareTo(last) <= 0;
     vertices.clear();
     taken = 0;
@@ -97,20 +104,33 @@ public final class IndexWalk {
     PropertyIndex own = requireNonNull(index);
     IndexEntry start = descends ? last : first;
     hasMore = false;
-    for (own.read(own.root, snapshot, page); page.isInner(); ) {
-      int child = page.countUpTo(start) - 1;
-      int edge = descends ? child : child + 1;
-      if (edge > 0 && edge < page.count()) {
-        page.copy(edge, fence);
-        hasMore = true;
-      }
-      own.read(page.child(child), snapshot, page);
+    // Only a page further up has the fence of a first or a last child.
+    if (corners == null && sibling > 0 && sibling + 1 < parent.count()) {
+      enter(sibling, snapshot);
+    } else {
+      own.read(own.root, snapshot, page);
+    }
+    while (page.isInner()) {
+      Page spare = parent;
+      parent = page;
+      page = spare;
+      enter(parent.countUpTo(start) - 1, snapshot);
     }
     collect();
     if (hasMore) {
       start.set(fence).vertex -= descends ? 1 : 0;
       hasMore = first.compareTo(last) <= 0 && (corners == null || skipToBox(corners));
     }
+  }
+
+  private void enter(int child, StoreSnapshot snapshot) {
+    int edge = descends ? child : child + 1;
+    if (edge > 0 && edge < parent.count()) {
+      parent.copy(edge, fence);
+      hasMore = true;
+    }
+    sibling = descends ? child - 1 : child + 1;
+    requireNonNull(index).read(parent.child(child), snapshot, page);
   }
 
   private void collect() {

@@ -139,7 +139,9 @@ public final class Indexes {
     if (definition.isOfBoxes()) {
       return new ZOrder(definition, store.history.pinNewest());
     }
-    return definition.isOfValues() && !definition.terms().areStarts() ? new IndexKeyLayout.ByHash() : new IndexKeyLayout.InOrder();
+    return definition.isOfValues() && !definition.terms().areStarts()
+        ? new IndexKeyLayout.ByHash()
+        : new IndexKeyLayout.InOrder();
   }
 
   /** For any thread, as {@link dev.abreast.graph.IndexLookups#miss}. */
@@ -255,8 +257,7 @@ public final class Indexes {
       List<Field> fields = index.definition.fields();
       Names.Entry first = nameOf(fields.getFirst());
       Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
-      boolean comesOrGoes =
-          (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
+      boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
       if (index.definition.isOfEdges()
           || (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0)) {
         continue;

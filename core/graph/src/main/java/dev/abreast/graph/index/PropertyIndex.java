@@ -187,7 +187,8 @@ public final class PropertyIndex {
       }
       return;
     }
-    for (Object term : definition.terms().keysOf(definition.fields().getFirst().read(graph, vertex))) {
+    for (Object term :
+        definition.terms().keysOf(definition.fields().getFirst().read(graph, vertex))) {
       if (keyLayout.file(term, null, vertex, out)) {
         taker.run();
       }

@@ -36,7 +36,9 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
 
   @Override
   public Cursor verticesStarting(IndexDefinition index, String start, Cursor cursor) {
-    return hasNoValues(index) ? cursor.openNothing() : verticesWithin(index, Interval.ofStart(start), false, cursor);
+    return hasNoValues(index)
+        ? cursor.openNothing()
+        : verticesWithin(index, Interval.ofStart(start), false, cursor);
   }
 
   @Override

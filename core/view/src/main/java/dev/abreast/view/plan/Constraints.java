@@ -1,26 +1,26 @@
 package dev.abreast.view.plan;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import dev.abreast.view.eval.Scalar;
-import dev.abreast.cypher.value.QueryError;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.graph.Axis;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.operator.lookup.Nearness;
 import dev.abreast.view.operator.walk.Constraint;
 import dev.abreast.view.operator.walk.Position;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a condition says about where the element of one lookup must lie. */
@@ -46,9 +46,12 @@ final class Constraints {
     for (TieBreak tie : TieBreak.in(condition)) {
       Load key = load(tie.key());
       List<Code> risks = new ArrayList<>();
- if (key != null && tie.limits().stream().allMatch(this::isApart) && failsOnlyApart(condition, risks)) {
+      if (key != null
+          && tie.limits().stream().allMatch(this::isApart)
+          && failsOnlyApart(condition, risks)) {
         // It is only one part of what the condition asks.
-        return new Constraint.AllOf(List.of(new Constraint.Compare(key, tie.operator(), limit(tie, risks))));
+        return new Constraint.AllOf(
+            List.of(new Constraint.Compare(key, tie.operator(), limit(tie, risks))));
       }
     }
     return switch (condition) {
@@ -135,7 +138,8 @@ final class Constraints {
   /** Whether an expression can fail only in parts that are apart, which it adds to a list. */
   private boolean failsOnlyApart(Expr expr, List<Code> risks) {
     if (!isApart(expr)) {
-      return !flow.draft.facts.failsByItself(expr) && expr.children().stream().allMatch(part -> failsOnlyApart(part, risks));
+      return !flow.draft.facts.failsByItself(expr)
+          && expr.children().stream().allMatch(part -> failsOnlyApart(part, risks));
     }
     if (mayFail(expr)) {
       risks.add(compile(expr));
@@ -146,18 +150,22 @@ final class Constraints {
   /** It fails, and so rules nothing out, if the condition may fail or has no bound. */
   private Code limit(TieBreak tie, List<Code> risks) {
     List<Code> limits = tie.limits().stream().map(this::compile).toList();
-    Scalar limit = frame -> {
-      risks.forEach(risk -> risk.scalar().eval(frame));
-      Object value = limits.getFirst().scalar().eval(frame);
-      if (tie.isOfList() && value instanceof List<?> list && !list.isEmpty()) {
-        return list.getFirst();
-      }
-      if (!tie.isOfList() && limits.stream().allMatch(each -> Objects.equals(value, each.scalar().eval(frame)))) {
-        return value;
-      }
-      throw new QueryError("it sets no bound");
-    };
-    return Code.over(limit, Stream.concat(limits.stream(), risks.stream()).toArray(Code[]::new)).failingIf(true);
+    Scalar limit =
+        frame -> {
+          risks.forEach(risk -> risk.scalar().eval(frame));
+          Object value = limits.getFirst().scalar().eval(frame);
+          if (tie.isOfList() && value instanceof List<?> list && !list.isEmpty()) {
+            return list.getFirst();
+          }
+          if (!tie.isOfList()
+              && limits.stream()
+                  .allMatch(each -> Objects.equals(value, each.scalar().eval(frame)))) {
+            return value;
+          }
+          throw new QueryError("it sets no bound");
+        };
+    return Code.over(limit, Stream.concat(limits.stream(), risks.stream()).toArray(Code[]::new))
+        .failingIf(true);
   }
 
   private Code compile(Expr expr) {

@@ -260,7 +260,7 @@ final class Filters {
   /** Gives a lookup its tests, of which the pattern itself implies the first few. */
   private void test(LookupStep lookup, Tests tests, int implied, boolean keepsOrder) {
     ofLookup = tests.shown;
-var constraints = new Constraints(lookup, flow);
+    var constraints = new Constraints(lookup, flow);
     List<Condition> conditions = new ArrayList<>(fenced);
     fenced = List.of();
     boolean isSealed = holdback.seals(tests.shown);

@@ -1,5 +1,4 @@
 package dev.abreast.view.plan;
-import dev.abreast.cypher.value.Entities;
 
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
@@ -8,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.Collections;
 import java.util.HashSet;
@@ -163,7 +163,9 @@ final class Holdback {
         .forEach(property -> {
           List<Expr> bounds =
               conditions.stream()
-                  .filter(each -> isBound(each, (Expr.Property) property) || isBoundThenId(each, (Expr.Property) property))
+                  .filter(each ->
+                      isBound(each, (Expr.Property) property)
+                          || isBoundThenId(each, (Expr.Property) property))
                   .filter(each -> Collections.disjoint(Parts.freeVariables(each), unknown))
                   .toList();
           if (property.equals(sought) || bounds.size() > 1) {
@@ -174,7 +176,8 @@ final class Holdback {
 
   /** Whether it bounds the property, and breaks ties by nothing but the vertex's id. */
   private boolean isBoundThenId(Expr condition, Expr.Property property) {
-    Set<Expr> keys = Set.copyOf(List.of(property, new Expr.Property(property.subject(), Entities.ID)));
+    Set<Expr> keys =
+        Set.copyOf(List.of(property, new Expr.Property(property.subject(), Entities.ID)));
     return TieBreak.in(condition).stream().anyMatch(tie -> tie.key().equals(property))
         && !Forms.isCostly(condition)
         && flow.draft.within(condition).filter(keys::contains).count()

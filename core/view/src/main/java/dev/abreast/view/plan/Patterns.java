@@ -206,8 +206,7 @@ final class Patterns {
   /** The terms only narrow the vertices down, so the condition stays. */
   private void seekTerms(Move.Seek seek, Code value) {
     PatternVertex node = seek.node();
-    Code term =
-        unwind(SeekStep.termsToSeek(value, seek.anyOf(), seek.terms()));
+    Code term = unwind(SeekStep.termsToSeek(value, seek.anyOf(), seek.terms()));
     Function<String, SeekStep> search =
         first -> SeekStep.withTerm(Name.of(first), seek.property(), seek.terms(), term);
     String text = "seek " + Text.of(node) + " by " + Text.of(seek.condition());

@@ -132,7 +132,8 @@ final class Starts {
             condition, argumentOf(ScalarFunction.TO_UPPER, left), Terms.UPPER_STARTS, right, false);
       }
     }
-    if (condition instanceof Expr.Call(var function, var arguments) && function == ScalarFunction.SEARCH) {
+    if (condition instanceof Expr.Call(var function, var arguments)
+        && function == ScalarFunction.SEARCH) {
       addSeek(condition, arguments.getFirst(), Terms.WORD_STARTS, arguments.getLast(), false);
     }
     if (condition instanceof Expr.Call(var function, var arguments)

@@ -1,11 +1,10 @@
 package dev.abreast.view.plan;
-import java.util.stream.Stream;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.view.operator.walk.Constraint;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The bound on its first key that a comparison with a tie-break implies. Both of these need {@code
@@ -41,15 +40,22 @@ record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) 
   }
 
   private static List<TieBreak> sides(Expr test) {
-    if (!(test instanceof Expr.Binary(var operator, var left, var right)) || !Syntax.isOrder(operator)) {
+    if (!(test instanceof Expr.Binary(var operator, var left, var right))
+        || !Syntax.isOrder(operator)) {
       return List.of();
     }
     boolean isUpper = Constraint.Compare.isUpper(operator);
-    return List.of(new TieBreak(left, isUpper, List.of(right), false), new TieBreak(right, !isUpper, List.of(left), false));
+    return List.of(
+        new TieBreak(left, isUpper, List.of(right), false),
+        new TieBreak(right, !isUpper, List.of(left), false));
   }
 
   private TieBreak within(List<Expr> alternatives) {
-    return new TieBreak(key, isUpper, alternatives.stream().flatMap(each -> limitsIn(each).limit(1)).toList(), false);
+    return new TieBreak(
+        key,
+        isUpper,
+        alternatives.stream().flatMap(each -> limitsIn(each).limit(1)).toList(),
+        false);
   }
 
   /** The values that a test keeps the key from passing. */
@@ -58,7 +64,10 @@ record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) 
       case Expr.And(var operands) -> operands.stream().flatMap(this::limitsIn);
       case Expr.Binary(var operator, var left, var right) when operator == BinaryOperator.EQUAL ->
           left.equals(key) ? Stream.of(right) : right.equals(key) ? Stream.of(left) : Stream.of();
-      default -> sides(test).stream().filter(side -> side.key.equals(key) && side.isUpper == isUpper).flatMap(side -> side.limits.stream());
+      default ->
+          sides(test).stream()
+              .filter(side -> side.key.equals(key) && side.isUpper == isUpper)
+              .flatMap(side -> side.limits.stream());
     };
   }
 }

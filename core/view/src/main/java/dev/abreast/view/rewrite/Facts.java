@@ -54,7 +54,7 @@ public final class Facts {
           ScalarFunction.RELATIONSHIPS,
           ScalarFunction.LENGTH,
           ScalarFunction.TRIM,
- ScalarFunction.SEARCH,
+          ScalarFunction.SEARCH,
           ScalarFunction.TO_LOWER,
           ScalarFunction.TO_UPPER);
 

@@ -1,8 +1,7 @@
 package dev.abreast.view.operator.lookup;
-import java.util.function.IntPredicate;
-import static java.util.Objects.requireNonNullElse;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Cursor;
@@ -20,6 +19,7 @@ import dev.abreast.view.watch.Region;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a scan of a label through an index, for the frame's row. */
@@ -74,7 +74,7 @@ final class IndexSearch {
       walk.listed = new Outwards(order, nearness, best);
     } else {
       inOrder(order, screen, best, _ -> true);
- walk.cursor.prefetchVertices();
+      walk.cursor.prefetchVertices();
     }
     return true;
   }
@@ -127,7 +127,8 @@ final class IndexSearch {
   }
 
   private void inOrder(Index order, Screen screen, Shortlist best, IntPredicate isWanted) {
-    Interval interval = requireNonNullElse(interval(order.measures().getFirst(), region), Interval.ALL);
+    Interval interval =
+        requireNonNullElse(interval(order.measures().getFirst(), region), Interval.ALL);
     graph.indexes().verticesWithin(order.definition(), interval, screen.descends(), walk.cursor);
     Load load = order.measures().getFirst().load();
     Cutoff cutoff = requireNonNull(Cutoff.of(run));
@@ -144,6 +145,9 @@ final class IndexSearch {
           own.vertex = own.cursor.vertex();
           own.read(load, run, step.sourceSlot());
           Object key = run.get(step.sourceSlot());
+          if (passed == MOST_PASSED && best.isUnused()) {
+            return true;
+          }
           if (isFirst && key instanceof String text) {
             cutoff.offerOrigin(run, text);
           }

@@ -1,5 +1,4 @@
 package dev.abreast.view.operator.lookup;
-import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +24,7 @@ import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -111,7 +111,10 @@ public final class SeekStep extends LookupStep {
         frame -> {
           Set<Object> sought = new LinkedHashSet<>();
           for (Object each : Lists.unwind(values.scalar().eval(frame))) {
-            sought.add(terms.areStarts() && each instanceof String text ? rarest(terms.startsIn(text)) : requireNonNull(each));
+            sought.add(
+                terms.areStarts() && each instanceof String text
+                    ? rarest(terms.startsIn(text))
+                    : requireNonNull(each));
           }
           sought.add(Terms.ODD);
           return sought.contains(EVERY) ? EVERY : List.copyOf(sought);
@@ -121,8 +124,11 @@ public final class SeekStep extends LookupStep {
 
   /** A guess at the start that fewest values have: the longest, but a number before any word. */
   private static Object rarest(List<String> starts) {
-    Comparator<String> byDigits = Comparator.comparing(start -> start.chars().anyMatch(Character::isDigit));
-    return starts.isEmpty() ? EVERY : Collections.max(starts, byDigits.thenComparingInt(String::length));
+    Comparator<String> byDigits =
+        Comparator.comparing(start -> start.chars().anyMatch(Character::isDigit));
+    return starts.isEmpty()
+        ? EVERY
+        : Collections.max(starts, byDigits.thenComparingInt(String::length));
   }
 
   /** Lets it pass over the vertices that lack any start in a text, which its own tests reject. */
@@ -132,7 +138,9 @@ public final class SeekStep extends LookupStep {
 
   /** A term, and any others that a vertex needs in order to pass. */
   List<String> startsBeside(String term, Run run) {
-    return typed != null && typed.scalar().eval(run) instanceof String text ? indexOfValues().terms().startsIn(text) : List.of(term);
+    return typed != null && typed.scalar().eval(run) instanceof String text
+        ? indexOfValues().terms().startsIn(text)
+        : List.of(term);
   }
 
   boolean seeksStarts() {
@@ -259,7 +267,8 @@ public final class SeekStep extends LookupStep {
 
   @Override
   public List<IndexDefinition> indexes() {
-    Stream<IndexDefinition> chosen = Stream.of(choice().filter(), choice().order())
+    Stream<IndexDefinition> chosen =
+        Stream.of(choice().filter(), choice().order())
             .filter(Objects::nonNull)
             .map(index -> index.definition());
     return Stream.concat(Stream.ofNullable(ofValues), chosen).toList();

@@ -21,7 +21,7 @@ final class StartSearch implements Walk.Listed {
   private static final int ENTRIES_A_VERTEX = Scale.of(32, 2);
 
   /** A ranking goes through its order if one in this many of the label's vertices is found. */
-  private static final int DENSE = Scale.of(256, 4);
+  private static final int DENSE = Scale.of(128, 4);
 
   private static final class Range {
     final String start;
@@ -51,14 +51,19 @@ final class StartSearch implements Walk.Listed {
 
   /** As {@link Lookup#open}. */
   static boolean open(Run run, Walk walk, SeekStep step, String term, @Nullable Shortlist best) {
-    StartSearch search = walk.listed instanceof StartSearch begun ? begun : new StartSearch(run, step, step.startsBeside(term, run));
+    StartSearch search =
+        walk.listed instanceof StartSearch begun
+            ? begun
+            : new StartSearch(run, step, step.startsBeside(term, run));
     walk.listed = search;
     VertexSet all = search.proceed(run);
     if (all == null) {
       return false;
     }
     boolean isDense = (long) DENSE * all.size() > run.graph().estimates().vertices(step.label);
-    if (!isDense || best == null || !new IndexSearch(run, walk, step, best.bound()).openAmong(all, best)) {
+    if (!isDense
+        || best == null
+        || !new IndexSearch(run, walk, step, best.bound()).openAmong(all, best)) {
       walk.listed = all.listed(run.graph());
     }
     return true;

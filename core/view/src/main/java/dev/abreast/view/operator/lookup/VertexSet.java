@@ -1,9 +1,9 @@
 package dev.abreast.view.operator.lookup;
-import dev.abreast.graph.Snapshot;
 
+import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.walk.Walk;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
-import dev.abreast.view.operator.walk.Walk;
 
 /** Handles of vertices, as a word of bits for each run of 64 that has any. */
 final class VertexSet {

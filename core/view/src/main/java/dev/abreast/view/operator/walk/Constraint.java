@@ -5,7 +5,6 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
 import dev.abreast.model.Ranks;
-import dev.abreast.model.TextRanks;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.watch.Load;
