@@ -43,7 +43,10 @@ while (states.at(-1).rows.length === 10) await add(1, 20);
 // More rows than a page can have come at once. The list then lets its last pages go.
 await add(11_000, 10);
 await shows(52 * 5, true);
-const later = Array.from({ length: Number(nextId - FIRST_ID) - 12 }, (_, i) => nextId - BigInt(i + 1));
+const later = Array.from(
+  { length: Number(nextId - FIRST_ID) - 12 },
+  (_, i) => nextId - BigInt(i + 1),
+);
 await client.commit({ do: later.map((id) => ({ delete: ["Note", id] })) });
 await shows(5, true);
 while (states.at(-1).hasMore) await sleep(10, list.loadMore());

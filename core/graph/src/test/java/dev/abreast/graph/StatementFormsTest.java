@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
 import dev.abreast.transaction.Program;
@@ -26,6 +28,18 @@ final class StatementFormsTest {
             store.run(
                 "CREATE (t:Text {s: ''}) FOREACH (a IN ['a', 'b'] | SET t.s = t.s + a FOREACH (n IN [1, 2] | SET t.s = t.s + n)) RETURN t.s"))
         .containsExactly("a12b12");
+  }
+
+  @Test
+  void aStatementAndAGuardSearchByWords() {
+    store.run(
+        "CREATE (:P {id: 1, name: 'Zoë Müller'}), (:P {id: 2, name: 'Zola'}), (:P {id: 3, name: 3})");
+    String found = "MATCH (p:P) WHERE search(p.name, 'MUL zo') ";
+    Commit guarded = new Commit(List.of(new Guard.Some(new Member(found + "RETURN p"))), List.of());
+
+    assertThat(store.commit(guarded)).isInstanceOf(Committed.class);
+    assertThat(store.run(found + "SET p.name = 'Zoë Ost' RETURN p.id")).containsExactly(1L);
+    assertThat(((Failure) store.commit(guarded)).code()).isEqualTo(ErrorCode.GUARD_FAILED);
   }
 
   @Test

@@ -29,7 +29,7 @@ final class HiddenValuesTest {
       WITH u, d, e UNWIND range(1, 40) AS i
       CREATE (u)-[:OWNS]->(:Load {id: -i, owner: 'ann', price: i})-[:AT {price: i}]->(d),
         (:Depot {id: -i, price: i})-[:AT {price: i}]->(d),
-        (e)<-[:AT {price: 617}]-(:Load {id: i, owner: 'bob', price: 617})-[:AT {price: 617}]->(d)
+        (e)<-[:AT {price: 617}]-(:Load {id: i, owner: 'bob', name: 'Lot 617', price: 617})-[:AT {price: 617}]->(d)
       """;
 
   private static final List<String> WAYS =
@@ -50,6 +50,8 @@ final class HiddenValuesTest {
       List.of(
           "WHERE v.price > $guess RETURN count(*)",
           "WHERE v.price = $guess + 1 RETURN count(*)",
+          "WHERE search(v.name, toString($guess + 1)) RETURN count(*)",
+          "WHERE [v.price, v.id] >= [$guess + 1, 0] RETURN count(*)",
           "WHERE COSTLY RETURN count(*)",
           "WHERE coalesce(COSTLY, true) RETURN v.price ORDER BY v.price DESC LIMIT 1",
           "WHERE v.price <= $guess OR $text CONTAINS 'y' RETURN v.price ORDER BY v.price LIMIT 1",

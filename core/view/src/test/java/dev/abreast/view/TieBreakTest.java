@@ -27,7 +27,9 @@ final class TieBreakTest {
       for (long id : new long[] {1, ITEMS / 2 + 1, ITEMS - 99}) {
         Map<String, Object> params =
             Map.of(
-                "auth.kind", "none", "bin",
+                "auth.kind",
+                "none",
+                "bin",
                 id / 4,
                 "id",
                 id,

@@ -104,7 +104,8 @@ public final class UnsupportedCypher {
       throw position.bad("write ANY %s, or %s with a number of paths".formatted(before, before));
     }
     if (before.equals("CALL") && tokens.get(stop).getType() == CypherParser.IDENTIFIER) {
-      throw position.unsupported("procedures are not supported; CALL takes a subquery in { }");
+      throw position.unsupported(
+          "procedures are not supported; CALL takes a subquery in { }, and search() finds text");
     }
     if (((before.equals("IS") || before.equals("NOT"))
             && (word.equals(":") || word.equals("TYPED")))

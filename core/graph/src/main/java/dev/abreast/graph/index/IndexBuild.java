@@ -142,7 +142,7 @@ final class IndexBuild {
       int vertex = gathered[GATHERED * i];
       entry.set(keys.data, gathered[GATHERED * i + 1], gathered[GATHERED * i + 2], vertex);
       if (!(edges == null ? moved.get(vertex) : movedEdges.contains(entry.edge()))) {
-        editor.add(index.root, entry);
+        editor.add(index, entry);
       }
     }
     added += count;

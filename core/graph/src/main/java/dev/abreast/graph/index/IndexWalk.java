@@ -20,7 +20,6 @@ public final class IndexWalk {
   /** The next leaf's place in the parent, or 0 if the way to it begins at the root. */
   private int sibling;
 
-
   private final IntArrayList vertices = new IntArrayList();
   private int taken;
   private @Nullable PropertyIndex index;
@@ -67,7 +66,7 @@ public final class IndexWalk {
     index = of;
     descends = backwards;
     corners = boxes;
- sibling = 0;
+    sibling = 0;
     hasMore = first.compareTo(last) <= 0;
     vertices.clear();
     taken = 0;

@@ -16,7 +16,10 @@ final class Page {
   private static final int INNER = 0x80;
 
   /** Small, because each change copies its leaf into history. */
-  private static final int MAX_LEAF_BYTES = Scale.of(248, 0);
+  static final int SMALL_LEAF_BYTES = Scale.of(248, 0);
+
+  /** For an index that seldom changes, and is read in long runs. */
+  static final int LARGE_LEAF_BYTES = Scale.of(2040, 0);
 
   private static final int MAX_INNER_BYTES = Scale.of(504, 0);
 
@@ -55,8 +58,8 @@ final class Page {
     return count;
   }
 
-  boolean isFull() {
-    return count > FEW_ENTRIES && bytes.length > (isInner ? MAX_INNER_BYTES : MAX_LEAF_BYTES);
+  boolean isFull(int leafBytes) {
+    return count > FEW_ENTRIES && bytes.length > (isInner ? MAX_INNER_BYTES : leafBytes);
   }
 
   int vertex(int index) {

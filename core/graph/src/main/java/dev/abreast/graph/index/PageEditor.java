@@ -23,6 +23,7 @@ final class PageEditor {
   private final Page right = new Page();
   private final IndexEntry separator = new IndexEntry();
   private int root = NO_TREE;
+  private int leafBytes;
   private int depth;
   private boolean isChanged;
 
@@ -40,20 +41,20 @@ final class PageEditor {
     return cell;
   }
 
-  void add(int tree, IndexEntry entry) {
-    boolean appends = tree == root && isAtEnd && isAfterAll(entry, path.get(depth).page);
+  void add(PropertyIndex tree, IndexEntry entry) {
+    boolean appends = tree.root == root && isAtEnd && isAfterAll(entry, path.get(depth).page);
     Page leaf = appends ? path.get(depth).page : seek(tree, entry);
     int index = appends ? leaf.count() : leaf.countUpTo(entry);
     if (appends || index == 0 || leaf.compare(entry, index - 1) != 0) {
       leaf.insert(index, entry, 0);
       isChanged = true;
-      if (leaf.isFull()) {
+      if (leaf.isFull(leafBytes)) {
         save(isAtEnd && index + 1 == leaf.count());
       }
     }
   }
 
-  void remove(int tree, IndexEntry entry) {
+  void remove(PropertyIndex tree, IndexEntry entry) {
     Page leaf = seek(tree, entry);
     int index = leaf.countUpTo(entry) - 1;
     if (index >= 0 && leaf.compare(entry, index) == 0) {
@@ -67,13 +68,15 @@ final class PageEditor {
     save(false);
   }
 
-  private Page seek(int tree, IndexEntry entry) {
-    if (tree != root || !leafIsFor(entry)) {
+  private Page seek(PropertyIndex tree, IndexEntry entry) {
+    if (tree.root != root || !leafIsFor(entry)) {
       flush();
-      root = tree;
+      root = tree.root;
+      leafBytes =
+          tree.definition.terms().areStarts() ? Page.LARGE_LEAF_BYTES : Page.SMALL_LEAF_BYTES;
       isAtEnd = true;
       Step step = path.getFirst();
-      step.cell = tree;
+      step.cell = root;
       for (depth = 0; step.page.read(cells, step.cell, Cells.NEWEST).isInner(); ) {
         step.child = step.page.countUpTo(entry) - 1;
         isAtEnd &= step.child + 1 == step.page.count();
@@ -115,14 +118,14 @@ final class PageEditor {
     for (int level = depth; isChanged; level--) {
       Step step = path.get(level);
       Page page = step.page;
-      isChanged = level > 0 && (page.count() == 0 || page.isFull());
+      isChanged = level > 0 && (page.count() == 0 || page.isFull(leafBytes));
       if (level > 0 && page.count() == 0) {
         Step parent = path.get(level - 1);
         parent.page.remove(parent.child, parent.child + 1);
         cells.free(step.cell);
         continue;
       }
-      if (page.isFull()) {
+      if (page.isFull(leafBytes)) {
         page.moveTail(appends ? page.count() - 1 : page.count() / 2, right);
         int tail = store(right);
         if (level == 0) {

@@ -203,10 +203,10 @@ public final class PropertyIndex {
     }
     cells.keepHistory(own == null);
     if (from != null) {
-      editor.remove(root, from);
+      editor.remove(this, from);
     }
     if (to != null) {
-      editor.add(root, to);
+      editor.add(this, to);
     }
     endEdit();
     movesSinceCheck++;

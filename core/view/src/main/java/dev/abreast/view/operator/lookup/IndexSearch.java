@@ -19,16 +19,13 @@ import dev.abreast.view.watch.Region;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a scan of a label through an index, for the frame's row. */
 final class IndexSearch {
   /** Counting so many entries of an index is a unit of work. */
   static final int COUNTED_A_UNIT = 8;
-
-  /** A walk passes over at most so many at once, so that it can be put aside. */
-  private static final int MOST_PASSED = Scale.of(1024, 2);
 
   private final Run run;
   private final Walk walk;
@@ -73,24 +70,29 @@ final class IndexSearch {
       walk.cursor.openNothing();
       walk.listed = new Outwards(order, nearness, best);
     } else {
-      inOrder(order, screen, best, _ -> true);
-      walk.cursor.prefetchVertices();
+      pointInOrder(order, screen).prefetchVertices();
+      Predicate<Walk> isWithin = withinBound(order, screen, best);
+      walk.listed =
+          own -> {
+            if (!own.cursor.next()) {
+              return false;
+            }
+            own.vertex = own.cursor.vertex();
+            return isWithin.test(own);
+          };
     }
     return true;
   }
 
-  /**
-   * Takes some vertices best first, or returns false if no index has them so. A few others come
-   * too, which the seek has to test.
-   */
+  /** Takes some vertices, the best first if that pays. It returns false if no index has them so. */
   boolean openAmong(VertexSet wanted, Shortlist best) {
     Index order = usable(step.choice().order());
     Screen screen = requireNonNull(step.screen);
     if (order == null || !order.definition().isOfOrder() || !screen.canRank(run)) {
       return false;
     }
-    inOrder(order, screen, best, wanted::has);
-    walk.scans = true;
+    pointInOrder(order, screen);
+    walk.listed = new Among(wanted, withinBound(order, screen, best));
     return true;
   }
 
@@ -126,33 +128,30 @@ final class IndexSearch {
     return count <= few;
   }
 
-  private void inOrder(Index order, Screen screen, Shortlist best, IntPredicate isWanted) {
+  private Cursor pointInOrder(Index order, Screen screen) {
     Interval interval =
         requireNonNullElse(interval(order.measures().getFirst(), region), Interval.ALL);
-    graph.indexes().verticesWithin(order.definition(), interval, screen.descends(), walk.cursor);
+    return graph
+        .indexes()
+        .verticesWithin(order.definition(), interval, screen.descends(), walk.cursor);
+  }
+
+  /**
+   * Tells whether a walk's vertex ranks well enough. The first that it is asked about sets the
+   * origin.
+   */
+  private Predicate<Walk> withinBound(Index order, Screen screen, Shortlist best) {
     Load load = order.measures().getFirst().load();
     Cutoff cutoff = requireNonNull(Cutoff.of(run));
     boolean isFirst = best.isUnused();
-    walk.listed =
-        own -> {
-          int passed = 0;
-          do {
-            if (!own.cursor.next()) {
-              return false;
-            }
-          } while (!isWanted.test(own.cursor.vertex()) && ++passed < MOST_PASSED);
-          own.passed += passed / COUNTED_A_UNIT;
-          own.vertex = own.cursor.vertex();
-          own.read(load, run, step.sourceSlot());
-          Object key = run.get(step.sourceSlot());
-          if (passed == MOST_PASSED && best.isUnused()) {
-            return true;
-          }
-          if (isFirst && key instanceof String text) {
-            cutoff.offerOrigin(run, text);
-          }
-          return screen.rankOf(run, step.sourceSlot()) <= best.bound();
-        };
+    return own -> {
+      own.read(load, run, step.sourceSlot());
+      Object key = run.get(step.sourceSlot());
+      if (isFirst && key instanceof String text) {
+        cutoff.offerOrigin(run, text);
+      }
+      return screen.rankOf(run, step.sourceSlot()) <= best.bound();
+    };
   }
 
   /** Points the cursor at a region, unless that says nothing about the index's fields. */
@@ -203,6 +202,55 @@ final class IndexSearch {
       }
     }
     return null;
+  }
+
+  /**
+   * Picks the vertices of a set out of an order. They may all lie at its far end, so once it has
+   * passed twice as many others as the set holds, it takes the rest in no order.
+   */
+  private final class Among implements Walk.Listed {
+    /** It tries the order only if the set has one in this many of the label's vertices. */
+    private static final int DENSE = Scale.of(1024, 4);
+
+    /** It passes over no more at once, so that its walk can be put aside. */
+    private static final int MOST_PASSED = Scale.of(1024, 2);
+
+    private final VertexSet left;
+    private final Predicate<Walk> isWithin;
+    private final Walk.Listed unordered;
+    private int patience;
+    private boolean hasOrigin;
+
+    Among(VertexSet wanted, Predicate<Walk> isWithin) {
+      this.left = wanted;
+      this.isWithin = isWithin;
+      unordered = wanted.listed(graph);
+      patience =
+          (long) DENSE * wanted.size() > graph.estimates().vertices(step.label)
+              ? 2 * wanted.size()
+              : 0;
+    }
+
+    @Override
+    public boolean advance(Walk own) {
+      for (int passed = 0; passed < MOST_PASSED && patience > 0; passed++, patience--) {
+        if (!own.cursor.next()) {
+          return false;
+        }
+        own.vertex = own.cursor.vertex();
+        if (left.remove(own.vertex)) {
+          hasOrigin = true;
+          return isWithin.test(own);
+        }
+        own.passed += patience % COUNTED_A_UNIT == 0 ? 1 : 0;
+      }
+      boolean hasNext = unordered.advance(own);
+      if (hasNext && !hasOrigin) {
+        hasOrigin = true;
+        var _ = isWithin.test(own);
+      }
+      return hasNext;
+    }
   }
 
   /** Searches ever larger areas around a centre, until one holds all that the shortlist wants. */

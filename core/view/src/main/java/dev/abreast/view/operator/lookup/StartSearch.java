@@ -20,9 +20,6 @@ final class StartSearch implements Walk.Listed {
   /** Fetching and testing one vertex costs about as much as reading this many entries. */
   private static final int ENTRIES_A_VERTEX = Scale.of(32, 2);
 
-  /** A ranking goes through its order if one in this many of the label's vertices is found. */
-  private static final int DENSE = Scale.of(128, 4);
-
   private static final class Range {
     final String start;
     final Cursor cursor = new Cursor();
@@ -60,10 +57,8 @@ final class StartSearch implements Walk.Listed {
     if (all == null) {
       return false;
     }
-    boolean isDense = (long) DENSE * all.size() > run.graph().estimates().vertices(step.label);
-    if (!isDense
-        || best == null
-        || !new IndexSearch(run, walk, step, best.bound()).openAmong(all, best)) {
+
+    if (best == null || !new IndexSearch(run, walk, step, best.bound()).openAmong(all, best)) {
       walk.listed = all.listed(run.graph());
     }
     return true;
@@ -117,7 +112,7 @@ final class StartSearch implements Walk.Listed {
         reading = null;
         return;
       }
-      if (found == null || found.has(cursor.vertex())) {
+      if (found == null || found.remove(cursor.vertex())) {
         kept.add(cursor.vertex());
       }
     }
