@@ -170,6 +170,14 @@ public interface Data {
   /** Those of a type, or of all if that is null. */
   @Nullable List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing, long most);
 
+  /**
+   * As many of those as are asked for, or all if there are fewer. Unless there are, the commit
+   * depends on these being there, and not on the others.
+   */
+  default List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
+    throw new UnsupportedOperationException("only the newest edition takes edges in any order");
+  }
+
   /** Whether there are more of those than this. */
   boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most);
 

@@ -18,6 +18,9 @@ final class Expansion implements Pattern.Step {
 
   private static final int MANY_EDGES = 6;
 
+  /** Where any match will do, so many edges are tried before the rest are listed. */
+  private static final int TRIED_FIRST = 4;
+
   private final int nearSlot;
   private final int edgeSlot;
   private final Node far;
@@ -75,22 +78,47 @@ final class Expansion implements Pattern.Step {
   }
 
   private void leave(Matcher matcher, Vertex at, int edges) {
-    Reader reader = matcher.reader;
     Vertex goal = closes && edges == mostEdges - 1 ? (Vertex) matcher.row.get(far.slot()) : null;
     for (String type : types) {
       if (goesOut) {
-        for (Edge edge :
-            goal == null ? edges(matcher, at, type, true) : reader.edgesBetween(at, type, goal)) {
-          cross(matcher, edge, edge.to(), edges);
-        }
+        follow(matcher, at, type, true, goal, edges);
       }
       if (goesIn) {
-        for (Edge edge :
-            goal == null ? edges(matcher, at, type, false) : reader.edgesBetween(goal, type, at)) {
-          if (!goesOut || !edge.from().equals(at)) {
-            cross(matcher, edge, edge.from(), edges);
-          }
-        }
+        follow(matcher, at, type, false, goal, edges);
+      }
+    }
+  }
+
+  private void follow(
+      Matcher matcher, Vertex at, @Nullable String type, boolean outgoing, @Nullable Vertex goal, int edges) {
+    Reader reader = matcher.reader;
+    if (matcher.hasWitness()) {
+      return;
+    }
+    List<Edge> listed;
+    if (goal != null) {
+      listed = outgoing ? reader.edgesBetween(at, type, goal) : reader.edgesBetween(goal, type, at);
+    } else if (matcher.takesAny && back == null) {
+      List<Edge> tried = reader.someEdges(at, type, outgoing, TRIED_FIRST);
+      crossEach(matcher, tried, outgoing, edges);
+      if (matcher.isDone || tried.size() < TRIED_FIRST) {
+        return;
+      }
+      listed = reader.edges(at, type, outgoing);
+      listed.removeAll(tried);
+    } else {
+      listed = edges(matcher, at, type, outgoing);
+    }
+    crossEach(matcher, listed, outgoing, edges);
+  }
+
+  private void crossEach(Matcher matcher, List<Edge> listed, boolean outgoing, int edges) {
+    for (int i = 0; i < listed.size() && !matcher.hasWitness(); i++) {
+      Edge edge = listed.get(i);
+      if (outgoing) {
+        cross(matcher, edge, edge.to(), edges);
+      } else if (!goesOut || !edge.from().equals(edge.to())) {
+        cross(matcher, edge, edge.from(), edges);
       }
     }
   }

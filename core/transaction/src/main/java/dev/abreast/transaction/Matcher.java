@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
@@ -19,6 +20,12 @@ final class Matcher {
   final Reader reader;
   final boolean wantsOne;
   final @Nullable Quota quota;
+
+  /**
+   * Whether that one may be sought in any order. The editions of old logs pay for the first by id,
+   * and a doubt would depend on which rows were tried.
+   */
+  final boolean takesAny;
 
   /** The edges of the match so far. */
   final List<Edge> used = new ArrayList<>();
@@ -53,6 +60,7 @@ final class Matcher {
     this.found = found;
     this.wantsOne = wantsOne;
     this.quota = quota;
+    takesAny = wantsOne && run.edition.atLeast(Edition.SIXTH) && !run.seeksDoubt;
   }
 
   void matchEach(List<Row> rows) {
@@ -75,6 +83,11 @@ final class Matcher {
       }
     }
     return true;
+  }
+
+  /** Whether nothing is left to do, or to pay for. */
+  boolean hasWitness() {
+    return isDone && takesAny;
   }
 
   boolean isProbe() {

@@ -239,20 +239,26 @@ final class Reader implements GraphReader {
   }
 
   List<Edge> edges(Vertex vertex, @Nullable String type, boolean outgoing) {
-    return current(
-        sorted(
-            data.edges(vertex, type, outgoing, most()),
-            outgoing ? Reader::compareOut : Reader::compareIn));
+    return inOrder(data.edges(vertex, type, outgoing, most()), outgoing);
   }
 
-  /** The same, or null if there are more than a few. */
+  /** As {@link Data#someEdges}. Which ones they are differs between nodes. */
+  List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
+    return inOrder(data.someEdges(vertex, type, outgoing, count), outgoing);
+  }
+
+  private List<Edge> inOrder(@Nullable List<Edge> edges, boolean outgoing) {
+    return current(sorted(edges, outgoing ? Reader::compareOut : Reader::compareIn));
+  }
+
+  /** All of them, or null if there are more than a few. */
   @Nullable List<Edge> fewEdges(Vertex vertex, @Nullable String type, boolean outgoing, int few) {
     List<Edge> edges = data.edges(vertex, type, outgoing, few);
     if (edges == null) {
       budget.tick(8L + few);
       return null;
     }
-    return current(sorted(edges, outgoing ? Reader::compareOut : Reader::compareIn));
+    return inOrder(edges, outgoing);
   }
 
   /** It is free, since it looks at only a few, and a listing that is paid for follows it. */
@@ -261,7 +267,7 @@ final class Reader implements GraphReader {
   }
 
   List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
-    return current(sorted(data.edgesBetween(from, type, to, most()), Reader::compareOut));
+    return inOrder(data.edgesBetween(from, type, to, most()), true);
   }
 
   @Override

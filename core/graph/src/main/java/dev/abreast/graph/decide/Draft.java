@@ -300,6 +300,19 @@ final class Draft implements Data {
     return layer.edges(vertex, type, outgoing, null, found) ? found.list : null;
   }
 
+  @Override
+  public List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
+    var found = new Listing<Edge>(count, outgoing);
+    if (layer.edges(vertex, type, outgoing, null, edge -> found.test(edge) && found.list.size() < count)) {
+      reads.readEdges(vertex.id(), type, outgoing);
+    } else {
+      for (Edge edge : found.list) {
+        reads.readBetween(edge.from().id(), edge.to().id());
+      }
+    }
+    return found.list;
+  }
+
   /** It only picks between two ways to the same rows, so it counts as no read. */
   @Override
   public boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most) {
