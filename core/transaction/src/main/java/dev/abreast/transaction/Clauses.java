@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Pipeline.Stage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,12 @@ final class Clauses {
   final Plans plans;
   final Terms terms;
 
+  private final Edition edition;
   private final IdentityHashMap<Clause.Match, Pattern> patterns = new IdentityHashMap<>();
 
   Clauses(Plans plans, Edition edition) {
     this.plans = plans;
+    this.edition = edition;
     terms = new Terms(this, edition);
   }
 
@@ -43,11 +46,20 @@ final class Clauses {
     for (int i = 0; i < clauses.size(); i++) {
       Clause clause = clauses.get(i);
       Limit limit = clause == deciding ? null : plans.limitOf(clause);
-      if (limit == null) {
-        stages.add(stage(clause, clause == deciding));
-      } else {
+      if (limit != null) {
         stages.add(matchUpTo(limit, patternOf((Clause.Match) clause)));
         i += limit.between().size();
+      } else if (edition.atLeast(Edition.SIXTH)
+          && clause != deciding
+          && i + 2 < clauses.size()
+          && clause instanceof Clause.Match match
+          && clauses.get(i + 1) instanceof Clause.Let keys
+          && clauses.get(i + 2) instanceof Clause.Slice slice
+          && slice.limit() != null) {
+        stages.add(bestMatches(patternOf(match), new Bindings(keys, terms), slice));
+        i++;
+      } else {
+        stages.add(stage(clause, clause == deciding));
       }
     }
     return new Pipeline(stages);
@@ -57,7 +69,7 @@ final class Clauses {
     return switch (clause) {
       case Clause.Match match -> match(patternOf(match), wantsOne);
       case Clause.Filter filter -> filter(filter);
-      case Clause.Let let -> let(let);
+      case Clause.Let let -> new Bindings(let, terms);
       case Clause.Unwind unwind -> unwind(unwind);
       case Clause.Aggregate aggregate ->
           (run, rows, start) -> Aggregator.aggregate(run, aggregate, rows, start);
@@ -79,7 +91,7 @@ final class Clauses {
   private static Stage match(Pattern pattern, boolean wantsOne) {
     return (run, rows, _) -> {
       List<Row> output = new ArrayList<>();
-      new Matcher(run, pattern, output, wantsOne, null).matchEach(rows);
+      new Matcher(run, pattern, Matcher.Sink.into(output), wantsOne, null).matchEach(rows);
       return output;
     };
   }
@@ -93,9 +105,22 @@ final class Clauses {
       List<Row> output = new ArrayList<>();
       Quota quota =
           new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
-      new Matcher(run, pattern, quota.found, false, quota).matchEach(rows);
+      new Matcher(run, pattern, Matcher.Sink.into(quota.found), false, quota).matchEach(rows);
       quota.passOn();
       return output;
+    };
+  }
+
+  /** The same for a match that can't stop early. */
+  private Stage bestMatches(Pattern pattern, Bindings keys, Clause.Slice slice) {
+    Term skip = terms.orNull(slice.skip());
+    Term most = terms.orNull(slice.limit());
+    Comparator<Row> comparator = Row.by(slice.order());
+    return (run, rows, start) -> {
+      long wanted = rowsOf(skip, run, start) + rowsOf(most, run, start);
+      BestRows best = new BestRows(keys, slice.order(), comparator, wanted);
+      new Matcher(run, pattern, best, false, null).matchEach(rows);
+      return best.kept;
     };
   }
 
@@ -133,24 +158,6 @@ final class Clauses {
     }
     run.note(pending);
     return true;
-  }
-
-  private Stage let(Clause.Let let) {
-    int[] slots = let.bindings().stream().mapToInt(each -> each.variable().slot()).toArray();
-    Term[] values = terms.of(let.bindings().stream().map(Clause.Binding::value).toList());
-    return (run, rows, _) -> {
-      run.budget.take((long) HeapBytes.NUMBER * rows.size() * slots.length);
-      for (Row row : rows) {
-        for (int i = 0; i < slots.length; i++) {
-          try {
-            row.set(slots[i], values[i].eval(run, row));
-          } catch (QueryError error) {
-            run.fail(let, error);
-          }
-        }
-      }
-      return rows;
-    };
   }
 
   private Stage unwind(Clause.Unwind unwind) {

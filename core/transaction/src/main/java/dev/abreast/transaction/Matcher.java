@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
  * Finds the matches of a {@link Pattern} for a row, depth first. It binds variables in that row.
  */
 final class Matcher {
+  /** Takes each match. It must copy a row to keep it. */
+  interface Sink {
+    void take(Run run, Row row);
+
+    static Sink into(List<Row> rows) {
+      return (run, row) -> rows.add(row.copy(run.budget));
+    }
+  }
+
   private static final Row NO_ROW = new Row(0);
 
   final Run run;
@@ -41,7 +50,7 @@ final class Matcher {
   private final Pattern pattern;
 
   /** Null in a probe, which only asks whether there may be a match. */
-  private final @Nullable List<Row> found;
+  private final @Nullable Sink found;
 
   /**
    * The least error of the conditions so far. It counts only if none of the others rejects the row.
@@ -51,7 +60,7 @@ final class Matcher {
   Matcher(
       Run run,
       Pattern pattern,
-      @Nullable List<Row> found,
+      @Nullable Sink found,
       boolean wantsOne,
       @Nullable Quota quota) {
     this.run = run;
@@ -130,7 +139,7 @@ final class Matcher {
   private void finish() {
     if (found != null) {
       run.note(pending);
-      found.add(row.copy(run.budget));
+      found.take(run, row);
     }
     isDone = wantsOne || found == null;
   }

@@ -68,15 +68,27 @@ final class Row {
    * counted.
    */
   static Comparator<Row> by(List<SortKey> keys, List<Row> rows, Budget budget) {
-    int rounds = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size());
+    for (Row row : rows) {
+      payToSort(keys, row, rows.size(), budget);
+    }
+    return by(keys);
+  }
+
+  /** Pays one row's part in sorting so many. */
+  static void payToSort(List<SortKey> keys, Row row, int rows, Budget budget) {
+    int rounds = Integer.SIZE - Integer.numberOfLeadingZeros(rows);
+    for (int i = 0; i < keys.size(); i++) {
+      budget.tick(rounds * (1 + Budget.ticksFor(row.get(keys.get(i).variable()))));
+    }
+  }
+
+  /** The order alone, for whoever pays for it. */
+  static Comparator<Row> by(List<SortKey> keys) {
     int[] places = new int[keys.size()];
     Order[] orders = new Order[places.length];
     for (int i = 0; i < places.length; i++) {
       places[i] = keys.get(i).variable().slot();
       orders[i] = keys.get(i).order();
-      for (Row row : rows) {
-        budget.tick(rounds * (1 + Budget.ticksFor(row.slots[places[i]])));
-      }
     }
     return (a, b) -> {
       int order = 0;
