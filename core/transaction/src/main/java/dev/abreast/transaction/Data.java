@@ -181,6 +181,11 @@ public interface Data {
   /** Whether there are more of those than this. */
   boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most);
 
+  /** About how many edges a vertex had before this commit, or more than the most. It is no read. */
+  default long degree(Vertex vertex, long most) {
+    throw new UnsupportedOperationException("only the newest edition deletes edges unseen");
+  }
+
   @Nullable List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to, long most);
 
   @Nullable Edge find(Vertex from, String type, Vertex to, String key);

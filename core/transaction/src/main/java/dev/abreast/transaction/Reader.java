@@ -39,7 +39,7 @@ final class Reader implements GraphReader {
   /** A value of this weight takes as long to compare as a vertex takes to list. */
   private static final int TICKS_TO_COMPARE = 64;
 
-  /** The vertices and edges that the current statement has deleted, by id. */
+  /** The vertices and edges that the current statement has deleted, by id. It may lack the edges of those vertices. */
   final Set<Object> deleted = new HashSet<>();
 
   /** The {@link Edge#life} of each edge that the current statement has created again. */
@@ -319,8 +319,12 @@ final class Reader implements GraphReader {
     if (!lives.isEmpty() && entity instanceof Edge edge && !edge.equals(current(edge))) {
       return true;
     }
-    return !deleted.isEmpty()
-        && deleted.contains(entity instanceof Vertex vertex ? vertex.id() : ((Edge) entity).id());
+    if (deleted.isEmpty()) {
+      return false;
+    }
+    return entity instanceof Edge edge
+        ? deleted.contains(edge.id()) || isDeleted(edge.from()) || isDeleted(edge.to())
+        : deleted.contains(((Vertex) entity).id());
   }
 
   void requireAlive(Entity entity) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the writes of one statement into plain changes, and applies each at once. */
 final class Writes {
+  /** For each edge that goes with its vertex. It is only counted here, but every node removes it. */
+  private static final int STEPS_TO_DETACH = 3;
+
   private final Run run;
   private final Reader reader;
   private final Transaction transaction;
@@ -267,6 +270,15 @@ final class Writes {
     if (!reader.deleted.add(vertex.id())) {
       return;
     }
+    if (detach && isAtLeast(Edition.SIXTH)) {
+      run.budget.charge(STEPS_TO_DETACH * transaction.data.degree(vertex, run.budget.left()));
+    } else {
+      deleteEdgesOf(vertex, detach);
+    }
+    transaction.write(new Change.Delete(vertex.id()), false);
+  }
+
+  private void deleteEdgesOf(Vertex vertex, boolean detach) {
     boolean mayOwe = deletesLeft > 0 && isAtLeast(Edition.FOURTH);
     for (boolean outgoing : new boolean[] {true, false}) {
       if (!detach && !mayOwe && transaction.data.edges(vertex, null, outgoing, 0) == null) {
@@ -281,6 +293,5 @@ final class Writes {
         }
       }
     }
-    transaction.write(new Change.Delete(vertex.id()), false);
   }
 }

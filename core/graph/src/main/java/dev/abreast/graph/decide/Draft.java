@@ -194,6 +194,11 @@ final class Draft implements Data {
   }
 
   @Override
+  public long degree(Vertex vertex, long most) {
+    return layer.degree(vertex, most);
+  }
+
+  @Override
   public List<String> carriersOf(String label) {
     reads.readCarriers(label);
     return layer.carriersOf(label);

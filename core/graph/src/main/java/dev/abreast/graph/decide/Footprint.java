@@ -55,6 +55,10 @@ final class Footprint {
 
   private static final long ANY = 0x5BD1E9955BD1E995L;
 
+  // Odd factors with no relation to each other, so that a key needs only one round of mixing.
+  private static final long OF_SECOND = 0xC2B2AE3D27D4EB4FL;
+  private static final long OF_KIND = 0x27D4EB2F165667C5L;
+
   /** Past this, it takes no more keys. */
   private static final int MOST_KEYS = Scale.of(1 << 18, 1 << 12);
 
@@ -260,7 +264,7 @@ final class Footprint {
 
   @SuppressWarnings("EnumOrdinal") // Keys are never stored, so any distinct numbers serve.
   private static long key(Kind kind, long first, long second) {
-    return Hashes.combine(Hashes.combine(KeyedHash.KEY + kind.ordinal(), first), second);
+    return Hashes.combine(first, KeyedHash.KEY + second * OF_SECOND + kind.ordinal() * OF_KIND);
   }
 
   private static long hash(String label, String property) {

@@ -458,6 +458,11 @@ final class Layer implements Source {
   }
 
   @Override
+  public long degree(Vertex vertex, long most) {
+    return wasDeleted(vertex.id()) ? 0 : base.degree(vertex, most);
+  }
+
+  @Override
   public List<String> carriersOf(String label) {
     Set<String> own = carriers.get(label);
     return own == null

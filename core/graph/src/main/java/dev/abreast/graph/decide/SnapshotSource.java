@@ -194,6 +194,22 @@ final class SnapshotSource implements Source {
   }
 
   @Override
+  public long degree(Vertex vertex, long most) {
+    return vertex.handle() < 0
+        ? 0
+        : degree(vertex, Direction.OUT, most) + degree(vertex, Direction.IN, most);
+  }
+
+  private long degree(Vertex vertex, Direction direction, long most) {
+    long count = 0;
+    data.edges(visit(vertex.handle()), null, direction, cursor);
+    while (count <= most && cursor.next()) {
+      count += 1 + cursor.skipSome();
+    }
+    return count;
+  }
+
+  @Override
   public List<String> carriersOf(String label) {
     return data.otherLabelsInUse().carriersOf(label);
   }

@@ -3,6 +3,7 @@ package dev.abreast.graph.decide;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
@@ -51,6 +52,8 @@ interface Source {
       Predicate<Edge> visitor);
 
   // The rest are as in Data.
+
+  long degree(Vertex vertex, long most);
 
   List<String> carriersOf(String label);
 
