@@ -90,7 +90,12 @@ final class Expansion implements Pattern.Step {
   }
 
   private void follow(
-      Matcher matcher, Vertex at, @Nullable String type, boolean outgoing, @Nullable Vertex goal, int edges) {
+      Matcher matcher,
+      Vertex at,
+      @Nullable String type,
+      boolean outgoing,
+      @Nullable Vertex goal,
+      int edges) {
     Reader reader = matcher.reader;
     if (matcher.hasWitness()) {
       return;
@@ -104,8 +109,7 @@ final class Expansion implements Pattern.Step {
       if (matcher.isDone || tried.size() < TRIED_FIRST) {
         return;
       }
-      listed = reader.edges(at, type, outgoing);
-      listed.removeAll(tried);
+      listed = reader.edgesBesides(tried, at, type, outgoing);
     } else {
       listed = edges(matcher, at, type, outgoing);
     }

@@ -57,12 +57,7 @@ final class Matcher {
    */
   private @Nullable QueryError pending;
 
-  Matcher(
-      Run run,
-      Pattern pattern,
-      @Nullable Sink found,
-      boolean wantsOne,
-      @Nullable Quota quota) {
+  Matcher(Run run, Pattern pattern, @Nullable Sink found, boolean wantsOne, @Nullable Quota quota) {
     this.run = run;
     this.reader = run.reader;
     this.pattern = pattern;

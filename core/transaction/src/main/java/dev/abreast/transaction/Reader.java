@@ -39,7 +39,10 @@ final class Reader implements GraphReader {
   /** A value of this weight takes as long to compare as a vertex takes to list. */
   private static final int TICKS_TO_COMPARE = 64;
 
-  /** The vertices and edges that the current statement has deleted, by id. It may lack the edges of those vertices. */
+  /**
+   * The vertices and edges that the current statement has deleted, by id. It may lack the edges of
+   * those vertices.
+   */
   final Set<Object> deleted = new HashSet<>();
 
   /** The {@link Edge#life} of each edge that the current statement has created again. */
@@ -245,6 +248,13 @@ final class Reader implements GraphReader {
   /** As {@link Data#someEdges}. Which ones they are differs between nodes. */
   List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
     return inOrder(data.someEdges(vertex, type, outgoing, count), outgoing);
+  }
+
+  /** The rest, so that none is paid for twice. */
+  List<Edge> edgesBesides(List<Edge> some, Vertex vertex, @Nullable String type, boolean outgoing) {
+    List<Edge> edges = listed(data.edges(vertex, type, outgoing, most() + some.size()));
+    edges.removeAll(some);
+    return inOrder(edges, outgoing);
   }
 
   private List<Edge> inOrder(@Nullable List<Edge> edges, boolean outgoing) {

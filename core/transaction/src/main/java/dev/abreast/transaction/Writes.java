@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the writes of one statement into plain changes, and applies each at once. */
 final class Writes {
-  /** For each edge that goes with its vertex. It is only counted here, but every node removes it. */
+  /**
+   * For each edge that goes with its vertex. It is only counted here, but every node removes it.
+   */
   private static final int STEPS_TO_DETACH = 3;
 
   private final Run run;

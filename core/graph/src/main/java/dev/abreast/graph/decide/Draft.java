@@ -308,7 +308,8 @@ final class Draft implements Data {
   @Override
   public List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
     var found = new Listing<Edge>(count, outgoing);
-    if (layer.edges(vertex, type, outgoing, null, edge -> found.test(edge) && found.list.size() < count)) {
+    if (layer.edges(
+        vertex, type, outgoing, null, edge -> found.test(edge) && found.list.size() < count)) {
       reads.readEdges(vertex.id(), type, outgoing);
     } else {
       for (Edge edge : found.list) {
