@@ -1,5 +1,7 @@
 package dev.abreast.protocol;
 
+import tools.jackson.core.JsonGenerator;
+import java.util.Comparator;
 import dev.abreast.model.Rows;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -12,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * The parameters and results of a commit's queries, as the log and the table of outcomes keep them.
  */
 public final class StoredJson {
+  private static final Comparator<Object> BY_TEXT = (a, b) -> a.toString().compareTo(b.toString());
+
   private StoredJson() {}
 
   /**
    * Equal parameters give equal bytes, so a retry is the same commit however it orders its maps.
    */
   public static byte[] encodeParameters(Map<String, @Nullable Object> parameters) {
-    return ValueJson.encode(sorted(parameters));
+    return JsonOutput.write(out -> writeSorted(out, parameters));
   }
 
   public static Map<String, @Nullable Object> decodeParameters(byte[] bytes, int from, int to) {
@@ -36,27 +40,21 @@ public final class StoredJson {
     return new EncodedResults(Arrays.copyOfRange(bytes, from, to));
   }
 
-  private static @Nullable Object sorted(@Nullable Object value) {
+  private static void writeSorted(JsonGenerator out, @Nullable Object value) {
     if (value instanceof Map<?, ?> map) {
-      var sorted = new TreeMap<String, @Nullable Object>();
-      map.forEach((name, element) -> sorted.put(name.toString(), sorted(element)));
-      return sorted;
+      Object[] names = map.keySet().toArray();
+      Arrays.sort(names, BY_TEXT);
+      out.writeStartObject();
+      for (Object name : names) {
+        writeSorted(out.writeName(name.toString()), map.get(name));
+      }
+      out.writeEndObject();
+    } else if (value instanceof List<?> list) {
+      out.writeStartArray();
+      list.forEach(element -> writeSorted(out, element));
+      out.writeEndArray();
+    } else {
+      ValueJson.write(out, value);
     }
-    return value instanceof List<?> list ? lazilySorted(list) : value;
-  }
-
-  /** Copies an element only while it is written. */
-  private static List<@Nullable Object> lazilySorted(List<?> list) {
-    return new AbstractList<>() {
-      @Override
-      public @Nullable Object get(int index) {
-        return sorted(list.get(index));
-      }
-
-      @Override
-      public int size() {
-        return list.size();
-      }
-    };
   }
 }

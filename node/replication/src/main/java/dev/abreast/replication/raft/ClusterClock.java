@@ -86,8 +86,7 @@ final class ClusterClock {
     long[] running = clocks(voters, own, now, SILENT_MILLIS);
     // Of two middle clocks the earlier counts, since only a time too late can't be taken back.
     long median = running[(running.length - 1) / 2];
-    long[] agreeing =
-        Arrays.stream(running).filter(one -> Math.abs(one - median) <= TOLERANCE_MILLIS).toArray();
+    long[] agreeing = near(running, median);
     long best;
     if (voters.size() == 1) {
       // One clock is no agreement, and the list may be from before the cluster grew.
@@ -131,18 +130,36 @@ final class ClusterClock {
 
   /** This voter's clock and those heard within a span, in ascending order. */
   private long[] clocks(List<Address> voters, long own, long now, long spanMillis) {
-    LongStream others =
-        voters.stream()
-            .map(heard::get)
-            .filter(last -> last != null && now - last.atMillis() <= spanMillis)
-            .mapToLong(last -> now + last.offsetMillis());
-    return LongStream.concat(LongStream.of(own), others).sorted().toArray();
+    long[] clocks = new long[voters.size() + 1];
+    int count = 0;
+    clocks[count++] = own;
+    for (Address voter : voters) {
+      Heard last = heard.get(voter);
+      if (last != null && now - last.atMillis() <= spanMillis) {
+        clocks[count++] = now + last.offsetMillis();
+      }
+    }
+    Arrays.sort(clocks, 0, count);
+    return Arrays.copyOf(clocks, count);
+  }
+
+  private static long[] near(long[] clocks, long millis) {
+    long[] near = new long[clocks.length];
+    int count = 0;
+    for (long clock : clocks) {
+      if (Math.abs(clock - millis) <= TOLERANCE_MILLIS) {
+        near[count++] = clock;
+      }
+    }
+    return Arrays.copyOf(near, count);
   }
 
   private static long nearest(long[] clocks, long millis) {
-    return Arrays.stream(clocks)
-        .reduce((a, b) -> Math.abs(b - millis) < Math.abs(a - millis) ? b : a)
-        .orElseThrow();
+    long nearest = clocks[0];
+    for (long clock : clocks) {
+      nearest = Math.abs(clock - millis) < Math.abs(nearest - millis) ? clock : nearest;
+    }
+    return nearest;
   }
 
   private static long earliestFrom(long[] clocks, long millis) {

@@ -53,6 +53,12 @@ public final class CommitEncoder {
   private static final Pattern RANDOM_WRITER = Pattern.compile("w-[0-9a-f]{24,}");
 
   private static final long LEVEL_WAIT_MILLIS = 1000;
+  private static final String NO_GUARDS = json(List.of());
+
+  private record HeldClaims(Caller caller, ClaimHashes hashes) {}
+
+  /** A thread mostly reads many commits of one connection in a row. */
+  private static final ThreadLocal<@Nullable HeldClaims> LAST_CLAIMS = new ThreadLocal<>();
 
   /** That of its WebSocket. Commits over HTTP share the first. */
   int lane;
@@ -206,10 +212,12 @@ public final class CommitEncoder {
         || (call == null && rest.guards().stream().noneMatch(CommitEncoder::isNamed))) {
       return OptionalLong.empty();
     }
+    List<Object> guards = new ArrayList<>();
+    rest.guards().forEach(guard -> guards.add(inAnyOrder(guard)));
     Map<String, @Nullable Object> sent =
         Map.of(
             "call", call == null ? List.of() : List.of(String.valueOf(call.name()), call.params()),
-            "if", rest.guards().stream().map(CommitEncoder::inAnyOrder).toList(),
+            "if", guards,
             "stage", String.valueOf(rest.stage()));
     return OptionalLong.of(codec.hashWith(StoredJson.encodeParameters(sent)));
   }
@@ -238,7 +246,7 @@ public final class CommitEncoder {
   private byte[] lookUp(RetryKey key, long request) {
     codec.reset();
     codec.expandedBy(definitions, null);
-    codec.madeFrom(NamedRequest.lookUp(request, ClaimHashes.of(caller.claimParameters())));
+    codec.madeFrom(NamedRequest.lookUp(request, claimsHeld()));
     RetryKey unordered = requireNonNull(scoped(new RetryKey(key.writer(), key.seq())));
     return codec.finish(Commit.of().withRetryKey(unordered));
   }
@@ -283,7 +291,16 @@ public final class CommitEncoder {
             ? Map.of(Query.AUTH, caller.claims())
             : claimsUsed;
     return new NamedRequest(
-        hash, ClaimHashes.of(used), ClaimHashes.of(caller.claimParameters()), false);
+        hash, ClaimHashes.of(used), claimsHeld(), false);
+  }
+
+  private ClaimHashes claimsHeld() {
+    HeldClaims last = LAST_CLAIMS.get();
+    if (last == null || !last.caller().equals(caller)) {
+      last = new HeldClaims(caller, ClaimHashes.of(caller.claimParameters()));
+      LAST_CLAIMS.set(last);
+    }
+    return last.hashes();
   }
 
   /**
@@ -353,7 +370,7 @@ public final class CommitEncoder {
             "params",
             named.params(),
             "if",
-            json(ownGuards),
+            ownGuards.isEmpty() ? NO_GUARDS : json(ownGuards),
             "claims",
             claimsUsed));
   }
