@@ -18,6 +18,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.transaction.Data;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -500,6 +501,25 @@ final class SequencerTest {
     assertThat(leader.finish()).isEqualTo(1);
     assertThat(seconds).allMatch(answer -> returned(answer).equals(2L));
     assertThat(counts.secondRuns.sum() - before).isLessThan(pairs / 4);
+  }
+
+  @Test
+  void aLeaderUnderConflictsLetsGoOfTheChangesThatHaveApplied() {
+    var noted =
+        new Member(COUNT.replace("SET", "SET t.note = $note,"), Map.of("note", "x".repeat(20_000)));
+    long before = liveBytes();
+    for (int round = 0; round < 2500; round++, leader.nowMillis += 1000) {
+      IntStream.range(0, 2).forEach(_ -> leader.submit(Commit.of(new Change.Cypher(noted))));
+      leader.finish();
+    }
+
+    assertThat(leader.graph.revision()).isEqualTo(5001);
+    assertThat(liveBytes() - before).isLessThan(30 << 20);
+  }
+
+  private static long liveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test

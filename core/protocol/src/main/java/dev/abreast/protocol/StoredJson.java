@@ -1,14 +1,12 @@
 package dev.abreast.protocol;
 
-import tools.jackson.core.JsonGenerator;
-import java.util.Comparator;
 import dev.abreast.model.Rows;
-import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * The parameters and results of a commit's queries, as the log and the table of outcomes keep them.

@@ -22,7 +22,8 @@ final class Forecast {
   private long nextOrder;
   private long lastMark;
 
-  private final long firstOrder;
+  /** It has let go of the commits before this one, or never had them. */
+  private volatile long firstOrder;
 
   Forecast(long firstOrder) {
     this.firstOrder = firstOrder;
@@ -35,7 +36,7 @@ final class Forecast {
 
   /** Says what a commit is now expected to do. */
   void expect(Attempt attempt, Content content) {
-    if (!content.equals(attempt.expected)) {
+    if (attempt.order >= firstOrder && !content.equals(attempt.expected)) {
       attempt.expected = content;
       log.add(attempt.order, content);
     }
@@ -46,6 +47,15 @@ final class Forecast {
     lastMark = Math.max(lastMark, equals(attempt.forecast) ? attempt.forecastMark : 0);
     orders[WriteLog.slotOf(number + 1)] = nextOrder;
     marks[WriteLog.slotOf(number + 1)] = lastMark;
+  }
+
+  /** Lets go of the commits below a number. It is for the thread that settles. */
+  void releaseBelow(long number) {
+    long order = firstOrder;
+    for (; order < orders[WriteLog.slotOf(number)]; order++) {
+      log.release(order);
+    }
+    firstOrder = order;
   }
 
   /** An empty slice of the commits before this one that a snapshot lacks, if it still has them. */

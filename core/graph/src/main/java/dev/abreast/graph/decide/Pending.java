@@ -29,7 +29,7 @@ final class Pending {
   private static final int OVERLAY_GROWTH = 4;
 
   /** The changes of applied commits are kept up to about this size in the log. */
-  private static final int KEPT_BYTES = Scale.of(256 << 10, 2000);
+  private static final int KEPT_BYTES = Scale.of(128 << 10, 2000);
 
   /** A number in the sequence. The last place is empty, and waits for the next commit. */
   private static final class Place {
@@ -149,11 +149,11 @@ final class Pending {
   }
 
   /**
-   * Lets go of the commits that have applied.
+   * Lets go of the commits that have applied, and returns the number of the first that it keeps.
    *
    * @param isRunningAny whether a worker may have a snapshot that lacks them
    */
-  void trim(boolean isRunningAny) {
+  long trim(boolean isRunningAny) {
     follow();
     if (!isRunningAny && unnoted.number < unapplied.number) {
       unnoted = unapplied;
@@ -168,6 +168,7 @@ final class Pending {
       oldest.next = null;
       oldest = next;
     }
+    return oldest.number;
   }
 
   /** The number of the first commit that the graph lacked when it was last followed. */

@@ -84,7 +84,11 @@ final class Settler {
 
   /** As {@link Pending#trim}. */
   void trim(boolean isRunningAny) {
-    pending.trim(isRunningAny);
+    long oldest = pending.trim(isRunningAny);
+    Forecast hints = runner.forecast;
+    if (hints != null) {
+      hints.releaseBelow(oldest);
+    }
   }
 
   /**

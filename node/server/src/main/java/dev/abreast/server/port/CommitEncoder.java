@@ -216,9 +216,12 @@ public final class CommitEncoder {
     rest.guards().forEach(guard -> guards.add(inAnyOrder(guard)));
     Map<String, @Nullable Object> sent =
         Map.of(
-            "call", call == null ? List.of() : List.of(String.valueOf(call.name()), call.params()),
-            "if", guards,
-            "stage", String.valueOf(rest.stage()));
+            "call",
+            call == null ? List.of() : List.of(String.valueOf(call.name()), call.params()),
+            "if",
+            guards,
+            "stage",
+            String.valueOf(rest.stage()));
     return OptionalLong.of(codec.hashWith(StoredJson.encodeParameters(sent)));
   }
 
@@ -290,8 +293,7 @@ public final class CommitEncoder {
         claimsUsed.size() > ClaimHashes.MOST_USED
             ? Map.of(Query.AUTH, caller.claims())
             : claimsUsed;
-    return new NamedRequest(
-        hash, ClaimHashes.of(used), claimsHeld(), false);
+    return new NamedRequest(hash, ClaimHashes.of(used), claimsHeld(), false);
   }
 
   private ClaimHashes claimsHeld() {
