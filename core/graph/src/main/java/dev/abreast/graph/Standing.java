@@ -1,5 +1,7 @@
 package dev.abreast.graph;
 
+import dev.abreast.graph.constraint.Rule;
+import java.util.List;
 import dev.abreast.graph.store.StoreSnapshot;
 
 /**
@@ -9,6 +11,7 @@ import dev.abreast.graph.store.StoreSnapshot;
  * @param trail see {@link Turn#extendTrail}
  * @param clockMillis the least time that the next entry can have
  * @param heapBytes the smallest voter's heap, or {@link Stamp#NO_LIMIT}
+ * @param refusing the constraints that have lately refused a commit on this voter
  */
 public record Standing(
     StoreSnapshot snapshot,
@@ -16,4 +19,5 @@ public record Standing(
     long position,
     long trail,
     long clockMillis,
-    long heapBytes) {}
+    long heapBytes,
+ List<Rule> refusing) {}

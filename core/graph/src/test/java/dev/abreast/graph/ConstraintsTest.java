@@ -1,5 +1,8 @@
 package dev.abreast.graph;
 
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,6 +132,29 @@ final class ConstraintsTest {
   void theyWaitForTheirFeatureLevel() {
     graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN);
     assertThat(send(ADD)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
+  }
+
+  @ParameterizedTest
+  @FieldSource("dev.abreast.graph.ConstrainedCommits#CASES")
+  void aLeaderForeseesRefusalsAfterTheFirstAndSoPlansNothingInVain(ConstrainedCommits.Case one) {
+    try (PlayedLeader leader = new PlayedLeader(1, FeatureLevel.NEWEST)) {
+      graph = leader.graph;
+      adopt(new Add("one", one.constraint(), false, 0, ""));
+      ConstrainedCommits commits = new ConstrainedCommits(1);
+      while (graph.standing().refusing().isEmpty()) {
+        leader.submit(commits.next());
+        leader.finish();
+      }
+      List<List<Outcome>> outcomes = new ArrayList<>();
+      while (outcomes.size() < 3000) {
+        outcomes.add(leader.submit(commits.next()));
+        if (outcomes.size() % 30 == 0) {
+          leader.finish();
+        }
+      }
+      assertThat(outcomes.toString()).contains("the constraint \"one\"");
+      assertThat(leader.sequencer.counts.voids.sum()).isLessThan(30);
+    }
   }
 
   private long indexesAfterIdling() {

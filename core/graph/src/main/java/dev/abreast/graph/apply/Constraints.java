@@ -1,5 +1,6 @@
 package dev.abreast.graph.apply;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class Constraints {
 
   private static final long TRIAL_MILLIS = 600_000;
-  private static final int MOST_INDEXES = 128;
+  private static final long LATELY_MILLIS = 10_000;
+private static final int MOST_INDEXES = 128;
 
   private static final class Trial {
     /** The revision that began it. */
@@ -58,6 +60,10 @@ final class Constraints {
   private @Nullable StepCheck check;
   private boolean isPrepared;
   private long labelsVersion;
+
+private List<Rule> refusing = List.of();
+private long refusedMillis;
+private long ageMillis;
 
   Constraints(Store store, DefinitionHistory definitions, QueryIndexes queryIndexes) {
     this.store = store;
@@ -85,12 +91,30 @@ final class Constraints {
     store.registers.set(Register.TRIALS, out.toArray());
   }
 
-  /** Starts a log entry: forgets abandoned trials. */
-  void age(long ageMillis) {
+  /** Starts a log entry: forgets abandoned trials, and old refusals. */
+  void age(long nextAgeMillis) {
+    ageMillis = nextAgeMillis;
+    if (!refusing.isEmpty() && ageMillis - refusedMillis > LATELY_MILLIS) {
+      refusing = List.of();
+    }
     if (!trials.isEmpty()
         && trials.values().removeIf(trial -> ageMillis - trial.renewedMillis > TRIAL_MILLIS)) {
       isPrepared = false;
     }
+  }
+
+  /** The rules that have refused a commit since the last lull in refusals. It is only a hint. */
+  List<Rule> refusing() {
+    return refusing;
+  }
+
+  private void noteRefusal(Constraint constraint) {
+    refusedMillis = ageMillis;
+    refusing =
+        Stream.concat(
+                refusing.stream().filter(rule -> !rule.constraint.equals(constraint)),
+                Stream.of(new Rule(constraint, store.otherLabels)))
+            .toList();
   }
 
   /** For a graph that replays blocks, whose commits the voters have checked. */
@@ -108,7 +132,8 @@ final class Constraints {
     isPrepared = true;
     labelsVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
-    checked.addAll(trials.keySet());
+    refusing = refusing.stream().filter(rule -> checked.contains(rule.constraint)).toList();
+checked.addAll(trials.keySet());
     Set<IndexDefinition> before = keptIndexes;
     keptIndexes = new HashSet<>();
     checked.forEach(constraint -> keptIndexes.addAll(indexesOf(constraint)));
@@ -162,7 +187,8 @@ final class Constraints {
     SortedMap<String, Constraint> adopted = definitions.constraints();
     if (offences.firstKey() < adopted.size()) {
       String name = List.copyOf(adopted.keySet()).get(offences.firstKey());
-      StepCheck.Offence first = offences.firstEntry().getValue();
+      noteRefusal(checked.get(offences.firstKey()));
+StepCheck.Offence first = offences.firstEntry().getValue();
       return new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(name, first.text()))
           .at(check.changeOf(first.touch()), revision);
     }
@@ -172,7 +198,7 @@ final class Constraints {
   }
 
   /** Obeys a command of a voter's log, at the revision after this one, unless it refuses it. */
-  @Nullable Failure obey(ConstraintCommand command, long revision, long ageMillis) {
+  @Nullable Failure obey(ConstraintCommand command, long revision) {
     try {
       switch (command) {
         case ConstraintCommand.Build(Constraint constraint) -> {
@@ -183,7 +209,7 @@ final class Constraints {
           }
         }
         case ConstraintCommand.Try(Constraint constraint) ->
-            putOnTrial(constraint, revision, ageMillis);
+            putOnTrial(constraint, revision);
         case ConstraintCommand.Add add -> judge(add);
         case ConstraintCommand.Drop(String name, boolean mayBeAbsent) -> {
           if (!mayBeAbsent && !definitions.constraints().containsKey(name)) {
@@ -213,7 +239,7 @@ final class Constraints {
     }
   }
 
-  private void putOnTrial(Constraint constraint, long revision, long ageMillis) {
+  private void putOnTrial(Constraint constraint, long revision) {
     requireRoom(constraint);
     Trial trial = trials.get(constraint);
     if (trial == null || !trial.offence.isEmpty()) {

@@ -118,8 +118,7 @@ public final class Writer {
             store.level,
             turns.position(),
             turns.trail(),
-            clockMillis,
-            limit.heapBytes());
+            clockMillis, limit.heapBytes(), constraints.refusing());
   }
 
   public long clockMillis() {
@@ -506,7 +505,7 @@ public final class Writer {
       constraints.note(command, revision);
       return null;
     }
-    return constraints.obey(command, revision, retries.ageMillis());
+    return constraints.obey(command, revision);
   }
 
   private Committed addRevision(long bodyHash) {

@@ -1,5 +1,6 @@
 package dev.abreast.graph.constraint;
 
+import dev.abreast.model.Update;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Axis;
@@ -85,6 +86,28 @@ public final class Rule {
       }
     }
     return indexes;
+  }
+
+  /** Whether some of its elements may have this first label, or this type. */
+  public boolean isAtHomeIn(String name) {
+    for (Home home : homes) {
+      if (home.name.text().equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether an update may turn one of its elements, or a new one, into an offender. */
+  public boolean mayBeBrokenBy(Update update) {
+    boolean mayBreak =
+        idAt >= 0
+            || constraint.demand() instanceof Required
+            || (constraint.demand() instanceof Unique unique && unique.isKey());
+    for (Name name : properties) {
+      mayBreak |= update.set().containsKey(name.text()) || update.add().containsKey(name.text());
+    }
+    return mayBreak;
   }
 
   /** What is wrong with one of its elements, leaving duplicates aside, or null. */

@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Entity;
@@ -26,6 +27,11 @@ enum Fate {
 
   /** Tries a commit's plain guards and its changes on some data, which stay as they are. */
   static Fate of(Content content, Source data) {
+    return of(content, data, _ -> false);
+  }
+
+  /** The same for one that also fails if the data that it leaves break a constraint. */
+  static Fate of(Content content, Source data, Predicate<Layer> breaks) {
     Layer layer = new Layer(data);
     layer.chargeTo(new Budget(MOST_STEPS));
     try {
@@ -35,7 +41,7 @@ enum Fate {
         }
       }
       requireNonNull(content.changes()).forEach(layer::apply);
-      return APPLIES;
+      return breaks.test(layer) ? FAILS : APPLIES;
     } catch (Refusal _) {
       return FAILS;
     } catch (Budget.Exhausted | AbreastException _) {

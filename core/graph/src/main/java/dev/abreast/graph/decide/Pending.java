@@ -55,6 +55,7 @@ final class Pending {
   private final Graph graph;
   private final Turn opening;
   private final CommitParts parts = new CommitParts();
+private final Breaches breaches = new Breaches();
   private final RecentWrites writes = new RecentWrites();
   private final RecentPuts puts = new RecentPuts(writes);
   private final LongArrayList needs = new LongArrayList();
@@ -262,6 +263,12 @@ final class Pending {
     }
     if (content.isRefused() || unforeseen.timeMillis > content.deadlineMillis()) {
       return Fate.FAILS;
+    }
+    if (Breaches.mayBeIn(changes, standing)) {
+      Overlay before = cover();
+      return before == null
+          ? Fate.UNKNOWN
+          : Fate.of(content, before.footing(0).data(), after -> breaches.areIn(changes, after, standing));
     }
     if (content.isChecked()) {
       return Fate.APPLIES;
