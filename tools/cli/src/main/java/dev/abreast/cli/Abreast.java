@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
       QueryCommand.class,
       WatchCommand.class,
       CommitCommand.class,
+      UpdateCommand.class,
       DefineCommand.class,
       FollowCommand.class,
       ImportCommand.class,

@@ -7,7 +7,10 @@ import java.util.function.Consumer;
 final class Progress {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final Consumer<String> out;
+  private static final int BAR_WIDTH = 20;
+
+private final Consumer<String> out;
+private boolean hasBar;
   private long total;
   private long done;
   private long reportedDone;
@@ -16,6 +19,20 @@ final class Progress {
   Progress(long totalChanges, Consumer<String> out) {
     this.total = totalChanges;
     this.out = out;
+  }
+
+  /** One whose lines start with a bar, for a job that may have begun earlier. */
+  static Progress withBar(long done, long total, Consumer<String> out) {
+    Progress progress = new Progress(total, out);
+    progress.hasBar = true;
+    progress.done = done;
+    progress.reportedDone = done;
+    return progress;
+  }
+
+  private String bar() {
+    int filled = (int) (BAR_WIDTH * done / Math.max(1, total));
+    return hasBar ? "[" + "#".repeat(filled) + " ".repeat(BAR_WIDTH - filled) + "] " : "";
   }
 
   long done() {
@@ -28,7 +45,7 @@ final class Progress {
     total = Math.max(total, done);
     long now = System.nanoTime();
     if (now - reportedNanos >= PERIOD_NANOS) {
-      out.accept(
+      out.accept(bar() +
           "%3d%%  %,d of %,d, at %,.0f a second"
               .formatted(
                   100 * done / Math.max(1, total),

@@ -76,6 +76,11 @@ public final class UnsupportedCypher {
   /** Refuses the query if the token at which parsing stopped belongs to Cypher that is left out. */
   static void checkStop(List<? extends Token> tokens, int stop) {
     checkCommand(tokens);
+    for (int i = 2; i < tokens.size(); i++) {
+      if (word(tokens, i - 2).equals("}") && word(tokens, i - 1).equals("IN") && word(tokens, i).equals("TRANSACTIONS")) {
+        throw Position.of(tokens.get(i)).unsupported("IN TRANSACTIONS takes many commits; run it with `abreast update`");
+      }
+    }
     Position position = Position.of(tokens.get(stop));
     String word = word(tokens, stop);
     String before = word(tokens, stop - 1);

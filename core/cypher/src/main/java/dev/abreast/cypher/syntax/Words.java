@@ -90,9 +90,31 @@ public final class Words {
     } while (depth > 0);
   }
 
+  public boolean seesName() {
+    return Tokenizer.NAME.contains(tokens.get(at).getType());
+  }
+
+  /**
+   * Takes the rest of a well-formed text, and returns its names, other than those of properties.
+   *
+   * @param areLabels whether to return only those that follow a colon, outside maps and edges
+   */
+  public List<String> names(boolean areLabels) {
+    List<String> names = new ArrayList<>();
+    int depth = 0;
+    for (String before = ""; !isAtEnd(); before = tokens.get(at++).getText()) {
+      depth += sees("[") || sees("{") ? 1 : sees("]") || sees("}") ? -1 : 0;
+      boolean isLabel = depth == 0 && (before.equals(":") || before.equals("&"));
+      if (seesName() && (areLabels ? isLabel : !before.equals("."))) {
+        names.add(Literals.name(tokens.get(at).getText()));
+      }
+    }
+    return names;
+  }
+
   /** Takes a name, which may be a keyword or in backquotes. */
   public String name() {
-    if (!Tokenizer.NAME.contains(tokens.get(at).getType())) {
+    if (!seesName()) {
       throw unexpected("a name");
     }
     return Literals.name(tokens.get(at++).getText());

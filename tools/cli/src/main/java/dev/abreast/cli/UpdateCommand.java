@@ -1,0 +1,68 @@
+package dev.abreast.cli;
+
+import dev.abreast.client.Client;
+import dev.abreast.cypher.BulkStatement;
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
+import dev.abreast.transfer.BulkUpdate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "update",
+    description =
+        "Runs a Cypher write once for each vertex that it matches, in batches. If it is interrupted, run it again.",
+    footer = {
+      "  abreast update 'MATCH (t:Truck)' 'SET t.km = t.miles * 1.609 REMOVE t.miles'",
+      "  abreast update 'MATCH (s:Scan) CALL (s) { DETACH DELETE s } IN TRANSACTIONS'"
+    })
+final class UpdateCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "1..2",
+      paramLabel = "CYPHER",
+      description = "A match and a statement, apart or together.")
+  private List<String> texts = new ArrayList<>();
+
+  @Option(
+      names = {"-p", "--param"},
+      paramLabel = "NAME=VALUE",
+      description = "A parameter: JSON such as 17, or else plain text.")
+  private List<Assignment> params = new ArrayList<>();
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "What an interrupted run is known by (default: its text and parameters).")
+  private @Nullable String name;
+
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException {
+    BulkStatement statement = BulkStatement.parse(String.join("\n", texts));
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    params.forEach(each -> values.put(each.name(), Members.value(each.text())));
+    for (String needed : Cypher.parseWriting(statement.text()).reads().parameterNames()) {
+      if (!values.containsKey(needed) && !Query.isClaim(needed)) {
+        throw new IllegalArgumentException("give $" + needed + " a value with --param");
+      }
+    }
+    try (Client client = connection.builder(null).connect()) {
+      new BulkUpdate(client, statement, values, name, System.err::println)
+          .run(matched -> {
+            System.out.printf("Ran the statement for %,d vertices%n", matched);
+            Exit.requireWritten();
+          });
+    }
+    return Exit.OK;
+  }
+}
