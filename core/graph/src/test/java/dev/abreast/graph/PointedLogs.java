@@ -1,5 +1,9 @@
 package dev.abreast.graph;
 
+import java.util.stream.Stream;
+
+import dev.abreast.model.Constraint;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import static dev.abreast.graph.Graphs.link;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
@@ -67,7 +71,27 @@ final class PointedLogs {
                 "shares",
                 TenantLogs::shares));
     all.put("many labels", PointedLogs::manyLabels);
+all.put("constraints", PointedLogs::constraints);
     return all;
+  }
+
+  /** Each is on trial a few times, and is then adopted on no data beside the one before it. */
+  private static void constraints(RecordedLog log) {
+    ConstrainedCommits commits = new ConstrainedCommits(0);
+    Consumer<ConstraintCommand> send = command -> log.entry(List.of(command.asCommit(Commit.of())));
+    for (int i = 0; i < ConstrainedCommits.CASES.size(); i++) {
+      Constraint constraint = ConstrainedCommits.CASES.get(i).constraint();
+      for (int inTrial : List.of(30, 3, 0)) {
+        log.run("MATCH (x) DETACH DELETE x");
+        send.accept(new ConstraintCommand.Build(constraint));
+        send.accept(new ConstraintCommand.Try(constraint));
+        long since = log.graph.revision();
+        Stream.generate(commits::next).limit(inTrial).forEach(log::commit);
+        send.accept(new ConstraintCommand.Add("c" + i, constraint, i % 2 == 0, since, ""));
+      }
+      Stream.generate(commits::next).limit(150).forEach(log::commit);
+      send.accept(new ConstraintCommand.Drop("c" + (i - 1), false));
+    }
   }
 
   private static void manyLabels(RecordedLog log) {

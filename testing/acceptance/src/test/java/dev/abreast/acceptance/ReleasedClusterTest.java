@@ -28,6 +28,9 @@ class ReleasedClusterTest extends InShell {
 
   private static final String FIRST = ADDRESSES.getFirst();
 
+/** From 0.9.0 on, a release has this file, and an update that was refused halfway. */
+private static final String CONSTRAINTS = "constraints.json";
+
   static List<Path> releases() throws IOException {
     return ReleasedDataTest.releases().stream()
         .map(release -> release.resolve("cluster"))
@@ -61,6 +64,7 @@ class ReleasedClusterTest extends InShell {
     assertNoFilesWereSetAside();
     assertThat(rows("console", "@mine")).isEqualTo("[[8,\"ann\"],[12,\"ann\"]]");
     assertImportGoesOn(release);
+if (Files.exists(release.resolve(CONSTRAINTS))) { assertUpdateGoesOnUnderItsConstraints(); }
     assertFollowerReadsItsBookmark(release);
   }
 
@@ -99,6 +103,10 @@ class ReleasedClusterTest extends InShell {
             ReleasedDataTest.changesIn(release.resolve("graph.jsonl")));
     assertThat(json(as("admin", address, "define", "--json").result()))
         .isEqualTo(json(Files.readString(release.resolve("definitions.json"))));
+    if (Files.exists(release.resolve(CONSTRAINTS))) {
+      String listed = as("admin", address, "query", "--json", "SHOW CONSTRAINTS YIELD createStatement").result();
+      assertThat(json(listed).findPath("rows")).isEqualTo(json(Files.readString(release.resolve(CONSTRAINTS))));
+    }
   }
 
   /** A node that had given up its own files would have the same graph, from the others. */
@@ -117,6 +125,13 @@ class ReleasedClusterTest extends InShell {
     as("admin", FIRST, "commit", "--cypher", "CREATE (:Gate {id: 1})").result();
     as("admin", FIRST, "import", "import.jsonl").result();
     assertThat(rows("admin", "MATCH (t:Tally) RETURN t.n")).isEqualTo("[[11]]");
+  }
+
+  private void assertUpdateGoesOnUnderItsConstraints() throws Exception {
+    Program refused = as("admin", FIRST, "update", "--name=count", "MATCH (j:Job) SET j.at = -1");
+    assertThat(refused.exitCode()).isEqualTo(3);
+    as("admin", FIRST, "update", "--name=count", "MATCH (j:Job) SET j.n = coalesce(j.n, 0) + 1").result();
+    assertThat(rows("admin", "MATCH (j:Job) RETURN sum(j.n), max(j.n)")).isEqualTo("[[3000,1]]");
   }
 
   /** Its database is too large to keep. To refuse another, it must read its mapping and facts. */

@@ -53,7 +53,7 @@ public final class ConstraintScan {
     List<IndexDefinition> indexes = rule.indexes();
     indexes.removeIf(index ->
         names.find(index.label()) == null
-            || rule.properties.stream().anyMatch(name -> data.numberOf(name) < 0));
+            || index.fields().stream().anyMatch(field -> field.property() != null && data.numberOf(field.property()) < 0));
     for (IndexDefinition index : indexes) {
       if (!data.indexes().has(index)) {
         var _ = graph.buildIndex(index);

@@ -1,5 +1,6 @@
 package dev.abreast.graph.constraint;
 
+import java.util.stream.Stream;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Interval;
@@ -68,10 +69,11 @@ public final class KeyHolders {
     if (index.isOfEdges()) {
       return data.indexes().edgesWith(index, key.getFirst());
     }
-    Cursor found =
+    List<Object> group = home.mark() == null ? key : Stream.concat(key.stream(), Stream.of(true)).toList();
+Cursor found =
         index.isOfValues()
             ? data.indexes().verticesWith(index, key.getFirst(), cursor)
-            : data.indexes().verticesWithin(index, key, Interval.ALL, false, cursor);
+            : data.indexes().verticesWithin(index, group, Interval.ALL, false, cursor);
     return () -> found.next() ? found.vertex() : Snapshot.NONE;
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.graph.constraint;
 
+import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Update;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -50,30 +51,32 @@ public final class Rule {
     idAt = constraint.isOfEdges() ? -1 : properties.indexOf(ID);
     Name subject = Name.of(constraint.subject());
     counted = constraint.demand() instanceof FewEdges few ? Name.of(few.type()) : subject;
-    homes.add(new Home(subject, null, indexIn(subject)));
+    homes.add(new Home(subject, null, indexIn(subject, null)));
     if (!constraint.isOfEdges()) {
       for (String first : labels.carriersOf(constraint.subject())) {
         Name mark = Name.of(OtherLabels.property(first, constraint.subject()));
-        homes.add(new Home(Name.of(first), mark, indexIn(Name.of(first))));
+        homes.add(new Home(Name.of(first), mark, indexIn(Name.of(first), mark)));
       }
     }
   }
 
-  private @Nullable IndexDefinition indexIn(Name home) {
+  /** It files by the mark too, or a search would pass every vertex that lacks it and has the key. */
+private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
     if (!isUnique() || idAt >= 0) {
       return null;
     }
-    if (properties.size() == 1) {
+    if (properties.size() == 1 && mark == null) {
       return new IndexDefinition(
           home, List.of(new Field(properties.getFirst(), Axis.HASH)), constraint.isOfEdges());
     }
     List<Field> fields = new ArrayList<>();
     properties.forEach(name -> fields.add(new Field(name, Axis.GROUP)));
-    fields.add(new Field(null, Axis.RANK));
+    if (mark != null) { fields.add(new Field(mark, Axis.GROUP)); }
+fields.add(new Field(null, Axis.RANK));
     return new IndexDefinition(home, List.copyOf(fields));
   }
 
-  boolean isUnique() {
+  private boolean isUnique() {
     return constraint.demand() instanceof Unique;
   }
 
@@ -141,18 +144,14 @@ public final class Rule {
     return null;
   }
 
-  /** The values that no other element may have, or null if there are none. */
+  /** The values that no other element may have, or null if none can. */
   public @Nullable List<Object> keyOf(Element element) {
-    if (!isUnique()) {
-      return null;
-    }
-    List<Object> key = new ArrayList<>(properties.size());
+    // Under one first label, ids differ anyway.
+if (!isUnique() || (idAt >= 0 && homes.size() == 1)) { return null; } List<Object> key = new ArrayList<>(properties.size());
     for (int i = 0; i < properties.size(); i++) {
       Object value = value(element, i, true);
-      if (value == null) {
-        return null;
-      }
-      key.add(value);
+      // NaN equals nothing.
+if (value == null || !Values.equal(value, value)) { return null; } key.add(value);
     }
     return key;
   }

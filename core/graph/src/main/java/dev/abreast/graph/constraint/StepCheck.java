@@ -111,6 +111,7 @@ public final class StepCheck {
       triggers = new Triggers(store, constraints);
     }
     offences.clear();
+element.forget();
     int count = touches.countInStep();
     Long2LongOpenHashMap checked = count > FEW_TOUCHES ? new Long2LongOpenHashMap() : null;
     for (int touch = count - 1; touch >= 0; touch--) {
@@ -202,8 +203,8 @@ public final class StepCheck {
             null,
             (trigger, handle, touch) -> {
               List<Object> key = trigger.rule().keyOf(element);
-              // NaN equals nothing, so any number of them may share a hash.
-              if (key != null && hashOf(trigger, key) == hash && Values.equal(key, key)) {
+              
+              if (key != null && hashOf(trigger, key) == hash ) {
                 compare(new Claim(trigger.number(), handle, key, touch), trigger, alike);
               }
             });

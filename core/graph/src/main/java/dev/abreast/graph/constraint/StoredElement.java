@@ -13,6 +13,7 @@ final class StoredElement implements Element {
   private final Snapshot data;
   private final Cursor edges = new Cursor();
   private boolean isEdge;
+private boolean isKnownToExist;
   long handle;
 
   StoredElement(Snapshot data) {
@@ -21,13 +22,17 @@ final class StoredElement implements Element {
 
   /** Moves to an element of a rule's home, and returns whether it exists and is under the rule. */
   boolean moveTo(Rule rule, Home home, long next) {
-    isEdge = rule.constraint.isOfEdges();
+    isKnownToExist &= handle == next && isEdge == rule.constraint.isOfEdges();
+isEdge = rule.constraint.isOfEdges();
     handle = next;
     if (home.mark() != null) {
       return property(home.mark(), false) != null;
     }
-    return isEdge ? data.hasEdge(handle) : data.hasVertex((int) handle);
-  }
+    isKnownToExist = isKnownToExist || (isEdge ? data.hasEdge(handle) : data.hasVertex((int) handle));
+return isKnownToExist; }
+
+/** For the writer's snapshot, whose data have changed. */
+void forget() { isKnownToExist = false; }
 
   @Override
   public Object id() {
