@@ -1,5 +1,6 @@
 package dev.abreast.live.read;
 
+import dev.abreast.cypher.ConstraintListing;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
@@ -99,7 +100,7 @@ public final class Reads {
     Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isOfValues, call, run);
     Caller asker = caller.get();
     if (query.freshness() instanceof Freshness.Exactly(long at)
-        && usesNames(query.members())
+        && usesDefinitions(query.members())
         && !asker.isConfined()) {
       Runnable resolveThen =
           () -> {
@@ -196,14 +197,14 @@ public final class Reads {
     Runnable again =
         () -> onSlowLane(client, call, () -> resolve(members, caller, call, next, call::fail));
     Consumer<Failure> refuse =
-        usesNames(members)
+        usesDefinitions(members)
             ? _ -> awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again)
             : call::fail;
     resolve(members, caller, call, next, refuse);
   }
 
-  private static boolean usesNames(Map<String, Member> members) {
-    return members.values().stream().anyMatch(member -> member.name() != null);
+  private static boolean usesDefinitions(Map<String, Member> members) {
+    return members.values().stream().anyMatch(member -> member.name() != null || ConstraintListing.isAskedBy(member.query()));
   }
 
   private void resolve(
@@ -345,7 +346,7 @@ public final class Reads {
             ? graph.pin(revision)
             : graph.pinNewest();
     Definitions definitions =
-        (caller.isConfined() || usesNames(query.members()))
+        (caller.isConfined() || usesDefinitions(query.members()))
             ? graph.definitionsAt(snapshot.revision())
             : Definitions.NONE;
     Roster roster =
