@@ -1,6 +1,5 @@
 package dev.abreast.cypher;
 
-import java.util.stream.Stream;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Words;
@@ -10,6 +9,7 @@ import dev.abreast.model.Limits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param isOneByOne whether the clauses for one leading vertex must end before the next one's start
  */
 public record BulkStatement(
-    String text, String match, String variable, @Nullable String label, int mostRows, boolean isOneByOne) {
+    String text,
+    String match,
+    String variable,
+    @Nullable String label,
+    int mostRows,
+    boolean isOneByOne) {
   private static final String GIVEN_NAME = "the vertex";
   private static final List<String> MAKERS = List.of("CREATE", "MERGE", "SET", "FOREACH");
   private static final List<String> WRITES =
@@ -33,7 +38,8 @@ public record BulkStatement(
       List.of("MATCH", "OPTIONAL MATCH", "OPTIONAL CALL", "CALL", "WITH", "UNWIND", "RETURN");
 
   /** The words that belong with the token after them, which then starts no clause. */
-  private static final List<String> PREFIXES = List.of(".", ":", "|", "&", "AS", "ON", "STARTS", "ENDS");
+  private static final List<String> PREFIXES =
+      List.of(".", ":", "|", "&", "AS", "ON", "STARTS", "ENDS");
 
   /** A clause, with its keyword in capitals. */
   private record Part(String keyword, String text) {}
@@ -70,7 +76,10 @@ public record BulkStatement(
     if (imports == null && !body.isEmpty() && body.getFirst().keyword.equals("WITH")) {
       parts.add(body.removeFirst());
     } else {
-      parts.add(new Part("WITH", "WITH " + (imports == null || imports.isEmpty() ? "1 AS `no import`" : imports)));
+      parts.add(
+          new Part(
+              "WITH",
+              "WITH " + (imports == null || imports.isEmpty() ? "1 AS `no import`" : imports)));
     }
     parts.addAll(body);
     return of(join(parts), rows, body.size() > 1);
@@ -85,17 +94,24 @@ public record BulkStatement(
     Candidate leader =
         candidatesIn(match).stream()
             .min(
-                Comparator.<Candidate>comparingLong(each -> Integer.toUnsignedLong(written.indexOf(each.name)))
+                Comparator.<Candidate>comparingLong(
+                        each -> Integer.toUnsignedLong(written.indexOf(each.name)))
                     .thenComparing(each -> each.label == null))
             .orElseThrow(() -> refusal("its MATCH needs a vertex outside any function"));
-    if (namesIn(parts, MAKERS, true).stream().anyMatch(made -> leader.label == null || made.equals(leader.label))) {
+    if (namesIn(parts, MAKERS, true).stream()
+        .anyMatch(made -> leader.label == null || made.equals(leader.label))) {
       throw refusal(
           "a later batch could come to the vertices that it creates or labels; give the vertex that it changes a label that it doesn't write");
     }
     String variable = Literals.backquote(leader.name == null ? GIVEN_NAME : leader.name);
     match = leader.name == null ? inserted(variable, match, leader.place) : match;
     return new BulkStatement(
-        match + "\n" + join(parts.subList(matches, parts.size())), match, variable, leader.label, mostRows, isOneByOne);
+        match + "\n" + join(parts.subList(matches, parts.size())),
+        match,
+        variable,
+        leader.label,
+        mostRows,
+        isOneByOne);
   }
 
   private static void requireRowByRow(WritingQuery query) {
@@ -103,7 +119,7 @@ public record BulkStatement(
       throw refusal("it must write, and return nothing");
     }
     if (query.reads().shape().clauses().stream()
-            .anyMatch(clause -> clause instanceof Clause.Aggregate || clause instanceof Clause.Slice)) {
+        .anyMatch(clause -> clause instanceof Clause.Aggregate || clause instanceof Clause.Slice)) {
       throw refusal(
           "an aggregate, DISTINCT or LIMIT would see only one batch; put it in a subquery, such as COUNT { } or CALL (x) { }");
     }
@@ -138,7 +154,10 @@ public record BulkStatement(
   }
 
   private static @Nullable String keywordAt(Words words) {
-    return Stream.concat(READS.stream(), WRITES.stream()).filter(words::sees).findFirst().orElse(null);
+    return Stream.concat(READS.stream(), WRITES.stream())
+        .filter(words::sees)
+        .findFirst()
+        .orElse(null);
   }
 
   private static List<Candidate> candidatesIn(String match) {
@@ -154,15 +173,19 @@ public record BulkStatement(
         vertex.expect("(");
         String name = vertex.seesName() ? vertex.name() : null;
         String label = vertex.take(":") && vertex.seesName() ? vertex.name() : null;
-        candidates.add(new Candidate(name, vertex.sees("|") || vertex.sees("&") ? null : label, start + 1));
+        candidates.add(
+            new Candidate(name, vertex.sees("|") || vertex.sees("&") ? null : label, start + 1));
       }
     }
     return candidates;
   }
 
-  /** The labels that some kinds of clause may give to a vertex, or else all their names, in order. */
+  /**
+   * The labels that some kinds of clause may give to a vertex, or else all their names, in order.
+   */
   private static List<String> namesIn(List<Part> parts, List<String> keywords, boolean areLabels) {
-    return new Words(join(parts.stream().filter(part -> keywords.contains(part.keyword)).toList())).names(areLabels);
+    return new Words(join(parts.stream().filter(part -> keywords.contains(part.keyword)).toList()))
+        .names(areLabels);
   }
 
   private static String inserted(String name, String text, int place) {

@@ -27,7 +27,8 @@ final class BulkStatementTest {
     BulkStatement statement = BulkStatement.parse(text);
     assertThat(statement.variable()).isEqualTo("`" + variable + "`");
     assertThat(statement.label()).isEqualTo(label);
-    assertThat(Cypher.parse(statement.match() + " RETURN " + statement.variable()).columns()).hasSize(1);
+    assertThat(Cypher.parse(statement.match() + " RETURN " + statement.variable()).columns())
+        .hasSize(1);
     assertThat(Cypher.parseWriting(statement.text()).writes()).isNotEmpty();
   }
 
@@ -51,6 +52,8 @@ final class BulkStatementTest {
           MATCH (t:T SET t.a = 1                                             ~ end of the query
           """)
   void whatBatchesWouldChangeIsRefused(String text, String message) {
-    assertThatThrownBy(() -> BulkStatement.parse(text)).isInstanceOf(AbreastException.class).hasMessageContaining(message);
+    assertThatThrownBy(() -> BulkStatement.parse(text))
+        .isInstanceOf(AbreastException.class)
+        .hasMessageContaining(message);
   }
 }

@@ -1,8 +1,8 @@
 package dev.abreast.graph;
 
 import dev.abreast.graph.constraint.Rule;
-import java.util.List;
 import dev.abreast.graph.store.StoreSnapshot;
+import java.util.List;
 
 /**
  * Where a voter's log has led, between two entries. A leader decides commits on it.
@@ -20,4 +20,4 @@ public record Standing(
     long trail,
     long clockMillis,
     long heapBytes,
- List<Rule> refusing) {}
+    List<Rule> refusing) {}

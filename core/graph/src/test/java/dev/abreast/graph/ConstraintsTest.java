@@ -1,8 +1,5 @@
 package dev.abreast.graph;
 
-import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,9 +19,12 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 final class ConstraintsTest {
   private static final Constraint PLATE =

@@ -1,16 +1,14 @@
 package dev.abreast.graph;
 
-import java.util.stream.Stream;
-
-import dev.abreast.model.Constraint;
-import dev.abreast.graph.constraint.ConstraintCommand;
 import static dev.abreast.graph.Graphs.link;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.DateTime;
 import dev.abreast.model.Definition;
 import dev.abreast.model.EdgeId;
@@ -33,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +70,7 @@ final class PointedLogs {
                 "shares",
                 TenantLogs::shares));
     all.put("many labels", PointedLogs::manyLabels);
-all.put("constraints", PointedLogs::constraints);
+    all.put("constraints", PointedLogs::constraints);
     return all;
   }
 

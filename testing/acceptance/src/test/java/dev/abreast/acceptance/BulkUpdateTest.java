@@ -1,6 +1,5 @@
 package dev.abreast.acceptance;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
@@ -9,6 +8,7 @@ import dev.abreast.client.CommitBuilder;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -20,25 +20,39 @@ final class BulkUpdateTest extends InShell {
 
   @AutoClose
   private final Client client =
-      Client.builder(List.of(at(0), at(1), at(2))).timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS)).connect();
+      Client.builder(List.of(at(0), at(1), at(2)))
+          .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
+          .connect();
 
   @Test
   void theManualsUpdatesDoWhatTheySay() throws Exception {
     shell.cluster(port, "--voters", 1, "--replicas", 0);
-    run("UNWIND range(1, 300) AS i CREATE (:Truck {id: i, miles: 1000}), (:Load {carrier: i % 3}), (:Scan {id: -i, at: i})");
-    run("CREATE (:Van:Truck {id: 1, miles: 1000}), (:Truck {id: '', miles: 1000}), (:Truck {id: 'new'})");
+    run(
+        "UNWIND range(1, 300) AS i CREATE (:Truck {id: i, miles: 1000}), (:Load {carrier: i % 3}), (:Scan {id: -i, at: i})");
+    run(
+        "CREATE (:Van:Truck {id: 1, miles: 1000}), (:Truck {id: '', miles: 1000}), (:Truck {id: 'new'})");
 
-    shell.script(Document.read("docs/bulk-updates.md", port, port).examples().getFirst().text(), at(0), "").result();
+    shell
+        .script(
+            Document.read("docs/bulk-updates.md", port, port).examples().getFirst().text(),
+            at(0),
+            "")
+        .result();
 
-    assertThat(row("MATCH (t:Truck) RETURN count(t.km), min(t.km), max(t.km), count(t.miles)")).containsExactly(302L, 1609.0, 1609.0, 0L);
-    assertThat(row("MATCH ()-[b:BY]->(c) RETURN count(b), count(DISTINCT c)")).containsExactly(300L, 3L);
+    assertThat(row("MATCH (t:Truck) RETURN count(t.km), min(t.km), max(t.km), count(t.miles)"))
+        .containsExactly(302L, 1609.0, 1609.0, 0L);
+    assertThat(row("MATCH ()-[b:BY]->(c) RETURN count(b), count(DISTINCT c)"))
+        .containsExactly(300L, 3L);
     assertThat(row("MATCH (s:Scan) RETURN count(s), min(s.at)")).containsExactly(201L, 100L);
 
     update("MATCH (t)", COUNT_UP).result();
-    assertThat(row("MATCH (t) RETURN collect(DISTINCT [t.n])")).containsExactly(List.of(List.of(1L)));
+    assertThat(row("MATCH (t) RETURN collect(DISTINCT [t.n])"))
+        .containsExactly(List.of(List.of(1L)));
     update("MATCH ()-[t:BY]->()", COUNT_UP).result();
     assertThat(row("MATCH ()-[t]->() RETURN sum(t.n), max(t.n)")).containsExactly(300L, 1L);
-    update("MATCH (s:Scan) CALL { WITH s MATCH (c:Carrier {id: 0}) SET c.n = c.n + 1 SET s.number = c.n } IN TRANSACTIONS").result();
+    update(
+            "MATCH (s:Scan) CALL { WITH s MATCH (c:Carrier {id: 0}) SET c.n = c.n + 1 SET s.number = c.n } IN TRANSACTIONS")
+        .result();
     assertThat(row("MATCH (s:Scan) RETURN count(DISTINCT s.number)")).containsExactly(201L);
     update("MATCH (n) CALL (n) { DETACH DELETE n } IN TRANSACTIONS").result();
     assertThat(row("MATCH (n) RETURN count(n)")).containsExactly(0L);
@@ -55,8 +69,10 @@ final class BulkUpdateTest extends InShell {
     assertThat(refused.err()).contains("at the id 333");
     assertThat(row("MATCH (t:Truck) RETURN sum(t.n)")).containsExactly(332L);
     String name = refused.err().replaceAll("(?s).*--name ", "").strip();
-    assertThat(update("MATCH (t:Truck)", COUNT_UP, "--name", name).result()).contains("500 vertices");
-    assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)")).containsExactly(500L, 500L, 1L);
+    assertThat(update("MATCH (t:Truck)", COUNT_UP, "--name", name).result())
+        .contains("500 vertices");
+    assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)"))
+        .containsExactly(500L, 500L, 1L);
   }
 
   @Test
@@ -72,7 +88,8 @@ final class BulkUpdateTest extends InShell {
     }
     for (int round = 0; round < 3; round++) {
       long enough = (Long) row(PASSED).getFirst() + 20_000;
-      List<Program> rivals = List.of(update("MATCH (t:Truck)", COUNT_UP), update("MATCH (t:Truck)", COUNT_UP));
+      List<Program> rivals =
+          List.of(update("MATCH (t:Truck)", COUNT_UP), update("MATCH (t:Truck)", COUNT_UP));
       Shell.await(() -> (Long) row(PASSED).getFirst() > enough);
       if (round == 1) {
         killLeader();
@@ -86,13 +103,17 @@ final class BulkUpdateTest extends InShell {
 
     assertThat(last.result()).contains("400,000 vertices");
     assertThat(last.err()).contains("Going on");
-    assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)")).containsExactly(trucks, trucks, 1L);
+    assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)"))
+        .containsExactly(trucks, trucks, 1L);
   }
 
   private void killLeader() throws Exception {
     Shell.await(() -> {
       for (int node = 0; node < 3; node++) {
-        if (Wire.json(Wire.http(port(node), "/v1/status", null).body()).path("role").asString().equals("leader")) {
+        if (Wire.json(Wire.http(port(node), "/v1/status", null).body())
+            .path("role")
+            .asString()
+            .equals("leader")) {
           shell.killClusterNode(node);
           return true;
         }
@@ -102,7 +123,14 @@ final class BulkUpdateTest extends InShell {
   }
 
   private Program update(String... arguments) throws Exception {
-    List<Object> all = new ArrayList<>(List.of("update", "--timeout", Shell.TIMEOUT_SECONDS, "--url", String.join(",", at(0), at(1), at(2))));
+    List<Object> all =
+        new ArrayList<>(
+            List.of(
+                "update",
+                "--timeout",
+                Shell.TIMEOUT_SECONDS,
+                "--url",
+                String.join(",", at(0), at(1), at(2))));
     all.addAll(List.of(arguments));
     return shell.abreast(all.toArray());
   }

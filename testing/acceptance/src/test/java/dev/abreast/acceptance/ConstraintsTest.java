@@ -19,7 +19,8 @@ final class ConstraintsTest extends WithTenants {
     Document manual = Document.read("docs/constraints.md", port, port);
     try (Wire watcher = connect(port(1), admin)) {
       send(watcher, "{'op':'subscribe','id':1," + NAMES + "}");
-      assertThat(shell.script(manual.examples().getFirst().text(), at(1), admin).result()).contains("3 rows", "CREATE CONSTRAINT `plate` FOR");
+      assertThat(shell.script(manual.examples().getFirst().text(), at(1), admin).result())
+          .contains("3 rows", "CREATE CONSTRAINT `plate` FOR");
       watcher.next(
           push -> rows(push).equals(quoted("[['one_truck'],['plate'],['since'],['tons']]")));
     }

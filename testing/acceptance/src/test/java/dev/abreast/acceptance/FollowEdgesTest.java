@@ -50,6 +50,19 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aTransactionThatBreaksAConstraintStopsItUntilThatIsDropped() throws Exception {
+    Program follower = followFleet();
+    write("CREATE CONSTRAINT one FOR (d:depots) REQUIRE COUNT { (d)<-[:DEPOT]-() } <= 2");
+    database.execute("INSERT INTO trucks (id, depot_id) VALUES (9, 1), (10, 1), (11, 1)");
+    assertThat(follower.exitCode()).isEqualTo(3);
+    assertThat(follower.err()).contains("the constraint \"one\" does not hold");
+    assertThat(rows(EDGES).toString()).isEqualTo(ALL);
+
+    write("DROP CONSTRAINT one");
+    awaitRows(follow(), "MATCH (t:trucks {id: 11})-->(d) RETURN d.id", "[[1]]");
+  }
+
+  @Test
   void deletesWhoseReferencesGoWithThemAreFollowed() throws Exception {
     Program follower = followFleet();
     database.execute(

@@ -28,8 +28,8 @@ class ReleasedClusterTest extends InShell {
 
   private static final String FIRST = ADDRESSES.getFirst();
 
-/** From 0.9.0 on, a release has this file, and an update that was refused halfway. */
-private static final String CONSTRAINTS = "constraints.json";
+  /** From 0.9.0 on, a release has this file, and an update that was refused halfway. */
+  private static final String CONSTRAINTS = "constraints.json";
 
   static List<Path> releases() throws IOException {
     return ReleasedDataTest.releases().stream()
@@ -64,7 +64,9 @@ private static final String CONSTRAINTS = "constraints.json";
     assertNoFilesWereSetAside();
     assertThat(rows("console", "@mine")).isEqualTo("[[8,\"ann\"],[12,\"ann\"]]");
     assertImportGoesOn(release);
-if (Files.exists(release.resolve(CONSTRAINTS))) { assertUpdateGoesOnUnderItsConstraints(); }
+    if (Files.exists(release.resolve(CONSTRAINTS))) {
+      assertUpdateGoesOnUnderItsConstraints();
+    }
     assertFollowerReadsItsBookmark(release);
   }
 
@@ -104,8 +106,11 @@ if (Files.exists(release.resolve(CONSTRAINTS))) { assertUpdateGoesOnUnderItsCons
     assertThat(json(as("admin", address, "define", "--json").result()))
         .isEqualTo(json(Files.readString(release.resolve("definitions.json"))));
     if (Files.exists(release.resolve(CONSTRAINTS))) {
-      String listed = as("admin", address, "query", "--json", "SHOW CONSTRAINTS YIELD createStatement").result();
-      assertThat(json(listed).findPath("rows")).isEqualTo(json(Files.readString(release.resolve(CONSTRAINTS))));
+      String listed =
+          as("admin", address, "query", "--json", "SHOW CONSTRAINTS YIELD createStatement")
+              .result();
+      assertThat(json(listed).findPath("rows"))
+          .isEqualTo(json(Files.readString(release.resolve(CONSTRAINTS))));
     }
   }
 
@@ -130,7 +135,8 @@ if (Files.exists(release.resolve(CONSTRAINTS))) { assertUpdateGoesOnUnderItsCons
   private void assertUpdateGoesOnUnderItsConstraints() throws Exception {
     Program refused = as("admin", FIRST, "update", "--name=count", "MATCH (j:Job) SET j.at = -1");
     assertThat(refused.exitCode()).isEqualTo(3);
-    as("admin", FIRST, "update", "--name=count", "MATCH (j:Job) SET j.n = coalesce(j.n, 0) + 1").result();
+    as("admin", FIRST, "update", "--name=count", "MATCH (j:Job) SET j.n = coalesce(j.n, 0) + 1")
+        .result();
     assertThat(rows("admin", "MATCH (j:Job) RETURN sum(j.n), max(j.n)")).isEqualTo("[[3000,1]]");
   }
 

@@ -1,11 +1,9 @@
 package dev.abreast.cli;
 
-import dev.abreast.cypher.ConstraintStatement;
-
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.client.Client;
+import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -19,6 +17,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,7 +86,10 @@ final class CommitCommand implements Callable<Integer> {
     try (Client client = connection.client(cluster)) {
       // Afterwards, a name may be gone because of this very commit.
       new Notices(connection, Notices.queriesIn(commit, "")).print();
-      Committed done = createsConstraint(commit) ? awaitScan(client, commit, cluster) : client.commit(commit).join();
+      Committed done =
+          createsConstraint(commit)
+              ? awaitScan(client, commit, cluster)
+              : client.commit(commit).join();
       format.print(
           () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), () -> describe(done));
       return Exit.OK;
@@ -97,14 +99,17 @@ final class CommitCommand implements Callable<Integer> {
   private static boolean createsConstraint(Commit commit) {
     return commit.changes().size() == 1
         && commit.changes().getFirst() instanceof Change.Cypher(Member statement)
-        && ConstraintStatement.parse(statement.query()) instanceof ConstraintStatement asked
-        && asked.constraint() != null;
+        && ConstraintStatement.parse(statement.query())
+            instanceof ConstraintStatement(_, var made, _)
+        && made != null;
   }
 
   /** A large graph takes a while to check, so the usual timeout only has to reach the cluster. */
-  private Committed awaitScan(Client quick, Commit commit, @Nullable String cluster) throws IOException {
+  private Committed awaitScan(Client quick, Commit commit, @Nullable String cluster)
+      throws IOException {
     var _ = quick.query(Map.of("reached", new Member("RETURN true"))).join();
-    try (Client patient = connection.builder(cluster).followHints(false).timeout(Duration.ofMinutes(10)).connect()) {
+    try (Client patient =
+        connection.builder(cluster).followHints(false).timeout(Duration.ofMinutes(10)).connect()) {
       return patient.commit(commit).join();
     }
   }

@@ -34,7 +34,12 @@ public final class BulkUpdate {
 
   /** A batch that gets one of these is sent again in halves. */
   private static final Set<ErrorCode> OF_THE_DATA =
-      Set.of(ErrorCode.TOO_EXPENSIVE, ErrorCode.TOO_LARGE, ErrorCode.QUERY_FAILED, ErrorCode.BAD_VALUE, ErrorCode.MISSING_VERTEX);
+      Set.of(
+          ErrorCode.TOO_EXPENSIVE,
+          ErrorCode.TOO_LARGE,
+          ErrorCode.QUERY_FAILED,
+          ErrorCode.BAD_VALUE,
+          ErrorCode.MISSING_VERTEX);
 
   private record Sent(CompletableFuture<Committed> answer, UpdateBookmark next, List<Object> ids) {}
 
@@ -55,7 +60,11 @@ public final class BulkUpdate {
    * @param report takes lines of progress
    */
   public BulkUpdate(
-      Client client, BulkStatement statement, Map<String, @Nullable Object> params, @Nullable String name, Consumer<String> report) {
+      Client client,
+      BulkStatement statement,
+      Map<String, @Nullable Object> params,
+      @Nullable String name,
+      Consumer<String> report) {
     this.client = client;
     this.statement = statement;
     this.params = params;
@@ -90,14 +99,15 @@ public final class BulkUpdate {
       tryTo(at.delete());
     } catch (CompletionException e) {
       // An error would have a script run it again, perhaps with no bookmark.
-      report.accept("All is done, but the _Update vertex " + name + " may be left; if so, delete it");
+      report.accept(
+          "All is done, but the _Update vertex " + name + " may be left; if so, delete it");
     }
   }
 
   /** Goes on until the end, or until a batch is refused. */
   private void sendFrom(UpdateBookmark start, UpdatePages pages, Progress progress) {
     UpdateBookmark at = start;
-    for (List<UpdatePages.Entry> page; !(page = pages.after(at.place())).isEmpty(); ) {
+    for (var page = pages.after(at.place()); !page.isEmpty(); page = pages.after(at.place())) {
       for (int next = 0; next < page.size(); ) {
         int first = next;
         List<Object> ids = new ArrayList<>();
@@ -108,7 +118,9 @@ public final class BulkUpdate {
         }
         UpdatePages.Entry last = page.get(next - 1);
         UpdateBookmark moved = at.after(last.place(), next - first, ids.size());
-        inFlight.add(new Sent(client.commit(at.moveTo(moved, pages.changesFor(last.label(), ids))), moved, ids));
+        inFlight.add(
+            new Sent(
+                client.commit(at.moveTo(moved, pages.changesFor(last.label(), ids))), moved, ids));
         at = moved;
         if (!awaitAllBut(IN_FLIGHT, progress)) {
           return;
@@ -140,7 +152,10 @@ public final class BulkUpdate {
     if (isOfData && sent.ids.size() > 1) {
       size = sent.ids.size() / 2;
     } else if (failure.code() != ErrorCode.GUARD_FAILED) {
-      String where = isOfData && !sent.ids.isEmpty() ? "at the id " + new String(ValueJson.encode(sent.ids.getFirst()), UTF_8) + ", " : "";
+      String where =
+          isOfData && !sent.ids.isEmpty()
+              ? "at the id " + new String(ValueJson.encode(sent.ids.getFirst()), UTF_8) + ", "
+              : "";
       throw new AbreastException(
           failure.code(),
           "%s%s\nThe same command goes on from here. If you change its statement or parameters, add --name %s"
@@ -170,7 +185,8 @@ public final class BulkUpdate {
   }
 
   static Failure failureOf(RuntimeException thrown) {
-    if ((thrown instanceof CompletionException ? thrown.getCause() : thrown) instanceof AbreastException refused) {
+    if ((thrown instanceof CompletionException ? thrown.getCause() : thrown)
+        instanceof AbreastException refused) {
       return refused.failure();
     }
     throw thrown;

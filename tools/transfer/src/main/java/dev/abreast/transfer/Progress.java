@@ -9,8 +9,8 @@ final class Progress {
 
   private static final int BAR_WIDTH = 20;
 
-private final Consumer<String> out;
-private boolean hasBar;
+  private final Consumer<String> out;
+  private boolean hasBar;
   private long total;
   private long done;
   private long reportedDone;
@@ -45,13 +45,14 @@ private boolean hasBar;
     total = Math.max(total, done);
     long now = System.nanoTime();
     if (now - reportedNanos >= PERIOD_NANOS) {
-      out.accept(bar() +
-          "%3d%%  %,d of %,d, at %,.0f a second"
-              .formatted(
-                  100 * done / Math.max(1, total),
-                  done,
-                  total,
-                  (done - reportedDone) * 1e9 / (now - reportedNanos)));
+      out.accept(
+          bar()
+              + "%3d%%  %,d of %,d, at %,.0f a second"
+                  .formatted(
+                      100 * done / Math.max(1, total),
+                      done,
+                      total,
+                      (done - reportedDone) * 1e9 / (now - reportedNanos)));
       reportedDone = done;
       reportedNanos = now;
     }

@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The vertex in which a {@link BulkUpdate} keeps its place. Each batch moves it from where that
- * batch begins to where it ends, and applies only if it is there. So no vertex comes twice, whatever
- * became of earlier batches, and however many runs there are at once.
+ * batch begins to where it ends, and applies only if it is there. So no vertex comes twice,
+ * whatever became of earlier batches, and however many runs there are at once.
  *
  * @param run tells this update from an earlier one with the same name
- * @param place as {@link UpdatePages} names the last vertex that it has passed. It is empty at first
+ * @param place as {@link UpdatePages} names the last vertex that it has passed. It is empty at
+ *     first
  * @param passed how many vertices it has passed
  * @param matched for how many of those the statement has run
  */
-record UpdateBookmark(String name, String run, List<?> place, long passed, long matched, boolean isFinished) {
+record UpdateBookmark(
+    String name, String run, List<?> place, long passed, long matched, boolean isFinished) {
   static final String LABEL = "_Update";
   private static final long FORMAT = 1;
 
@@ -32,7 +34,9 @@ record UpdateBookmark(String name, String run, List<?> place, long passed, long 
 
   static @Nullable UpdateBookmark read(Client client, String name) {
     String query =
-        "MATCH (b:" + LABEL + " {id: $name}) RETURN b.format, b.run, b.place, b.passed, b.matched, b.finished";
+        "MATCH (b:"
+            + LABEL
+            + " {id: $name}) RETURN b.format, b.run, b.place, b.passed, b.matched, b.finished";
     List<List<@Nullable Object>> rows = Loader.rows(client, query, Map.of("name", name));
     if (rows.isEmpty()) {
       return null;
@@ -52,7 +56,8 @@ record UpdateBookmark(String name, String run, List<?> place, long passed, long 
   }
 
   UpdateBookmark after(List<?> nextPlace, int morePassed, int moreMatched) {
-    return new UpdateBookmark(name, run, nextPlace, passed + morePassed, matched + moreMatched, false);
+    return new UpdateBookmark(
+        name, run, nextPlace, passed + morePassed, matched + moreMatched, false);
   }
 
   UpdateBookmark finished() {
@@ -79,7 +84,19 @@ record UpdateBookmark(String name, String run, List<?> place, long passed, long 
 
   private Change put() {
     Map<String, @Nullable Object> properties =
-        Map.of("format", FORMAT, "run", run, "place", place, "passed", passed, "matched", matched, "finished", isFinished);
+        Map.of(
+            "format",
+            FORMAT,
+            "run",
+            run,
+            "place",
+            place,
+            "passed",
+            passed,
+            "matched",
+            matched,
+            "finished",
+            isFinished);
     return new Change.Put(vertex(), Update.setting(properties));
   }
 

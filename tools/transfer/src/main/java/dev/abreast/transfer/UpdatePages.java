@@ -1,6 +1,5 @@
 package dev.abreast.transfer;
 
-import java.util.concurrent.CompletionException;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.client.Client;
@@ -17,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the vertices that may lead a bulk statement: label by label, and in each the integer ids and
- * then the texts, ascending. A <b>place</b> in that order is a list of a label and an id.
+ * Lists the vertices that may lead a bulk statement: label by label, and in each the integer ids
+ * and then the texts, ascending. A <b>place</b> in that order is a list of a label and an id.
  */
 final class UpdatePages {
   private static final long PAGE = 10_000;
@@ -47,7 +47,9 @@ final class UpdatePages {
     String query =
         label == null
             ? "MATCH (v) RETURN labels(v)[0], count(v)"
-            : "MATCH (v:" + Literals.backquote(label) + ") WITH count(v) AS size RETURN $label, size";
+            : "MATCH (v:"
+                + Literals.backquote(label)
+                + ") WITH count(v) AS size RETURN $label, size";
     for (var row : Loader.rows(client, query, label == null ? Map.of() : Map.of("label", label))) {
       sizes.put((String) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1)));
     }
@@ -64,7 +66,9 @@ final class UpdatePages {
     String label = place.isEmpty() ? "" : (String) place.getFirst();
     if (!place.isEmpty() && statement.label() != null && !label.equals(statement.label())) {
       throw new IllegalArgumentException(
-          "the update with this name goes through the label " + TextFile.shown(label) + ", and this statement doesn't");
+          "the update with this name goes through the label "
+              + TextFile.shown(label)
+              + ", and this statement doesn't");
     }
     List<Entry> page = place.isEmpty() ? List.of() : read(label, ">", place.getLast());
     if (page.isEmpty() && !place.isEmpty() && place.getLast() instanceof Long) {
@@ -98,10 +102,14 @@ final class UpdatePages {
     // Vertices with different first labels may share an id, and the last may have such a twin.
     Map<Object, Boolean> matches = new LinkedHashMap<>();
     List<List<@Nullable Object>> rows = Loader.rows(client, query, with("the bound", bound));
-    rows.forEach(row -> matches.merge(requireNonNull(row.get(0)), (Boolean) requireNonNull(row.get(1)), Boolean::logicalOr));
+    rows.forEach(row ->
+        matches.merge(
+            requireNonNull(row.get(0)), (Boolean) requireNonNull(row.get(1)), Boolean::logicalOr));
     List<Entry> entries = new ArrayList<>();
     matches.forEach((id, isFound) -> entries.add(new Entry(label, id, isFound)));
-    return rows.size() == PAGE && entries.size() > 1 ? entries.subList(0, entries.size() - 1) : entries;
+    return rows.size() == PAGE && entries.size() > 1
+        ? entries.subList(0, entries.size() - 1)
+        : entries;
   }
 
   /** The statement for these ids of a label. */
@@ -111,12 +119,15 @@ final class UpdatePages {
             .formatted(
                 statement.variable(),
                 Literals.backquote(label),
-                statement.label() == null ? " WHERE labels(" + statement.variable() + ")[0] = $`the label`" : "",
+                statement.label() == null
+                    ? " WHERE labels(" + statement.variable() + ")[0] = $`the label`"
+                    : "",
                 statement.text());
     int each = statement.isOneByOne() ? 1 : ids.size();
     List<Change> changes = new ArrayList<>();
     for (int from = 0; from < ids.size(); from += each) {
-      Map<String, @Nullable Object> all = with("the ids", List.copyOf(ids.subList(from, from + each)));
+      Map<String, @Nullable Object> all =
+          with("the ids", List.copyOf(ids.subList(from, from + each)));
       all.put("the label", label);
       changes.add(new Change.Cypher(new Member(text, all)));
     }

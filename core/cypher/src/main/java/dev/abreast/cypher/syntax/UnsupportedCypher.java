@@ -77,8 +77,11 @@ public final class UnsupportedCypher {
   static void checkStop(List<? extends Token> tokens, int stop) {
     checkCommand(tokens);
     for (int i = 2; i < tokens.size(); i++) {
-      if (word(tokens, i - 2).equals("}") && word(tokens, i - 1).equals("IN") && word(tokens, i).equals("TRANSACTIONS")) {
-        throw Position.of(tokens.get(i)).unsupported("IN TRANSACTIONS takes many commits; run it with `abreast update`");
+      if (word(tokens, i - 2).equals("}")
+          && word(tokens, i - 1).equals("IN")
+          && word(tokens, i).equals("TRANSACTIONS")) {
+        throw Position.of(tokens.get(i))
+            .unsupported("IN TRANSACTIONS takes many commits; run it with `abreast update`");
       }
     }
     Position position = Position.of(tokens.get(stop));

@@ -1,6 +1,5 @@
 package dev.abreast.graph.apply;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,7 @@ final class Constraints {
 
   private static final long TRIAL_MILLIS = 600_000;
   private static final long LATELY_MILLIS = 10_000;
-private static final int MOST_INDEXES = 128;
+  private static final int MOST_INDEXES = 128;
 
   private static final class Trial {
     /** The revision that began it. */
@@ -61,9 +61,9 @@ private static final int MOST_INDEXES = 128;
   private boolean isPrepared;
   private long labelsVersion;
 
-private List<Rule> refusing = List.of();
-private long refusedMillis;
-private long ageMillis;
+  private List<Rule> refusing = List.of();
+  private long refusedMillis;
+  private long ageMillis;
 
   Constraints(Store store, DefinitionHistory definitions, QueryIndexes queryIndexes) {
     this.store = store;
@@ -133,7 +133,7 @@ private long ageMillis;
     labelsVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
     refusing = refusing.stream().filter(rule -> checked.contains(rule.constraint)).toList();
-checked.addAll(trials.keySet());
+    checked.addAll(trials.keySet());
     Set<IndexDefinition> before = keptIndexes;
     keptIndexes = new HashSet<>();
     checked.forEach(constraint -> keptIndexes.addAll(indexesOf(constraint)));
@@ -188,7 +188,7 @@ checked.addAll(trials.keySet());
     if (offences.firstKey() < adopted.size()) {
       String name = List.copyOf(adopted.keySet()).get(offences.firstKey());
       noteRefusal(checked.get(offences.firstKey()));
-StepCheck.Offence first = offences.firstEntry().getValue();
+      StepCheck.Offence first = offences.firstEntry().getValue();
       return new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(name, first.text()))
           .at(check.changeOf(first.touch()), revision);
     }
@@ -208,8 +208,7 @@ StepCheck.Offence first = offences.firstEntry().getValue();
             slices = build(index, slices, revision);
           }
         }
-        case ConstraintCommand.Try(Constraint constraint) ->
-            putOnTrial(constraint, revision);
+        case ConstraintCommand.Try(Constraint constraint) -> putOnTrial(constraint, revision);
         case ConstraintCommand.Add add -> judge(add);
         case ConstraintCommand.Drop(String name, boolean mayBeAbsent) -> {
           if (!mayBeAbsent && !definitions.constraints().containsKey(name)) {

@@ -118,7 +118,9 @@ public final class Writer {
             store.level,
             turns.position(),
             turns.trail(),
-            clockMillis, limit.heapBytes(), constraints.refusing());
+            clockMillis,
+            limit.heapBytes(),
+            constraints.refusing());
   }
 
   public long clockMillis() {

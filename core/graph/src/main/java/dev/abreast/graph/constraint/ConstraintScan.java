@@ -53,7 +53,9 @@ public final class ConstraintScan {
     List<IndexDefinition> indexes = rule.indexes();
     indexes.removeIf(index ->
         names.find(index.label()) == null
-            || index.fields().stream().anyMatch(field -> field.property() != null && data.numberOf(field.property()) < 0));
+            || index.fields().stream()
+                .anyMatch(
+                    field -> field.property() != null && data.numberOf(field.property()) < 0));
     for (IndexDefinition index : indexes) {
       if (!data.indexes().has(index)) {
         var _ = graph.buildIndex(index);

@@ -1,6 +1,5 @@
 package dev.abreast.graph.constraint;
 
-import java.util.stream.Stream;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Interval;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +69,9 @@ public final class KeyHolders {
     if (index.isOfEdges()) {
       return data.indexes().edgesWith(index, key.getFirst());
     }
-    List<Object> group = home.mark() == null ? key : Stream.concat(key.stream(), Stream.of(true)).toList();
-Cursor found =
+    List<Object> group =
+        home.mark() == null ? key : Stream.concat(key.stream(), Stream.of(true)).toList();
+    Cursor found =
         index.isOfValues()
             ? data.indexes().verticesWith(index, key.getFirst(), cursor)
             : data.indexes().verticesWithin(index, group, Interval.ALL, false, cursor);

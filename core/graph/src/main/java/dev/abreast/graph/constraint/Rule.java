@@ -1,7 +1,5 @@
 package dev.abreast.graph.constraint;
 
-import dev.abreast.graph.layout.Values;
-import dev.abreast.model.Update;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.Axis;
@@ -9,11 +7,13 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Constraint.FewEdges;
 import dev.abreast.model.Constraint.Required;
 import dev.abreast.model.Constraint.Typed;
 import dev.abreast.model.Constraint.Unique;
+import dev.abreast.model.Update;
 import dev.abreast.protocol.ValueJson;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,8 +60,10 @@ public final class Rule {
     }
   }
 
-  /** It files by the mark too, or a search would pass every vertex that lacks it and has the key. */
-private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
+  /**
+   * It files by the mark too, or a search would pass every vertex that lacks it and has the key.
+   */
+  private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
     if (!isUnique() || idAt >= 0) {
       return null;
     }
@@ -71,8 +73,10 @@ private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
     }
     List<Field> fields = new ArrayList<>();
     properties.forEach(name -> fields.add(new Field(name, Axis.GROUP)));
-    if (mark != null) { fields.add(new Field(mark, Axis.GROUP)); }
-fields.add(new Field(null, Axis.RANK));
+    if (mark != null) {
+      fields.add(new Field(mark, Axis.GROUP));
+    }
+    fields.add(new Field(null, Axis.RANK));
     return new IndexDefinition(home, List.copyOf(fields));
   }
 
@@ -147,11 +151,17 @@ fields.add(new Field(null, Axis.RANK));
   /** The values that no other element may have, or null if none can. */
   public @Nullable List<Object> keyOf(Element element) {
     // Under one first label, ids differ anyway.
-if (!isUnique() || (idAt >= 0 && homes.size() == 1)) { return null; } List<Object> key = new ArrayList<>(properties.size());
+    if (!isUnique() || (idAt >= 0 && homes.size() == 1)) {
+      return null;
+    }
+    List<Object> key = new ArrayList<>(properties.size());
     for (int i = 0; i < properties.size(); i++) {
       Object value = value(element, i, true);
       // NaN equals nothing.
-if (value == null || !Values.equal(value, value)) { return null; } key.add(value);
+      if (value == null || !Values.equal(value, value)) {
+        return null;
+      }
+      key.add(value);
     }
     return key;
   }

@@ -111,7 +111,7 @@ public final class StepCheck {
       triggers = new Triggers(store, constraints);
     }
     offences.clear();
-element.forget();
+    element.forget();
     int count = touches.countInStep();
     Long2LongOpenHashMap checked = count > FEW_TOUCHES ? new Long2LongOpenHashMap() : null;
     for (int touch = count - 1; touch >= 0; touch--) {
@@ -203,8 +203,8 @@ element.forget();
             null,
             (trigger, handle, touch) -> {
               List<Object> key = trigger.rule().keyOf(element);
-              
-              if (key != null && hashOf(trigger, key) == hash ) {
+
+              if (key != null && hashOf(trigger, key) == hash) {
                 compare(new Claim(trigger.number(), handle, key, touch), trigger, alike);
               }
             });

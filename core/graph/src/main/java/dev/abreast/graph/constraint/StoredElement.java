@@ -13,7 +13,7 @@ final class StoredElement implements Element {
   private final Snapshot data;
   private final Cursor edges = new Cursor();
   private boolean isEdge;
-private boolean isKnownToExist;
+  private boolean isKnownToExist;
   long handle;
 
   StoredElement(Snapshot data) {
@@ -23,16 +23,20 @@ private boolean isKnownToExist;
   /** Moves to an element of a rule's home, and returns whether it exists and is under the rule. */
   boolean moveTo(Rule rule, Home home, long next) {
     isKnownToExist &= handle == next && isEdge == rule.constraint.isOfEdges();
-isEdge = rule.constraint.isOfEdges();
+    isEdge = rule.constraint.isOfEdges();
     handle = next;
     if (home.mark() != null) {
       return property(home.mark(), false) != null;
     }
-    isKnownToExist = isKnownToExist || (isEdge ? data.hasEdge(handle) : data.hasVertex((int) handle));
-return isKnownToExist; }
+    isKnownToExist =
+        isKnownToExist || (isEdge ? data.hasEdge(handle) : data.hasVertex((int) handle));
+    return isKnownToExist;
+  }
 
-/** For the writer's snapshot, whose data have changed. */
-void forget() { isKnownToExist = false; }
+  /** For the writer's snapshot, whose data have changed. */
+  void forget() {
+    isKnownToExist = false;
+  }
 
   @Override
   public Object id() {

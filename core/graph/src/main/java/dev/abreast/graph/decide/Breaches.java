@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -13,7 +14,6 @@ import dev.abreast.model.Constraint;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import dev.abreast.cypher.value.Entity;
 import dev.abreast.transaction.Data.Vertex;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
@@ -77,7 +77,9 @@ final class Breaches {
     if (constraint.demand() instanceof Constraint.FewEdges few && few.type().equals(id.type())) {
       return few.isOutgoing() ? id.from() : id.to();
     }
-    return constraint.isOfEdges() && rule.isAtHomeIn(id.type()) && rule.mayBeBrokenBy(update) ? id : null;
+    return constraint.isOfEdges() && rule.isAtHomeIn(id.type()) && rule.mayBeBrokenBy(update)
+        ? id
+        : null;
   }
 
   /** Whether some changes break a rule, given the data that they leave. */
@@ -95,9 +97,12 @@ final class Breaches {
           return true;
         }
         if (key != null) {
-          Predicate<@Nullable Object> isRival = other -> other != null && !other.equals(id) && hasKey(other, rule, key, after);
+          Predicate<@Nullable Object> isRival =
+              other -> other != null && !other.equals(id) && hasKey(other, rule, key, after);
           long hash = Keys.hashOfGroup(key) + rule.constraint.hashCode();
-          if (isRival.test(taken.put(hash, id)) || isRival.test(takers.get(hash)) || isStored(rule, key, standing.snapshot(), isRival)) {
+          if (isRival.test(taken.put(hash, id))
+              || isRival.test(takers.get(hash))
+              || isStored(rule, key, standing.snapshot(), isRival)) {
             return true;
           }
         }
@@ -110,9 +115,17 @@ final class Breaches {
     return false;
   }
 
-  private static boolean isStored(Rule rule, List<Object> key, Snapshot data, Predicate<@Nullable Object> isRival) {
+  private static boolean isStored(
+      Rule rule, List<Object> key, Snapshot data, Predicate<@Nullable Object> isRival) {
     return new KeyHolders(data, data.indexes()::has)
-        .any(rule, key, handle -> isRival.test(rule.constraint.isOfEdges() ? data.edgeId(handle) : data.vertexId((int) handle)));
+        .any(
+            rule,
+            key,
+            handle ->
+                isRival.test(
+                    rule.constraint.isOfEdges()
+                        ? data.edgeId(handle)
+                        : data.vertexId((int) handle)));
   }
 
   private static boolean hasKey(Object id, Rule rule, List<Object> key, Layer layer) {

@@ -1,6 +1,5 @@
 package dev.abreast.graph.decide;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Entity;
@@ -14,6 +13,7 @@ import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader expects the log to make of a pending commit. */

@@ -55,7 +55,7 @@ final class Pending {
   private final Graph graph;
   private final Turn opening;
   private final CommitParts parts = new CommitParts();
-private final Breaches breaches = new Breaches();
+  private final Breaches breaches = new Breaches();
   private final RecentWrites writes = new RecentWrites();
   private final RecentPuts puts = new RecentPuts(writes);
   private final LongArrayList needs = new LongArrayList();
@@ -268,7 +268,8 @@ private final Breaches breaches = new Breaches();
       Overlay before = cover();
       return before == null
           ? Fate.UNKNOWN
-          : Fate.of(content, before.footing(0).data(), after -> breaches.areIn(changes, after, standing));
+          : Fate.of(
+              content, before.footing(0).data(), after -> breaches.areIn(changes, after, standing));
     }
     if (content.isChecked()) {
       return Fate.APPLIES;

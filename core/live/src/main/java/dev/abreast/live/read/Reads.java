@@ -204,7 +204,8 @@ public final class Reads {
   }
 
   private static boolean usesDefinitions(Map<String, Member> members) {
-    return members.values().stream().anyMatch(member -> member.name() != null || ConstraintListing.isAskedBy(member.query()));
+    return members.values().stream()
+        .anyMatch(member -> member.name() != null || ConstraintListing.isAskedBy(member.query()));
   }
 
   private void resolve(
