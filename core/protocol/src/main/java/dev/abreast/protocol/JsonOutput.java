@@ -1,5 +1,7 @@
 package dev.abreast.protocol;
 
+import tools.jackson.core.StreamWriteFeature;
+import org.jspecify.annotations.Nullable;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
@@ -22,7 +24,16 @@ final class JsonOutput {
       JsonFactory.builder()
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .disable(JsonWriteFeature.ESCAPE_FORWARD_SLASHES)
+          .rootValueSeparator((String) null)
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .build();
+
+  /** A thread's generator while it is not in use. Making one costs more than a short text does. */
+  private static final ThreadLocal<@Nullable JsonGenerator[]> IDLE =
+      ThreadLocal.withInitial(() -> new JsonGenerator[1]);
+
+  /** A generator counts its texts in an int. */
+  private static final int MOST_TEXTS = 1 << 30;
 
   private JsonOutput() {}
 
@@ -35,11 +46,21 @@ final class JsonOutput {
   }
 
   private static byte[] write(long mostBytes, MemoryCharge charge, Consumer<JsonGenerator> writer) {
-    var bytes = new BoundedBytes(mostBytes, charge);
-    try (var out = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
-      writer.accept(out);
+    @Nullable JsonGenerator[] idle = IDLE.get();
+    JsonGenerator out = idle[0];
+    idle[0] = null;
+    if (out == null) {
+      out = FACTORY.createGenerator(ObjectWriteContext.empty(), new BoundedBytes());
     }
-    return bytes.join();
+    var bytes = (BoundedBytes) out.streamWriteOutputTarget();
+    bytes.mostBytes = mostBytes;
+    bytes.charge = charge;
+    writer.accept(out);
+    out.flush();
+    byte[] text = bytes.take();
+    // One that has thrown is in the middle of a text, and is not used again.
+    idle[0] = out.streamWriteContext().getEntryCount() < MOST_TEXTS ? out : null;
+    return text;
   }
 
   /** One object, whose fields {@code fields} writes. */
@@ -96,15 +117,10 @@ final class JsonOutput {
    * generator hands over its buffer when that is full, so most messages are one piece.
    */
   private static final class BoundedBytes extends OutputStream {
-    private final long mostBytes;
-    private final MemoryCharge charge;
+    long mostBytes;
+    MemoryCharge charge = MemoryCharge.NONE;
     private final List<byte[]> pieces = new ArrayList<>(1);
     private int length;
-
-    BoundedBytes(long mostBytes, MemoryCharge charge) {
-      this.mostBytes = mostBytes;
-      this.charge = charge;
-    }
 
     @Override
     public void write(int one) {
@@ -122,7 +138,16 @@ final class JsonOutput {
       length += count;
     }
 
-    byte[] join() {
+    /** Returns all that was written, and is then as new. */
+    byte[] take() {
+      byte[] all = join();
+      pieces.clear();
+      length = 0;
+      charge = MemoryCharge.NONE;
+      return all;
+    }
+
+    private byte[] join() {
       if (pieces.size() == 1) {
         return pieces.get(0);
       }

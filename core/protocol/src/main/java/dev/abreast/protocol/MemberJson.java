@@ -1,5 +1,6 @@
 package dev.abreast.protocol;
 
+import tools.jackson.core.io.SerializedString;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
@@ -11,6 +12,10 @@ import tools.jackson.core.JsonGenerator;
 
 /** The JSON of one member in a result or a push. A {@link PushWriter} splices these together. */
 public final class MemberJson {
+  private static final SerializedString REMOVE = new SerializedString("remove");
+  private static final SerializedString ADD = new SerializedString("add");
+  private static final SerializedString COUNT = new SerializedString("count");
+
   private MemberJson() {}
 
   /** {@code {"columns":...,"rows":...}} or {@code {"error":...}}. */
@@ -42,10 +47,14 @@ public final class MemberJson {
 
   private static void fields(JsonGenerator out, MemberUpdate.Edit edit) {
     if (!edit.remove().isEmpty()) {
-      JsonOutput.field(out, "remove", edit.remove());
+      out.writeName(REMOVE).writeStartArray();
+      for (int i = 0; i < edit.remove().size(); i++) {
+        out.writeNumber(edit.remove().get(i).intValue());
+      }
+      out.writeEndArray();
     }
     if (!edit.add().isEmpty()) {
-      out.writeArrayPropertyStart("add");
+      out.writeName(ADD).writeStartArray();
       for (MemberUpdate.Insert insert : edit.add()) {
         out.writeStartArray().writeNumber(insert.position());
         ValueJson.writeResult(out, insert.row());
@@ -53,7 +62,7 @@ public final class MemberJson {
       }
       out.writeEndArray();
     }
-    out.writeNumberProperty("count", edit.count());
+    out.writeName(COUNT).writeNumber(edit.count());
   }
 
   static Map<String, @Nullable Object> parameters(JsonInput in) {
