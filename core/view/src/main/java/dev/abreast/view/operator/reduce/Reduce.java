@@ -138,7 +138,8 @@ final class Reduce extends Task {
   }
 
   private @Nullable QueryError errorOf(RowQueue shown) {
-    return (QueryError) shown.cells().get(shown.start(0) + errorAt);
+    int slot = shown.start(0) + errorAt;
+    return shown.cells().isNull(slot) ? null : (QueryError) shown.cells().object(slot);
   }
 
   private boolean showsTheSame() {
