@@ -22,14 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class SortedResult extends Output implements Result {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
 
-  private static final int FEW_EDITS = 16;
-
-  /** Stands for this result without keeping it alive. */
-  private final Object token = new Object();
-
-  /** What showed it to differ from the view's last, until a diff has used that. */
-  private @Nullable Edits found;
-
   private final List<String> columns;
   private final @Nullable Failure failure;
 
@@ -83,14 +75,9 @@ final class SortedResult extends Output implements Result {
   @Override
   public Diff diffFrom(Result older) {
     var old = (SortedResult) older;
-    Edits edits = found;
-    if (edits != null && edits.base.equals(old.token)) {
-      found = null;
-    } else {
-      edits = editsFrom(old);
-      if (looksTheSame(old, edits)) {
-        return NO_CHANGE;
-      }
+    Edits edits = editsFrom(old);
+    if (looksTheSame(old, edits)) {
+      return NO_CHANGE;
     }
     List<List<@Nullable Object>> added = new ArrayList<>(edits.addedAt.size());
     edits.came.forEach(row -> addCopies(row, added));
@@ -98,10 +85,10 @@ final class SortedResult extends Output implements Result {
   }
 
   /** The positions of a {@link Diff}, and the rows that came as they are stored. */
-  private record Edits(Object base, IntList removed, IntList addedAt, List<PackedRow> came) {}
+  private record Edits(IntList removed, IntList addedAt, List<PackedRow> came) {}
 
   private Edits editsFrom(SortedResult old) {
-    var edits = new Edits(old.token, new IntArrayList(2), new IntArrayList(2), new ArrayList<>(2));
+    var edits = new Edits(new IntArrayList(2), new IntArrayList(2), new ArrayList<>(2));
     TreeDiff.between(
         old.tree(),
         tree(),
@@ -129,10 +116,7 @@ final class SortedResult extends Output implements Result {
     if (tree().size() != other.tree().size()) {
       return false;
     }
-    Edits edits = editsFrom(other);
-    boolean isSame = looksTheSame(other, edits);
-    found = isSame || edits.removed.size() > FEW_EDITS ? null : edits;
-    return isSame;
+    return mayHideChanges(other) ? looksTheSame(other, editsFrom(other)) : !differsFrom(other);
   }
 
   /**

@@ -38,11 +38,6 @@ public final class Version {
         : new Version(newResult, encodings.next(newResult), byTimeAlone ? dataToken : new Token());
   }
 
-  /** For a {@code ReadAhead}. */
-  public long readAhead() {
-    return result.rowCount() + encodings.rowsToEncode(null);
-  }
-
   /** Whether anything but the passing of time lies between the two. */
   public boolean differsInDataFrom(Version other) {
     return dataToken != other.dataToken;

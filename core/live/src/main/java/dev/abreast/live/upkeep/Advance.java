@@ -204,7 +204,6 @@ final class Advance extends Latecomer {
     }
     long startNanos = timeWeight == 0 ? 0 : runner.threadNanos();
     try {
-      ReadAhead.keep(before == null ? 0 : before.readAhead());
       View view = runner.view(to);
       long workBefore = view.work();
       if (step == Step.NEW) {

@@ -78,11 +78,10 @@ final class Leaf extends RowTree {
             data, from, to, leaf.data, leaf.start(otherItem), leaf.start(leaf.entries()));
     int end = sameBytes < 0 ? to : from + sameBytes;
     int count = 0;
-    for (int most = entries() - item; count < most && start(item + count + 1) <= end; ) {
+    while (item + count < entries()
+        && start(item + count + 1) <= end
+        && boxAt(item + count) == leaf.boxAt(otherItem + count)) {
       count++;
-    }
-    for (int i = 0; boxes != null && i < count; i++) {
-      count = boxes[item + i] == leaf.boxAt(otherItem + i) ? count : i;
     }
     return count;
   }
@@ -105,10 +104,7 @@ final class Leaf extends RowTree {
       while (kept < high && replaced == 0) {
         // The more changes are left, the nearer the next one is likely to be.
         int middle = kept + (high - kept) / (kept == next ? to - i + 1 : 2);
-        int comparison =
-            boxes == null && row.box == null
-                ? edit.order.compare(data, start(middle), row.data, row.at)
-                : edit.order.compare(point(middle, edit.probe), row);
+        int comparison = edit.order.compare(point(middle, edit.probe), row);
         replaced = comparison == 0 ? 1 : 0;
         high = comparison > 0 ? middle : high;
         kept = comparison < 0 ? middle + 1 : comparison == 0 ? middle : kept;

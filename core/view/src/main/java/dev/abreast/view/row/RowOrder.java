@@ -73,25 +73,20 @@ public final class RowOrder implements Comparator<PackedRow> {
       int byRank = compareRanks(left.rank(), right.rank());
       return byRank != 0 ? byRank : compareValues(left.values(), right.values());
     }
-    return compare(left.data, left.at, right.data, right.at);
-  }
-
-  /** The same for two records that are not boxed. */
-  int compare(byte[] left, int leftRecord, byte[] right, int rightRecord) {
     int a = 0;
     int b = 0;
     int reached = Integer.MAX_VALUE;
     for (int key = 0; key < positions.length; key++) {
       if (positions[key] < reached) {
-        a = Records.body(left, leftRecord);
-        b = Records.body(right, rightRecord);
+        a = Records.body(left.data, left.at);
+        b = Records.body(right.data, right.at);
         reached = 0;
       }
       for (; reached < positions[key]; reached++) {
-        a = Records.end(left, a);
-        b = Records.end(right, b);
+        a = Records.end(left.data, a);
+        b = Records.end(right.data, b);
       }
-      int order = Records.compare(orders[key], left, a, right, b);
+      int order = Records.compare(orders[key], left.data, a, right.data, b);
       if (order != 0) {
         return sign * order;
       }

@@ -22,7 +22,6 @@ public class Shelf {
   private static final int FEW_BYTES = Scale.of(1024, 96);
   private static final int LINE_BYTES = 64;
   private static final int FETCHED_BYTES = 16 * LINE_BYTES;
-  private static final int FETCHED_OBJECTS = 16;
   private static final byte[] NO_BYTES = {};
   private static final @Nullable Object[] NO_OBJECTS = {};
 
@@ -127,9 +126,6 @@ public class Shelf {
     int sum = objects.length;
     for (int at = 0; at < FETCHED_BYTES && at < bytes.length; at += LINE_BYTES) {
       sum += bytes[at];
-    }
-    for (int i = 0; i < FETCHED_OBJECTS && i < objects.length; i++) {
-      sum += objects[i] instanceof byte[] table && table.length > LINE_BYTES ? table[LINE_BYTES] : 0;
     }
     return sum;
   }

@@ -138,8 +138,7 @@ final class Reduce extends Task {
   }
 
   private @Nullable QueryError errorOf(RowQueue shown) {
-    int slot = shown.start(0) + errorAt;
-    return shown.cells().isNull(slot) ? null : (QueryError) shown.cells().object(slot);
+    return (QueryError) shown.cells().get(shown.start(0) + errorAt);
   }
 
   private boolean showsTheSame() {
