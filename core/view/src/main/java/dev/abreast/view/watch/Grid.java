@@ -1,5 +1,6 @@
 package dev.abreast.view.watch;
 
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
@@ -58,29 +59,65 @@ final class Grid {
     private static final int MASK = 4;
     private static final int LOUD = 5;
     private static final int NAMES = 6;
+    private static final int MANY = Scale.of(64, 1);
 
     private long[] boxes = new long[STRIDE];
     private final List<Crowd.Entry> entries = new ArrayList<>(1);
+
+    /** Once one of many boxes has been removed: where a box of most entries is. */
+    private @Nullable Object2IntOpenHashMap<Crowd.Entry> positions;
 
     void add(long[] box, Crowd.Entry entry) {
       int at = entries.size() * STRIDE;
       boxes = at == boxes.length ? Arrays.copyOf(boxes, 2 * at) : boxes;
       System.arraycopy(box, 0, boxes, at, STRIDE);
+      if (positions != null) {
+        positions.put(entry, entries.size());
+      }
       entries.add(entry);
     }
 
-    @SuppressWarnings("ReferenceEquality") // A crowd has each entry once.
     boolean remove(long[] box, Crowd.Entry entry) {
-      for (int i = entries.size() - 1; i >= 0; i--) {
-        int at = i * STRIDE;
-        if (entries.get(i) == entry && Arrays.equals(boxes, at, at + STRIDE, box, 0, STRIDE)) {
-          System.arraycopy(boxes, (entries.size() - 1) * STRIDE, boxes, at, STRIDE);
-          entries.set(i, entries.getLast());
-          entries.removeLast();
-          return true;
+      int position = entries.size() > MANY || positions != null ? positions().removeInt(entry) : -1;
+      if (position < 0 || !isAt(position, box, entry)) {
+        position = entries.size() - 1;
+        while (position >= 0 && !isAt(position, box, entry)) {
+          position--;
         }
       }
-      return false;
+      if (position >= 0) {
+        moveLastTo(position);
+      }
+      return position >= 0;
+    }
+
+    private Object2IntOpenHashMap<Crowd.Entry> positions() {
+      if (positions == null) {
+        positions = new Object2IntOpenHashMap<>(entries.size());
+        positions.defaultReturnValue(-1);
+        for (int i = 0; i < entries.size(); i++) {
+          positions.put(entries.get(i), i);
+        }
+      }
+      return positions;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A crowd has each entry once.
+    private boolean isAt(int position, long[] box, Crowd.Entry entry) {
+      int at = position * STRIDE;
+      return entries.get(position) == entry
+          && Arrays.equals(boxes, at, at + STRIDE, box, 0, STRIDE);
+    }
+
+    private void moveLastTo(int position) {
+      Crowd.Entry last = entries.removeLast();
+      if (position < entries.size()) {
+        System.arraycopy(boxes, entries.size() * STRIDE, boxes, position * STRIDE, STRIDE);
+        entries.set(position, last);
+        if (positions != null) {
+          positions.put(last, position);
+        }
+      }
     }
 
     /** Takes the boxes that hold a point, but with {@code skips} none that holds the other too. */
