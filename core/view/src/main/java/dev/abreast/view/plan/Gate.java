@@ -35,7 +35,7 @@ public record Gate(int column, Passes passes, int parameter, boolean isReadLater
     Map<Expr, Variable> columns = new HashMap<>();
     split.part().columns().forEach(column -> columns.put(column, column));
     split.properties().forEach((column, property) -> columns.put(property, column));
-    if (!(split.rest().clauses().getFirst() instanceof Clause.Filter filter)) {
+    if (split.rest().clauses().isEmpty() || !(split.rest().clauses().getFirst() instanceof Clause.Filter filter)) {
       return null;
     }
     for (Expr condition : filter.conditions()) {

@@ -157,7 +157,8 @@ final class FoundVertices extends FlatTable {
     if (row == NONE) {
       return knowsAll();
     }
-    LongConsumer visitor = each -> lookup.suspect(run, each, lookup.chain.lasts(link), suspects);
+    // The first edge of a way that is counted here has had a touch of its own if it came or went.
+    LongConsumer visitor = each -> lookup.suspect(run, each, lookup.findsEdges(), suspects);
     if (word(row, STATE) >> COUNT_SHIFT == 1) {
       visitor.accept(word(row, ELEMENTS));
       return true;

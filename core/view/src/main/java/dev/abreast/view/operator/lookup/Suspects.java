@@ -1,5 +1,8 @@
 package dev.abreast.view.operator.lookup;
 
+import dev.abreast.view.eval.Registers;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Set;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.operator.PendingChanges;
@@ -31,7 +34,7 @@ final class Suspects {
   private long[] candidates = new long[4];
 
   private int count;
-  private @Nullable FlatTable seen;
+  private @Nullable Set<Candidate> seen;
   private @Nullable LongOpenHashSet hubs;
 
   /**
@@ -45,6 +48,19 @@ final class Suspects {
 
   /** Goes over the touches twice: for those of edges, and then for the others. */
   private int position = -1;
+
+  private record Candidate(long ends, long edge) {
+    /** An edge's handle holds its ends, which a plain sum of the two would cancel out. */
+    @Override
+    public int hashCode() {
+      return (int) Registers.fold(Registers.fold(0, ends), edge);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Candidate that && ends == that.ends && edge == that.edge;
+    }
+  }
 
   Suspects(Run run, Lookup lookup) {
     this.lookup = lookup;
@@ -164,21 +180,14 @@ final class Suspects {
       return true;
     }
     if (seen == null) {
-      seen = new FlatTable(new Shelf(), Shelf.NOWHERE, 1, 0);
+      seen = new ObjectOpenHashSet<>(8 * FEW);
       for (int i = 0; i < count; i++) {
-        note(run, seen, endsOf(i) & ~LASTS, candidates[2 * i]);
+        seen.add(new Candidate(endsOf(i) & ~LASTS, candidates[2 * i]));
       }
     }
-    int size = seen.size();
-    note(run, seen, ends, edge);
-    run.hold((long) CANDIDATE_BYTES * (seen.size() - size));
-    return seen.size() > size;
-  }
-
-  private void note(Run run, FlatTable table, long ends, long edge) {
-    LookupStep step = lookup.chain.head;
-    run.setInteger(step.sourceSlot(), ends);
-    var _ = table.findOrAdd(edge, run, step.sourceOnly);
+    boolean isNew = seen.add(new Candidate(ends, edge));
+    run.hold(isNew ? CANDIDATE_BYTES : 0);
+    return isNew;
   }
 
   private boolean hasTouch() {
