@@ -1,6 +1,5 @@
 package dev.abreast.protocol;
 
-import tools.jackson.core.io.SerializedString;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
 /** The JSON of one member in a result or a push. A {@link PushWriter} splices these together. */
 public final class MemberJson {

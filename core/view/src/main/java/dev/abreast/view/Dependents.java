@@ -1,6 +1,5 @@
 package dev.abreast.view;
 
-import dev.abreast.view.plan.GatedChange;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.plan.Gate;
@@ -33,6 +32,21 @@ import org.jspecify.annotations.Nullable;
 public final class Dependents<T> {
   private final Set<T> ungated = new LinkedHashSet<>();
   private final Map<Gate, NavigableMap<Object, Set<T>>> gated = new LinkedHashMap<>();
+
+  /** Thresholds from one to another, inclusive. Null is no bound. */
+  private record Span(@Nullable Object low, @Nullable Object high) {}
+
+  /** Changed rows that a view can tell apart only by whether they pass its gate. */
+  private static final class Alike {
+    Object least;
+    Object greatest;
+    long weight;
+
+    Alike(Object value) {
+      least = value;
+      greatest = value;
+    }
+  }
 
   /** Adds a view whose {@link View#parts} has this part. */
   public void add(ViewKey key, T view) {
@@ -70,25 +84,55 @@ public final class Dependents<T> {
     Output now = (SortedResult) after;
     ungated.forEach(visitor);
     gated.forEach((gate, byThreshold) -> {
-      List<GatedChange> spans =
+      List<Span> spans =
           Objects.equals(old.error(), now.error())
-              ? now.digestSince(old.tree(), gate)
-              : List.of(new GatedChange(null, null, List.of()));
+              ? spans(gate, old, now)
+              : List.of(new Span(null, null));
       visit(byThreshold, spans, visitor);
     });
   }
 
-  private void visit(NavigableMap<Object, Set<T>> all, List<GatedChange> spans, Consumer<T> visitor) {
+  /** The thresholds that the changed rows concern, by their low ends. */
+  private static List<Span> spans(Gate gate, Output old, Output now) {
+    int position = now.position(gate.column());
+    Map<List<@Nullable Object>, Alike> changes = new LinkedHashMap<>();
+    for (PackedRow row : now.changesSince(old.tree())) {
+      Object value = comparable(row.value(position));
+      if (value != null) {
+        List<@Nullable Object> seen = Arrays.asList(row.values().clone());
+        if (!gate.isReadLater() && gate.passes() != Gate.Passes.NO_OTHER) {
+          seen.set(position, value instanceof Number);
+        }
+        Alike alike = changes.computeIfAbsent(seen, _ -> new Alike(value));
+        alike.least = Order.ASCENDING.compare(value, alike.least) < 0 ? value : alike.least;
+        alike.greatest =
+            Order.ASCENDING.compare(value, alike.greatest) > 0 ? value : alike.greatest;
+        alike.weight += row.weight();
+      }
+    }
+    List<Span> spans = new ArrayList<>();
+    for (Alike alike : changes.values()) {
+      boolean cancels = alike.weight == 0;
+      spans.add(
+          new Span(
+              gate.passes() == Gate.Passes.GREATER && !cancels ? null : alike.least,
+              gate.passes() == Gate.Passes.LESSER && !cancels ? null : alike.greatest));
+    }
+    spans.sort(Comparator.comparing(Span::low, Comparator.nullsFirst(Order.ASCENDING)));
+    return spans;
+  }
+
+  private void visit(NavigableMap<Object, Set<T>> all, List<Span> spans, Consumer<T> visitor) {
     Object next = all.firstKey();
-    for (GatedChange span : spans) {
-      if (next != null && span.low() != null && Order.ASCENDING.compare(next, span.low()) < 0) {
-        next = all.ceilingKey(span.low());
+    for (Span span : spans) {
+      if (next != null && span.low != null && Order.ASCENDING.compare(next, span.low) < 0) {
+        next = all.ceilingKey(span.low);
       }
       if (next == null) {
         return;
       }
-      if (span.high() == null || Order.ASCENDING.compare(next, span.high()) <= 0) {
-        Object last = span.high() == null ? all.lastKey() : span.high();
+      if (span.high == null || Order.ASCENDING.compare(next, span.high) <= 0) {
+        Object last = span.high == null ? all.lastKey() : span.high;
         all.subMap(next, true, last, true).values().forEach(views -> views.forEach(visitor));
         next = all.higherKey(last);
       }
@@ -96,6 +140,12 @@ public final class Dependents<T> {
   }
 
   private static @Nullable Object threshold(ViewKey key, @Nullable Gate gate) {
-    return gate == null ? null : gate.threshold(((ShapeKey) key).arguments);
+    return gate == null ? null : comparable(((ShapeKey) key).arguments[gate.parameter()]);
+  }
+
+  /** A number or a string. No other value compares with either of those. */
+  private static @Nullable Object comparable(@Nullable Object value) {
+    boolean isNumber = value instanceof Long || (value instanceof Double real && !real.isNaN());
+    return isNumber || value instanceof String ? value : null;
   }
 }

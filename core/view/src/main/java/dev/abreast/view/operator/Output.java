@@ -1,7 +1,5 @@
 package dev.abreast.view.operator;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.view.row.PackedRow;
 import dev.abreast.view.row.RowOrder;
@@ -13,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a pipeline yields. It doesn't change, and any thread may use it. */
 public class Output {
-  private static final int FEW_CHANGES = 8192;
+  private static final int FEW_CHANGES = 1024;
 
   private final @Nullable QueryError error;
   private volatile RowTree rows;
@@ -30,12 +28,7 @@ public class Output {
    */
   public record Columns(RowOrder order, List<Integer> positions, boolean hasHiddenKeys) {}
 
-  /** Something that many views make of the same changes. Equal ones make the same. */
-  public interface Digest<T> {
-    T of(List<PackedRow> changes, Output output);
-  }
-
-  private record Changes(RowTree since, List<PackedRow> rows, Map<Digest<?>, Object> digests) {}
+  private record Changes(RowTree since, List<PackedRow> rows) {}
 
   public Output(@Nullable QueryError error, RowTree rows, Columns columns) {
     this.error = error;
@@ -76,29 +69,17 @@ public class Output {
   }
 
   /** The rows that came and went, with their weights. */
-  public final List<PackedRow> changesSince(RowTree old) {
-    return since(old).rows;
-  }
-
-  /** A digest of those. */
-  @SuppressWarnings("unchecked") // Each value was made by its key.
-  public final <T> T digestSince(RowTree old, Digest<T> digest) {
-    Changes all = since(old);
-    return (T) all.digests.computeIfAbsent(digest, _ -> digest.of(all.rows, this));
-  }
-
   @SuppressWarnings("ReferenceEquality") // Trees have no equality but identity.
-  private Changes since(RowTree old) {
+  public final List<PackedRow> changesSince(RowTree old) {
     Changes known = changes;
     if (known != null && known.since == old) {
-      return known;
+      return known.rows;
     }
     List<PackedRow> found = new ArrayList<>();
     TreeDiff.between(old, rows, order(), (row, _) -> found.add(row));
-    known = new Changes(old, found, new ConcurrentHashMap<>(1));
     if (found.size() <= FEW_CHANGES) {
-      changes = known;
+      changes = new Changes(old, found);
     }
-    return known;
+    return found;
   }
 }

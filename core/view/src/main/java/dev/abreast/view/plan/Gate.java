@@ -1,9 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.abreast.view.row.PackedRow;
-import dev.abreast.view.operator.Output;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -21,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReadLater whether anything else reads the column. If not, the view can't tell one value
  *     that passes from another
  */
-public record Gate(int column, Passes passes, int parameter, boolean isReadLater)
-    implements Output.Digest<List<GatedChange>> {
+public record Gate(int column, Passes passes, int parameter, boolean isReadLater) {
   /** Which values of the column pass, besides the argument itself, which may or may not. */
   public enum Passes {
     GREATER,
@@ -35,7 +30,7 @@ public record Gate(int column, Passes passes, int parameter, boolean isReadLater
     Map<Expr, Variable> columns = new HashMap<>();
     split.part().columns().forEach(column -> columns.put(column, column));
     split.properties().forEach((column, property) -> columns.put(property, column));
-    if (split.rest().clauses().isEmpty() || !(split.rest().clauses().getFirst() instanceof Clause.Filter filter)) {
+    if (!(split.rest().clauses().getFirst() instanceof Clause.Filter filter)) {
       return null;
     }
     for (Expr condition : filter.conditions()) {
@@ -53,37 +48,6 @@ public record Gate(int column, Passes passes, int parameter, boolean isReadLater
       }
     }
     return null;
-  }
-
-  /** A view's threshold, or null if every change may concern it. */
-  public @Nullable Object threshold(@Nullable Object[] arguments) {
-    return comparable(arguments[parameter]);
-  }
-
-  @Override
-  public List<GatedChange> of(List<PackedRow> changes, Output part) {
-    return GatedChange.allOf(changes, this, part.position(column));
-  }
-
-  /** Those of a part's changes that may alter the view with these arguments. */
-  List<PackedRow> changesFor(@Nullable Object[] arguments, Output before, Output now) {
-    Object threshold = threshold(arguments);
-    if (threshold == null) {
-      return now.changesSince(before.tree());
-    }
-    List<PackedRow> rows = new ArrayList<>();
-    for (GatedChange change : now.digestSince(before.tree(), this)) {
-      if (change.concerns(threshold)) {
-        rows.addAll(change.rows());
-      }
-    }
-    return rows;
-  }
-
-  /** A number or a string. No other value compares with either of those. */
-  static @Nullable Object comparable(@Nullable Object value) {
-    boolean isNumber = value instanceof Long || (value instanceof Double real && !real.isNaN());
-    return isNumber || value instanceof String ? value : null;
   }
 
   private static long mentions(Block block, Variable variable) {

@@ -83,9 +83,8 @@ public final class Plans {
           });
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
-    Gate gate = vertex == null && split.before().isEmpty() ? Gate.of(split) : null;
     flow.append(
-        new PartStep(keys, gate == null ? PartStep.Changes.ALL : gate::changesFor, vertexSlot, slots, apart),
+        new PartStep(keys, vertexSlot, slots, apart),
         "take "
             + Text.of(columns, ", ")
             + " from the shared part"

@@ -1,6 +1,5 @@
 package dev.abreast.view.watch;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

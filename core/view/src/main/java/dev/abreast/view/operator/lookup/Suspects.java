@@ -1,16 +1,15 @@
 package dev.abreast.view.operator.lookup;
 
-import dev.abreast.view.eval.Registers;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
-import java.util.Set;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.view.eval.Registers;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.FlatTable;
-import dev.abreast.view.row.Shelf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -129,8 +129,7 @@ public final class PartJoin extends Resident {
       } else if (now != null && before != null && !before.equals(now)) {
         fail(run, before, -1);
         fail(run, now, 1);
-        List<PackedRow> changes = step.changes.of(run.arguments(), before, now);
-        task(run).addAll(run, entry, now, changes, RowTree.empty());
+        task(run).addAll(run, entry, now, now.changesSince(before.tree()), RowTree.empty());
       }
     });
   }

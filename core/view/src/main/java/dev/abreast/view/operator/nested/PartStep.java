@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.nested;
 
-import dev.abreast.view.row.PackedRow;
-import dev.abreast.view.operator.Output;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.operator.Resident;
 import dev.abreast.view.operator.ResidentStep;
@@ -24,15 +22,7 @@ public final class PartStep extends ResidentStep {
     ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex);
   }
 
-  /** Picks the rows that a view has to take in when a part has changed. */
-  public interface Changes {
-    Changes ALL = (_, before, now) -> now.changesSince(before.tree());
-
-    List<PackedRow> of(@Nullable Object[] arguments, Output before, Output now);
-  }
-
   final Keys keys;
-  final Changes changes;
 
   /** The slot of the vertex, or {@link #NO_VERTEX}. */
   final int vertex;
@@ -49,9 +39,8 @@ public final class PartStep extends ResidentStep {
   /** What later steps read of the row. */
   int[] carried = NO_SLOTS;
 
-  public PartStep(Keys keys, Changes changes, int vertex, int[] columns, int @Nullable [] apart) {
+  public PartStep(Keys keys, int vertex, int[] columns, int @Nullable [] apart) {
     this.keys = keys;
-    this.changes = changes;
     this.vertex = vertex;
     this.columns = columns;
     this.apart = apart;
