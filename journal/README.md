@@ -44,6 +44,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The store](store.md): versioned cells and an undo log.
 - [Bounds in the store](store-bounds.md): keeping any commit from halting the voters.
 - [Indexes](indexes.md): long keys, boxes, and fences for the clock.
+- [Searching by words](search-by-words.md): derived keys in order, and intersecting their ranges.
 - [Several labels](several-labels.md): storing further labels as hidden properties.
 
 ## Cypher in commits
@@ -114,6 +115,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The client](client.md): how it knows that a state is live.
 - [JavaScript's numbers](javascript-numbers.md): one kind of number against Cypher's two.
 - [React](react-provider.md): one group for a whole page.
+- [Long lists](long-lists.md): pages with two ends, cursors, and the first of all edges.
 - [The node's page](node-page.md): the schema, and notices of unknown names.
 - [Import and export](import-and-export.md): going on after an interruption.
 - [Following PostgreSQL](following-postgres.md): showing only states that the database had.

@@ -139,6 +139,12 @@ class AgreementTest {
     runWithAndWithoutClaims(seed, new RandomQueries(seed)::nextOfTerms);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeOnTheFirstOfAllEdges(long seed) {
+    runWithAndWithoutClaims(seed, new RandomQueries(seed)::nextOfFirstEdges);
+  }
+
   private static void runWithAndWithoutClaims(long seed, Supplier<Member> queries) {
     List<Member> members = new ArrayList<>(Stream.generate(queries).limit(QUERIES).toList());
     members.replaceAll(each -> each.query().length() % 4 == 0 ? Claims.in(each, seed) : each);

@@ -65,6 +65,22 @@ final class TermsTest {
   }
 
   @Test
+  void theFirstOfAllEdgesKeepNothingForTheOthers() {
+    try (var warehouse = new Warehouse(10 * PHOTOS)) {
+      Watched watched = warehouse.watch("MATCH p = (i)-[:IN]->() RETURN p, i.id LIMIT 2");
+      assertThat(watched.view.work()).isLessThan(40 * PHOTOS);
+      assertThat(watched.view.memoryBytes()).isLessThan(10 * PHOTOS);
+
+      warehouse.commit(new Change.Delete(Warehouse.item(PHOTOS)));
+      watched.catchUp();
+      assertThat(watched.advances).isEqualTo(1);
+
+      warehouse.commit(new Change.Delete(Warehouse.item(0)));
+      assertThat(watched.catchUp().rows()).extracting(List::getLast).containsExactly(1L, 2L);
+    }
+  }
+
+  @Test
   void aRankingOfASecondLabelKeepsOnlyItsFirstRows() {
     try (var album = new Warehouse(0)) {
       album.commit(IntStream.range(0, PHOTOS).mapToObj(TermsTest::print).toArray(Change[]::new));

@@ -82,6 +82,21 @@ public final class RandomQueries {
     return new Member(new TermQueries(dice).query());
   }
 
+  /** A query for the first few matches of one hop with no condition. */
+  public Member nextOfFirstEdges() {
+    String key = dice.pick("p", "p", "r", "a", "b");
+    return new Member(
+        "MATCH p = (a"
+            + dice.pick("", "", ":A")
+            + dice.pick(")-[r:R]->(b", ")<-[r:R]-(b", ")-[r]->(b", ")<-[r]-(b")
+            + dice.pick("", "", ":B")
+            + ") RETURN "
+            + key
+            + dice.pick("", "", ", r.n, b.n", ", a.id, COUNT { (b)-->() }, labels(a)")
+            + dice.pick("", "", " ORDER BY " + key + " DESC")
+            + dice.pick(" LIMIT 1", " LIMIT 3", " SKIP 1 LIMIT 2"));
+  }
+
   /** A query of the kind that fills a panel. */
   public Member nextOfPanels() {
     return new PanelQueries(dice).member();

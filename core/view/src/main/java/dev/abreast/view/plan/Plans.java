@@ -4,6 +4,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Plans whole queries. */
 public final class Plans {
@@ -35,7 +37,8 @@ public final class Plans {
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
   public static Planned ofQuery(Rewritten query, int rowLimit, Statistics statistics) {
-    return new Plans(statistics, query.facts(), query.tree()).finish(query.tree(), rowLimit);
+    Plans plans = new Plans(statistics, query.facts(), query.tree());
+    return plans.finish(query.tree(), rowLimit, FirstEdges.of(query.tree(), plans.flow));
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
@@ -53,7 +56,7 @@ public final class Plans {
     Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses());
     new Clauses(plans.flow).plan(sharing.before());
     plans.takePart(sharing, keys);
-    return plans.finish(sharing.rest(), rowLimit);
+    return plans.finish(sharing.rest(), rowLimit, null);
   }
 
   public static boolean readsClock(Block query) {
@@ -92,7 +95,7 @@ public final class Plans {
   }
 
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */
-  private Planned finish(Block query, int rowLimit) {
+  private Planned finish(Block query, int rowLimit, @Nullable FirstEdges edges) {
     List<Clause> clauses = query.clauses();
     flow.draft.lateReads = new LateReads(clauses);
     Clause.Slice slice = new Clause.Slice(0, query.order(), null, null);
@@ -102,13 +105,19 @@ public final class Plans {
       slice = last;
       clauses = clauses.subList(0, clauses.size() - 1);
     }
+    List<SortKey> order = new ArrayList<>(query.order());
+
+    if (edges != null) {
+      order.addFirst(edges.plan());
+      clauses = clauses.subList(1, clauses.size());
+    }
     new Clauses(flow).plan(clauses);
     SortStep.Range range = Clauses.range(slice, rowLimit + 1L);
     query.columns().forEach(new Expressions(flow)::slot);
     if (query.columns().stream().allMatch(column -> flow.binding(column).kind() == Kind.PLAIN)) {
       return result(query, query.columns(), range, Clauses.describe(slice));
     }
-    new Clauses(flow).slice(query.order(), range, Clauses.describe(slice));
+    new Clauses(flow).slice(order, range, Clauses.describe(slice));
     return result(query, export(query.columns()), SortStep.Range.ALL, "");
   }
 

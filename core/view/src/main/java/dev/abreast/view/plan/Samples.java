@@ -1,10 +1,12 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.value.Order;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Cache;
+import dev.abreast.view.eval.VertexRef;
 import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.operator.walk.Walk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -32,6 +34,8 @@ public final class Samples {
   private static final int ENDS_TRIED = 64;
 
   private static final int LABELS_TRIED = 64;
+
+  private static final int MILESTONES_TRIED = 8192;
 
   /** A search that passes this many edges is followed no further, and so many are tried. */
   static final int FAR = 1000;
@@ -91,6 +95,31 @@ public final class Samples {
               }
               return share(digests);
             });
+  }
+
+  /**
+   * Some of the vertices that have such edges, in order. They lie ever closer together towards the
+   * first and the last, so that few vertices are before the first or after the last.
+   */
+  List<VertexRef> milestones(
+      Snapshot graph, @Nullable Name label, @Nullable Name type, Direction direction) {
+    List<VertexRef> ends = new ArrayList<>();
+    for (Name each : label == null ? largestLabels(graph) : List.of(label)) {
+      long size = graph.estimates().vertices(each);
+      long tries =
+          Math.min(size, MILESTONES_TRIED * size / (1 + graph.estimates().vertices(label)));
+      for (long seed = 0; seed < tries; seed++) {
+        int vertex = graph.estimates().sampleVertex(each, seed);
+        if (vertex != Snapshot.NONE && graph.estimates().degree(vertex, type, direction) > 0) {
+          ends.add(VertexRef.of(graph, vertex));
+        }
+      }
+    }
+    ends.sort(Order.ASCENDING);
+    return IntStream.range(0, ends.size())
+        .filter(at -> Integer.bitCount(at + 1) == 1 || Integer.bitCount(ends.size() - at) == 1)
+        .mapToObj(ends::get)
+        .toList();
   }
 
   /** The chance that two of a sample have the same value. */

@@ -3,6 +3,7 @@ package dev.abreast.view.plan;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.VertexRef;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.operator.search.Censuses;
 import dev.abreast.view.operator.walk.Edges;
@@ -137,6 +138,12 @@ public final class Statistics {
   double edgesPerValue(String type, String property) {
     double share = samples.shareOfEdgeValue(graph, Name.of(type), Name.of(property));
     return Math.max(LEAST_PER_VALUE, (FEW + count(type, false)) * share);
+  }
+
+  /** As {@link Samples#milestones}. */
+  List<VertexRef> milestones(@Nullable String label, @Nullable Name type, Direction direction) {
+    count(type == null ? null : type.text(), false);
+    return samples.milestones(graph, label == null ? null : Name.of(label), type, direction);
   }
 
   /** Whether a value is on so few edges that it pays to visit both ends of each. */

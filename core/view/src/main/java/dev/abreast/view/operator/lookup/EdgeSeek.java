@@ -49,7 +49,8 @@ final class EdgeSeek extends Lookup {
 
   @Override
   long ownMask(Snapshot graph) {
-    return graph.mask(step.property) | step.mask(Load.Kind.EDGE_PROPERTY, graph);
+    return (step.property == null ? 0 : graph.mask(step.property))
+        | step.mask(Load.Kind.EDGE_PROPERTY, graph);
   }
 
   @Override
@@ -65,11 +66,13 @@ final class EdgeSeek extends Lookup {
   @Override
   boolean open(Run run, Walk walk, @Nullable Shortlist best) {
     Snapshot graph = run.graph();
-    if (!walk.sought().equals(SeekStep.EVERY) && IndexSearch.has(run, step.index)) {
+    if (step.index != null
+        && !walk.sought().equals(SeekStep.EVERY)
+        && IndexSearch.has(run, step.index)) {
       LongSupplier edges = graph.indexes().edgesWith(step.index, walk.sought());
       walk.listed = own -> standOn(edges.getAsLong(), own, graph);
     } else {
-      Cursor vertices = graph.vertices(null, new Cursor());
+      Cursor vertices = graph.vertices(null, new Cursor()).prefetchVertices();
       walk.cursor.openNothing();
       walk.listed = own -> scan(vertices, own, graph);
     }
@@ -122,7 +125,7 @@ final class EdgeSeek extends Lookup {
 
   @Override
   void suspect(Run run, long edge, boolean lasts, Suspects suspects) {
-    if (step.type.equals(run.graph().type(edge))) {
+    if (step.takesTypeOf(edge, run.graph())) {
       for (Set<Object> sources :
           List.of(
               Set.of(SeekStep.EVERY), valuesOf(edge, run.before), valuesOf(edge, run.graph()))) {
@@ -145,6 +148,8 @@ final class EdgeSeek extends Lookup {
   }
 
   private Set<Object> valuesOf(long edge, Snapshot graph) {
-    return Terms.VALUE.of(graph.edgeProperty(edge, step.property));
+    return step.property == null
+        ? Set.of()
+        : Terms.VALUE.of(graph.edgeProperty(edge, step.property));
   }
 }

@@ -14,32 +14,44 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the edges of one type by the value of a property. It reads nothing of their ends. It
- * watches the whole type, and the region of its condition keeps other values' changes away.
+ * Finds the edges of one type by the value of a property, or all the edges of a type or of any. It
+ * reads nothing of their ends. It watches the whole type, and the region of its condition keeps
+ * other values' changes away.
  */
 public final class EdgeSeekStep extends LookupStep {
-  final Name type;
-  final Name property;
-  final IndexDefinition index;
+  final @Nullable Name type;
+  final @Nullable Name property;
+  final @Nullable IndexDefinition index;
 
   /** Takes one of the {@link SeekStep#valuesToSeek}. */
-  public EdgeSeekStep(Name type, Name property, Code value) {
+  public EdgeSeekStep(@Nullable Name type, @Nullable Name property, Code value) {
     super(value, null);
     this.type = type;
     this.property = property;
-    index = IndexDefinition.ofEdges(type, property);
+    index = type == null || property == null ? null : IndexDefinition.ofEdges(type, property);
+  }
+
+  public static EdgeSeekStep scan(@Nullable Name type) {
+    return new EdgeSeekStep(type, null, Code.pure(_ -> SeekStep.EVERY));
+  }
+
+  boolean takesTypeOf(long edge, Snapshot graph) {
+    return type == null || type.equals(graph.type(edge));
   }
 
   @Override
   public List<String> watches() {
-    List<String> watches = new ArrayList<>(List.of("that value of " + type + "." + property));
+    List<String> watches =
+        new ArrayList<>(
+            List.of(
+                property == null ? "all such edges" : "that value of " + type + "." + property));
     watches.addAll(describeLoads(Load.Kind.EDGE_PROPERTY, "those edges"));
     return watches;
   }
 
   @Override
   public List<IndexDefinition> indexes() {
-    return List.of(index);
+    return index == null ? List.of() : List.of(index);
   }
 
   @Override
@@ -59,7 +71,7 @@ public final class EdgeSeekStep extends LookupStep {
 
   @Override
   boolean mayBeNamed(long key, long mask, long detail, Snapshot graph) {
-    return Keys.concernsEdges(key) && type.equals(graph.type(detail));
+    return Keys.concernsEdges(key) && takesTypeOf(detail, graph);
   }
 
   @Override
