@@ -118,6 +118,9 @@ public final class Node implements AutoCloseable {
             ProcessMemory::spareBytes,
             () -> replication.summary().groups(),
             crashMark);
+    if (certificates != null) {
+      warmUp.useTls(certificates::current);
+    }
     var indexes =
         new KnownIndexes(config.data(), replication, KnownIndexes.LARGE, System::nanoTime);
     threads.every(KnownIndexes.TIMER_MILLIS, indexes::tend);

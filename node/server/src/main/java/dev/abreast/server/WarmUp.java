@@ -6,7 +6,6 @@ import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.server.access.AccessCheck;
-import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
 import dev.abreast.server.access.Tokens;
 import dev.abreast.server.port.Backend;
@@ -14,16 +13,17 @@ import dev.abreast.server.port.ClientPort;
 import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +68,7 @@ final class WarmUp {
   private final LongSupplier spareBytes;
   private final LongSupplier groupsInCluster;
   private final CrashMark mark;
+  private volatile @Nullable Supplier<SslContext> tls;
   private volatile @Nullable Long startNanos;
   private volatile boolean hasBeenReady;
   private volatile boolean isDone;
@@ -92,6 +93,11 @@ final class WarmUp {
     this.replication = replication;
     this.engine = engine;
     this.traffic = traffic;
+  }
+
+  /** Has the scratch node speak TLS, as the real one does. */
+  void useTls(Supplier<SslContext> ofClientPort) {
+    tls = ofClientPort;
   }
 
   /** Whether the node is not ready for this reason. Any thread may ask. */
@@ -124,7 +130,7 @@ final class WarmUp {
     IntPredicate goesOn = played -> played < rounds && !hasLasted(LONGEST) && !isNeeded();
     try {
       if (goesOn.test(0) && hasRoom()) {
-        int played = rehearse(engine.context.options, Rehearsal.Size.CROWD, goesOn);
+        int played = rehearse(engine.context.options, tls, Rehearsal.Size.CROWD, goesOn);
         LOG.info(
             "Warmed up in {} ms, with {} rounds of {}",
             Duration.ofNanos(nanoTime.getAsLong() - start).toMillis(),
@@ -145,7 +151,7 @@ final class WarmUp {
   void loadCode() {
     try {
       if (hasRoom()) {
-        rehearse(engine.context.options, Rehearsal.Size.HANDFUL, played -> played == 0);
+        rehearse(engine.context.options, tls, Rehearsal.Size.HANDFUL, played -> played == 0);
       }
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Could not warm up, so the first consoles may be late: {}", e.toString());
@@ -172,7 +178,7 @@ final class WarmUp {
   }
 
   /** Plays against a scratch node, on a port of loopback that takes only a token made here. */
-  static int rehearse(LiveOptions limits, Rehearsal.Size size, IntPredicate goesOn)
+  static int rehearse(LiveOptions limits, @Nullable Supplier<SslContext> tls, Rehearsal.Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
     var threads = new Threads(Runtime.getRuntime().availableProcessors());
     var traffic =
@@ -192,9 +198,9 @@ final class WarmUp {
             traffic,
             threads.background(engine.context.work));
     try (var port = new ClientPort(backend, threads.socketThreads())) {
-      InetSocketAddress address = port.listen(new Address("127.0.0.1", 0), null, List.of());
-      String token = tokens.mint(Role.WRITE, "warm-up", Duration.ofHours(1), Map.of());
-      return Rehearsal.play(address, token, size, goesOn);
+      InetSocketAddress address = port.listen(new Address("127.0.0.1", 0), tls, List.of());
+      var stage = new Rehearsal.Stage(cluster, address, tls == null ? null : tls.get(), tokens);
+      return Rehearsal.play(stage, size, goesOn);
     } finally {
       cluster.close();
       threads.close();

@@ -1,12 +1,22 @@
 package dev.abreast.server.warm;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.abreast.graph.CommitCodec;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.server.access.Role;
+import dev.abreast.server.access.Tokens;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Plays the script against a scratch node, in rounds of a crowd that comes, watches and goes. */
 public final class Rehearsal {
@@ -19,22 +29,38 @@ public final class Rehearsal {
     public static final Size HANDFUL = new Size(10, 1, 6, 0);
   }
 
+  /**
+   * The scratch node.
+   *
+   * @param tls what its port uses, or null
+   * @param tokens those that its port takes
+   */
+  public record Stage(ScratchCluster cluster, InetSocketAddress address, @Nullable SslContext tls, Tokens tokens) {}
+
+  private static final Duration TOKEN_LIFE = Duration.ofHours(1);
   private static final int MOST_IN_BATCH = 64;
 
+  private final Tokens tokens;
+  private final String writerToken;
   private final Size size;
   private final Script script;
   private final WarmUpClients clients;
   private final Channel writer;
   private final IntPredicate goesOn;
 
-  private Rehearsal(Size size, WarmUpClients clients, IntPredicate goesOn)
+  private Rehearsal(Stage stage, Size size, WarmUpClients clients, IntPredicate goesOn)
       throws IOException, InterruptedException {
     this.size = size;
     script = new Script(size.users());
     this.clients = clients;
     this.goesOn = goesOn;
+    tokens = stage.tokens();
+    writerToken = tokens.mint(Role.WRITE, "warm-up", TOKEN_LIFE, Map.of());
+    byte[] names = script.definitions().getBytes(UTF_8);
+    // The load follows it in the same log.
+    stage.cluster().commit(CommitCodec.defining(DefinitionJson.decode(names, 0, names.length), true), 0, _ -> {});
     List<String> load = script.load();
-    writer = clients.connect(load.getFirst());
+    writer = clients.connect(writerToken, load.getFirst());
     clients.await(1);
     for (int i = 1; i < load.size() && goesOn.test(0); i++) {
       commit(List.of(load.get(i)));
@@ -44,13 +70,12 @@ public final class Rehearsal {
   /**
    * Returns how many rounds it played.
    *
-   * @param token may write
    * @param goesOn is asked between steps, with the number of whole rounds so far
    */
-  public static int play(InetSocketAddress node, String token, Size size, IntPredicate goesOn)
+  public static int play(Stage stage, Size size, IntPredicate goesOn)
       throws IOException, InterruptedException {
-    try (var clients = new WarmUpClients(node, token)) {
-      var rehearsal = new Rehearsal(size, clients, goesOn);
+    try (var clients = new WarmUpClients(stage.address(), stage.tls())) {
+      var rehearsal = new Rehearsal(stage, size, clients, goesOn);
       int rounds = 0;
       while (goesOn.test(rounds)) {
         rehearsal.playRound(rounds++);
@@ -63,13 +88,17 @@ public final class Rehearsal {
     List<Channel> consoles = new ArrayList<>();
     for (int wave = 0; wave < size.waves() && goesOn.test(round); wave++) {
       for (int i = 0; i < size.consolesInWave(); i++) {
-        consoles.add(clients.connect(script.subscribe(round, i % 4 == 0 ? 1 : 0)));
+        boolean byName = i % 3 == 0;
+        String token = byName ? tokens.mint(Role.CONSOLE, "console " + consoles.size(), TOKEN_LIFE, Map.of()) : writerToken;
+        consoles.add(clients.connect(token, script.subscribe(round, i % 4 == 0 ? 1 : 0, byName)));
       }
-      consoles.add(clients.connect(script.query(round)));
+      consoles.add(clients.connect(writerToken, script.query(round)));
       // The wave arrives among commits, whose answers are counted with its own.
       for (int batch = 0; batch < size.batchesInWave(); batch++) {
         int commits = MOST_IN_BATCH >> (batch % 4);
-        commit(Stream.generate(script::nextCommit).limit(commits).toList());
+        // A leader takes other ways while conflicts are frequent, and must know both.
+        boolean contends = round % 4 != 1;
+        commit(Stream.generate(() -> script.nextCommit(contends)).limit(commits).toList());
       }
       clients.await(size.consolesInWave() + 1);
     }

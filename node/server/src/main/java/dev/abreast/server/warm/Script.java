@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
@@ -22,25 +23,15 @@ final class Script {
   private static final int VALUES = 1000;
   private static final int CHANGES_IN_LOAD = 200;
 
-  private static final String GUARD =
-      "MATCH (u:User {id: $user})-[:OWNS]->(i:Item) WHERE i.size < $size OR u.score >= 0 RETURN i";
+  /** In a contended batch, half of the writes concern this few vertices of each label. */
+  private static final int BUSY = 3;
 
-  private static final List<String> STATEMENTS =
-      List.of(
-          "MATCH (u:User {id: $user}), (i:Item {id: $item}) SET u.score = u.score + 1, i.size = $size",
-          "MATCH (:User {id: $user})-[:OWNS]->(i:Item)-[r:IN]->(), (b:Box {id: $box})"
-              + " WITH i, r, b ORDER BY i.price, i.id LIMIT 1 DELETE r CREATE (i)-[:IN {at: $size}]->(b)"
-              + " RETURN i.id AS item",
-          "MATCH (u:User {id: $user}) MERGE (n:Note {id: $item}) SET n += {size: $size} MERGE (n)-[:BY]->(u)",
-          "MATCH (n:Note {id: $item}) DETACH DELETE n",
-          "MATCH (k:Kind {id: $size % 6}), (b:Box {id: $box})-[:AT]->(t:Team) WHERE t.open AND b.name <> t.name"
-              + " CREATE (b)<-[:ABOUT]-(:Memo {name: b.name, at: timestamp()})"
-              + " SET k.total = coalesce(k.total, 0.5) + b.x",
-          "UNWIND [$size % 6, $size % 5] AS kind MATCH (k:Kind {id: kind}), (b:Box {id: $box})"
-              + " OPTIONAL MATCH (b)<-[:ABOUT]-(m:Memo) DETACH DELETE m SET k.total = k.total - 2 * $size");
+  /** Other vertices become the busy ones after so many commits. */
+  private static final int BUSY_COMMITS = 128;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<String> queries;
+  private final List<CypherWrite> writes = new ArrayList<>();
   private final int users;
   private final int items;
   private final int boxes;
@@ -53,9 +44,26 @@ final class Script {
     items = 12 * users;
     boxes = 3 * users;
     teams = 2 * users / 5;
-    try (InputStream file = requireNonNull(Script.class.getResourceAsStream("queries.cypher"))) {
-      queries = new String(file.readAllBytes(), UTF_8).lines().toList();
+    queries = resource("queries.cypher").lines().toList();
+    for (String lines : resource("writes.cypher").split("\n\n", -1)) {
+      writes.add(new CypherWrite("write" + writes.size(), lines));
     }
+  }
+
+  private static String resource(String name) throws IOException {
+    try (InputStream file = requireNonNull(Script.class.getResourceAsStream(name))) {
+      return new String(file.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** The file that gives each query and each write a name. */
+  String definitions() {
+    var all = new StringJoiner(",", "{", "}");
+    for (int i = 0; i < queries.size(); i++) {
+      all.add("\"query" + i + "\":{\"console\":true,\"query\":\"" + text(i, 0) + "\"}");
+    }
+    writes.forEach(write -> all.add(write.definition()));
+    return all.toString();
   }
 
   /** The commits that make the graph. */
@@ -91,17 +99,17 @@ final class Script {
     return load;
   }
 
-  /** A group whose views are those of no other round, with some texts that no other group has. */
-  String subscribe(int round, long after) {
+  /** A group. Unless it goes by name, its views are those of no other round, and some texts its own. */
+  String subscribe(int round, long after, boolean byName) {
     String resume = after == 0 ? "" : ",'after':" + after + ",'fingerprint':'0'";
-    return json("{'op':'subscribe','id':1" + resume + ",'members':") + members(round) + "}";
+    return json("{'op':'subscribe','id':1" + resume + ",'members':") + members(round, byName) + "}";
   }
 
   String query(int round) {
-    return json("{'op':'query','id':2,'members':") + members(round) + "}";
+    return json("{'op':'query','id':2,'members':") + members(round, false) + "}";
   }
 
-  private String members(int round) {
+  private String members(int round, boolean byName) {
     int me = groups++ % users;
     String params =
         json(
@@ -109,23 +117,32 @@ final class Script {
                 .formatted(id("User", me), me % teams, me % ZONES, me % KINDS, value(), me % 3));
     var members = new StringJoiner(",", "{", "}");
     for (int member = 0; member < MEMBERS; member++) {
-      String text =
-          queries
-              .get(random.nextInt(queries.size()))
-              .replace("@", "round" + round)
-              .replace("#", Integer.toString(value()))
-              .replace("i.note", "i.note" + random.nextInt(users));
-      members.add("\"m" + member + "\":{\"query\":\"" + text + "\",\"params\":" + params + "}");
+      int query = random.nextInt(queries.size());
+      String what = byName ? "name\":\"query" + query : "query\":\"" + text(query, round);
+      members.add("\"m" + member + "\":{\"" + what + "\",\"params\":" + params + "}");
     }
     return members.toString();
   }
 
-  /** One small commit. */
-  String nextCommit() {
+  private String text(int query, int round) {
+    return queries
+        .get(query)
+        .replace("@", "round" + round)
+        .replace("#", Integer.toString(value()))
+        .replace("i.note", "i.note" + random.nextInt(users));
+  }
+
+  /** One small commit. If it {@code contends}, it often reads what the last few have written. */
+  String nextCommit(boolean contends) {
+    if (random.nextBoolean()) {
+      CypherWrite write = writes.get(random.nextInt(writes.size()));
+      Map<String, String> values = parameters(contends && random.nextBoolean());
+      return commit(random.nextBoolean() ? write.asCall(values) : write.asText(values));
+    }
     int number = random.nextInt(items);
     String item = vertex("Item", number);
     String exists = "{'exists':" + item + "}";
-    return switch (random.nextInt(18)) {
+    return switch (random.nextInt(12)) {
       case 0, 1, 2 -> commit("", put("Box", random.nextInt(boxes), position()));
       case 3, 4, 5 -> commit("", "{'put':" + item + ",'if_exists':true,'set':{" + sizes() + "}}");
       case 6 -> commit("", "{'put':" + any("User", users) + ",'add':{'score':1}}");
@@ -138,20 +155,33 @@ final class Script {
               "{'exists':[null,'OWNS'," + item + "]}",
               unlink("null", "OWNS", item) + "," + link(any("User", users), "OWNS", item, ""));
       case 9 -> commit(exists, "{'delete':" + item + "}");
-      case 10, 11, 12, 13, 14, 15 -> {
-        String params =
-            "','params':{'item':%s,'user':%s,'box':%s,'size':%d}}"
-                .formatted(
-                    id("Item", number),
-                    id("User", random.nextInt(users)),
-                    id("Box", random.nextInt(boxes)),
-                    value());
-        yield commit(
-            "{'some':'" + GUARD + params,
-            "{'cypher':'" + STATEMENTS.get(random.nextInt(STATEMENTS.size())) + params);
-      }
       default -> commit("{'absent':[" + item + ",'IN',null]}", newItem(number));
     };
+  }
+
+  private Map<String, String> parameters(boolean isBusy) {
+    String price = Double.toString(value() * 13 / 100.0);
+    String name = "'note " + value() + "'";
+    return Map.ofEntries(
+        Map.entry("item", pick("Item", items, isBusy)),
+        Map.entry("user", pick("User", users, isBusy)),
+        Map.entry("box", pick("Box", boxes, isBusy)),
+        Map.entry("team", pick("Team", teams, isBusy)),
+        Map.entry("other", pick("Team", teams, false)),
+        Map.entry("size", Integer.toString(value() - KINDS)),
+        Map.entry("now", Long.toString(commits + (1L << 40))),
+        Map.entry("price", price),
+        Map.entry("name", json(name)),
+        Map.entry("flag", Boolean.toString(random.nextBoolean())),
+        Map.entry("kinds", "[" + random.nextInt(KINDS) + "," + random.nextInt(KINDS) + "]"),
+        Map.entry(
+            "fields",
+            json("{'state':'open','name':" + name + ",'price':" + price + ",'size':" + value() + ",'done':false}")));
+  }
+
+  private String pick(String label, int count, boolean isBusy) {
+    int firstBusy = (int) (commits / BUSY_COMMITS) * BUSY;
+    return json(id(label, isBusy ? (firstBusy + random.nextInt(BUSY)) % count : random.nextInt(count)));
   }
 
   /** A commit that changes many groups. */
@@ -171,17 +201,14 @@ final class Script {
   }
 
   private String commit(String guards, String changes) {
+    String guarded = guards.isEmpty() ? "" : "'if':[" + guards + "],";
+    return commit(json(guarded + "'do':[" + changes + "]"));
+  }
+
+  private String commit(String fields) {
     long seq = ++commits;
-    String guarded = guards.isEmpty() ? "" : ",'if':[" + guards + "]";
-    return json(
-        "{'op':'commit','id':"
-            + seq
-            + ",'writer':'w','seq':"
-            + seq
-            + guarded
-            + ",'do':["
-            + changes
-            + "]}");
+    String follows = seq % 4 == 0 ? "" : ",'follows':" + (seq - 1);
+    return json("{'op':'commit','id':" + seq + ",'writer':'w','seq':" + seq + follows + ",") + fields + "}";
   }
 
   private String sizes() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.Protocol;
+import dev.abreast.replication.peer.TlsFiles;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +22,9 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,13 +45,19 @@ final class WarmUpClients implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("warm-up-client", true), EpollIoHandler.newFactory());
   private final InetSocketAddress node;
-  private final WebSocketClientProtocolConfig handshake;
+  private final @Nullable SslContext tls;
   private final Semaphore answers = new Semaphore(0);
   private volatile @Nullable String problem;
 
-  WarmUpClients(InetSocketAddress node, String token) {
+  /** The port is this process's own, so they take whatever certificate it has. */
+  WarmUpClients(InetSocketAddress node, @Nullable SslContext tlsOfNode) throws IOException {
     this.node = node;
-    handshake =
+    SslProvider same = tlsOfNode instanceof JdkSslContext ? SslProvider.JDK : SslProvider.OPENSSL;
+    tls = tlsOfNode == null ? null : TlsFiles.forTrustingClient().sslProvider(same).build();
+  }
+
+  private static WebSocketClientProtocolConfig handshake(String token) {
+    return
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri("ws://localhost" + Protocol.WEBSOCKET_PATH)
             .customHeaders(
@@ -59,7 +69,7 @@ final class WarmUpClients implements AutoCloseable {
   }
 
   /** Connects a client, which sends one request once it is greeted. */
-  Channel connect(String request) {
+  Channel connect(String token, String request) {
     return new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)
@@ -69,12 +79,15 @@ final class WarmUpClients implements AutoCloseable {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
+                if (tls != null) {
+                  channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                }
                 channel
                     .pipeline()
                     .addLast(
                         new HttpClientCodec(),
                         new HttpObjectAggregator(HANDSHAKE_BYTES),
-                        new WebSocketClientProtocolHandler(handshake),
+                        new WebSocketClientProtocolHandler(handshake(token)),
                         new Reader(request));
               }
             })
