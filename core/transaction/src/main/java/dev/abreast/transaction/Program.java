@@ -1,6 +1,5 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.Cypher.Source;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Clause;
@@ -8,7 +7,6 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,10 +15,6 @@ import java.util.stream.Stream;
 
 /** A query of a commit, planned and compiled. Immutable; any thread may use it. */
 public final class Program {
-  private static final int CACHED_CHARS = 1 << 19;
-
-  private static final Cache<Source, Program> recent = new Cache<>(CACHED_CHARS);
-
   final Query query;
 
   /** The indexes that it would use. */
@@ -40,7 +34,7 @@ public final class Program {
   /** A write, with the clauses between it and the one before. */
   private record Part(Pipeline reads, List<SortKey> order, Write write, Effect effect) {}
 
-  private Program(WritingQuery checked, Edition edition) {
+  Program(WritingQuery checked, Edition edition) {
     query = checked.reads();
     Plans plans = new Plans(checked, edition);
     indexes = List.copyOf(plans.indexes());
@@ -60,23 +54,33 @@ public final class Program {
     deletes = (int) Stream.of(parts).filter(part -> Writes.deletes(part.write)).count();
   }
 
+  /** The same, for a query that differs only in its arguments. */
+  Program(Program compiled, Query query) {
+    this.query = query;
+    indexes = compiled.indexes;
+    deletes = compiled.deletes;
+    parts = compiled.parts;
+    ending = compiled.ending;
+    someOfEnding = compiled.someOfEnding;
+  }
+
   /**
    * Checks a guard's query or a statement, with its parameters, for the node that takes a commit.
    *
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public static void check(Member member, boolean mayWrite) {
-    byAnyEdition(edition -> of(member, mayWrite, edition).query.arguments(member.params()));
+    byAnyEdition(edition -> Programs.of(member, mayWrite, edition).query.arguments(member.params()));
   }
 
   /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */
   public static Query parse(Member member, boolean mayWrite) {
-    return byAnyEdition(edition -> of(member, mayWrite, edition).query);
+    return byAnyEdition(edition -> Programs.of(member, mayWrite, edition).query);
   }
 
   /** The same, for a text that is to be used from now on. */
   public static Query parseNewest(Member member, boolean mayWrite) {
-    return of(member, mayWrite, Edition.NEWEST).query;
+    return Programs.of(member, mayWrite, Edition.NEWEST).query;
   }
 
   /**
@@ -96,16 +100,6 @@ public final class Program {
       }
       throw refused;
     }
-  }
-
-  static Program of(Member member, boolean mayWrite, Edition edition) {
-    Source source = new Source(member, mayWrite, edition);
-    Program program = recent.get(source);
-    if (program == null) {
-      program = new Program(source.checkForCommit(), edition);
-      recent.put(source, program, source.weight(program.query));
-    }
-    return program;
   }
 
   /** Makes its writes, and returns its rows, in no order yet. */

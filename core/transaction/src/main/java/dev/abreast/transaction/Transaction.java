@@ -88,7 +88,7 @@ public final class Transaction {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
     reader.onWanted = indexes;
 
-    Program program = Program.of(member, mayWrite, edition);
+    Program program = Programs.of(member, mayWrite, edition);
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));

@@ -1,0 +1,131 @@
+package dev.abreast.transaction;
+
+import dev.abreast.cypher.Cypher.Source;
+import dev.abreast.cypher.Objection;
+import dev.abreast.cypher.Query;
+import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.syntax.Template;
+import dev.abreast.cypher.value.Edition;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Cache;
+import dev.abreast.model.Member;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps recent programs. Texts that differ only in the data that are written into them share one
+ * compiled program, once their {@link Template} has been seen to give the same tree as one of them.
+ */
+final class Programs {
+  private static final int CACHED_CHARS = 1 << 19;
+
+  private static final Cache<Source, Program> byText = new Cache<>(CACHED_CHARS);
+  private static final Cache<Source, Optional<Program>> byTemplate = new Cache<>(CACHED_CHARS / 4);
+
+  /** The templates that one text has had. Most never come again, and are not worth checking. */
+  private static final Cache<Source, Boolean> seen = new Cache<>(CACHED_CHARS / 4);
+
+  private Programs() {}
+
+  static Program of(Member member, boolean mayWrite, Edition edition) {
+    Source source = new Source(member, mayWrite, edition);
+    Program program = byText.get(source);
+    if (program == null) {
+      program = make(source);
+      byText.put(source, program, source.weight(program.query));
+    }
+    return program;
+  }
+
+  private static Program make(Source source) {
+    boolean mayShare = source.edition() == Edition.NEWEST && source.policies() == null;
+    Template template = mayShare ? Template.of(source.text()) : null;
+    if (template == null) {
+      return new Program(source.checkForCommit(), source.edition());
+    }
+    Source general = new Source(template.text(), null, source.mayWrite(), source.edition());
+    Optional<Program> shared = byTemplate.get(general);
+    if (shared != null && shared.isPresent()) {
+      Program program = shared.get();
+      return new Program(program, new Filled(program.query, template.values(), source));
+    }
+    WritingQuery checked = source.checkForCommit();
+    Program own = new Program(checked, source.edition());
+    if (shared == null && seen.get(general) == null) {
+      seen.put(general, true, general.text().length());
+    } else if (shared == null) {
+      byTemplate.put(general, ifAlike(general, checked), general.text().length());
+    }
+    return own;
+  }
+
+  private static Optional<Program> ifAlike(Source template, WritingQuery example) {
+    try {
+      WritingQuery checked = template.checkForCommit();
+      Query one = checked.reads();
+      Query other = example.reads();
+      boolean isAlike =
+          one.shape().equals(other.shape())
+              && checked.writes().equals(example.writes())
+              && one.columns().equals(other.columns())
+              && one.ordersElements() == other.ordersElements()
+              // A permission trusts a literal further than a parameter.
+              && one.parameterNames().stream().noneMatch(Query::isClaim)
+              && one.objection() == null
+              && other.objection() == null;
+      return isAlike ? Optional.of(new Program(checked, template.edition())) : Optional.empty();
+    } catch (AbreastException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** A checked template, with the literals of one source. */
+  private record Filled(Query template, Map<String, @Nullable Object> literals, Source source)
+      implements Query {
+    @Override
+    public Block shape() {
+      return template.shape();
+    }
+
+    @Override
+    public List<String> columns() {
+      return template.columns();
+    }
+
+    @Override
+    public int slots() {
+      return template.slots();
+    }
+
+    @Override
+    public boolean ordersElements() {
+      return template.ordersElements();
+    }
+
+    @Override
+    public @Nullable Objection objection() {
+      return template.objection();
+    }
+
+    @Override
+    public List<String> parameterNames() {
+      return template.parameterNames().stream().filter(name -> !literals.containsKey(name)).toList();
+    }
+
+    @Override
+    public List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters) {
+      Map<String, @Nullable Object> all = new HashMap<>(parameters);
+      all.putAll(literals);
+      try {
+        return template.arguments(all);
+      } catch (AbreastException _) {
+        // The error has to point into the text that was sent.
+        return source.checkForCommit().reads().arguments(parameters);
+      }
+    }
+  }
+}
