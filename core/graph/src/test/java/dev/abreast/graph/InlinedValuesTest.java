@@ -27,7 +27,8 @@ final class InlinedValuesTest {
 
   @Test
   void eachWritesItsOwnValues() {
-    String form = "CREATE (n:N {id: %s}) SET n += {tags: %s}, n.x = n.id - %s RETURN [n.id, n.tags, n.x] AS all";
+    String form =
+        "CREATE (n:N {id: %s}) SET n += {tags: %s}, n.x = n.id - %s RETURN [n.id, n.tags, n.x] AS all";
     store.run(form.formatted(7, "['b']", 0));
     List<String> texts =
         List.of(
@@ -57,13 +58,18 @@ final class InlinedValuesTest {
     var random = new SplittableRandom(1);
     var queries = new RandomQueries(1, false);
     store.commit(new RandomCommits(1).population(0));
-    List<String> values = List.of("0", "1", "2", "3", "-1", "-2", "4", "5", "6", "7", "8", "9", "1.5", "'a'", "[1]");
+    List<String> values =
+        List.of("0", "1", "2", "3", "-1", "-2", "4", "5", "6", "7", "8", "9", "1.5", "'a'", "[1]");
     for (int i = 0; i < 300; i++) {
       Member query = queries.next();
       for (int variant = 0; variant < 8; variant++) {
         String text =
-            DIGIT.matcher(query.query())
-                .replaceAll(digit -> random.nextBoolean() ? digit.group() : values.get(random.nextInt(values.size())));
+            DIGIT
+                .matcher(query.query())
+                .replaceAll(digit ->
+                    random.nextBoolean()
+                        ? digit.group()
+                        : values.get(random.nextInt(values.size())));
         assertThat(outcomeOf(new Member(text, query.params())))
             .as(text)
             .isEqualTo(outcomeOf(new Member(text + " // _literal", query.params())));

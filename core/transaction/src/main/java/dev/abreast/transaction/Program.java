@@ -70,7 +70,8 @@ public final class Program {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public static void check(Member member, boolean mayWrite) {
-    byAnyEdition(edition -> Programs.of(member, mayWrite, edition).query.arguments(member.params()));
+    byAnyEdition(
+        edition -> Programs.of(member, mayWrite, edition).query.arguments(member.params()));
   }
 
   /** The checked text of a guard's query or a statement. It throws as {@link #check} does. */

@@ -113,7 +113,9 @@ final class Programs {
 
     @Override
     public List<String> parameterNames() {
-      return template.parameterNames().stream().filter(name -> !literals.containsKey(name)).toList();
+      return template.parameterNames().stream()
+          .filter(name -> !literals.containsKey(name))
+          .toList();
     }
 
     @Override

@@ -178,7 +178,11 @@ final class WarmUp {
   }
 
   /** Plays against a scratch node, on a port of loopback that takes only a token made here. */
-  static int rehearse(LiveOptions limits, @Nullable Supplier<SslContext> tls, Rehearsal.Size size, IntPredicate goesOn)
+  static int rehearse(
+      LiveOptions limits,
+      @Nullable Supplier<SslContext> tls,
+      Rehearsal.Size size,
+      IntPredicate goesOn)
       throws IOException, InterruptedException {
     var threads = new Threads(Runtime.getRuntime().availableProcessors());
     var traffic =

@@ -59,7 +59,8 @@ class WarmUpTest {
   @Test
   void aNodeRefusesNothingOfTheScript() throws Exception {
     assertThat(WarmUp.rehearse(LIMITS, null, Rehearsal.Size.HANDFUL, played -> played < 1)).isOne();
-    assertThat(WarmUp.rehearse(LIMITS, null, Rehearsal.Size.CROWD, played -> played < 2)).isEqualTo(2);
+    assertThat(WarmUp.rehearse(LIMITS, null, Rehearsal.Size.CROWD, played -> played < 2))
+        .isEqualTo(2);
   }
 
   @Test

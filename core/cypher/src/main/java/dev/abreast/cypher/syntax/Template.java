@@ -74,9 +74,24 @@ public record Template(String text, Map<String, @Nullable Object> values) {
 
     private boolean mayStartData() {
       return switch (type(at - 1)) {
-        case CypherParser.COLON, CypherParser.EQ, CypherParser.IN, CypherParser.UNWIND, CypherParser.WHERE, CypherParser.AND, CypherParser.OR, CypherParser.THEN, CypherParser.ELSE -> true;
+        case CypherParser.COLON,
+            CypherParser.EQ,
+            CypherParser.IN,
+            CypherParser.UNWIND,
+            CypherParser.WHERE,
+            CypherParser.AND,
+            CypherParser.OR,
+            CypherParser.THEN,
+            CypherParser.ELSE ->
+            true;
         // A bracket or a brace after these may belong to an edge.
-        case CypherParser.LT, CypherParser.LE, CypherParser.GT, CypherParser.GE, CypherParser.NE, CypherParser.PLUS, CypherParser.MINUS ->
+        case CypherParser.LT,
+            CypherParser.LE,
+            CypherParser.GT,
+            CypherParser.GE,
+            CypherParser.NE,
+            CypherParser.PLUS,
+            CypherParser.MINUS ->
             type(at) != CypherParser.OPEN_BRACKET && type(at) != CypherParser.OPEN_BRACE;
         default -> false;
       };
@@ -96,10 +111,17 @@ public record Template(String text, Map<String, @Nullable Object> values) {
     private @Nullable Object datum(int depth) {
       int type = type(at++);
       return switch (type) {
-        case CypherParser.INTEGER, CypherParser.FLOAT, CypherParser.STRING, CypherParser.TRUE, CypherParser.FALSE, CypherParser.NULL ->
+        case CypherParser.INTEGER,
+            CypherParser.FLOAT,
+            CypherParser.STRING,
+            CypherParser.TRUE,
+            CypherParser.FALSE,
+            CypherParser.NULL ->
             Literals.value(tokens.get(at - 1));
         case CypherParser.MINUS ->
-            takes(CypherParser.INTEGER) || takes(CypherParser.FLOAT) ? Literals.negative(tokens.get(at - 1)) : NOT_DATA;
+            takes(CypherParser.INTEGER) || takes(CypherParser.FLOAT)
+                ? Literals.negative(tokens.get(at - 1))
+                : NOT_DATA;
         case CypherParser.OPEN_BRACKET -> depth < MOST_NESTING ? list(depth + 1) : NOT_DATA;
         case CypherParser.OPEN_BRACE -> depth < MOST_NESTING ? map(depth + 1) : NOT_DATA;
         default -> NOT_DATA;
@@ -135,7 +157,8 @@ public record Template(String text, Map<String, @Nullable Object> values) {
     }
 
     private static String nameOf(Object value, int number) {
-      StringBuilder name = new StringBuilder(PREFIX).append(number).append(ValueType.of(value).name());
+      StringBuilder name =
+          new StringBuilder(PREFIX).append(number).append(ValueType.of(value).name());
       if (value instanceof List<?> list) {
         Set<ValueType> types = EnumSet.noneOf(ValueType.class);
         list.forEach(element -> types.add(ValueType.of(element)));

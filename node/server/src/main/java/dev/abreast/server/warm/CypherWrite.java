@@ -19,7 +19,10 @@ final class CypherWrite {
   CypherWrite(String name, String lines) {
     this.name = name;
     whole = lines;
-    lines.lines().map(line -> line.split(" ", 2)).forEach(words -> queries.add(new Query(words[0], words[1])));
+    lines
+        .lines()
+        .map(line -> line.split(" ", 2))
+        .forEach(words -> queries.add(new Query(words[0], words[1])));
   }
 
   /** Its entry in a file of definitions. */
@@ -40,7 +43,8 @@ final class CypherWrite {
   private String fields(UnaryOperator<String> afterText) {
     List<String> objects =
         queries.stream()
-            .map(each -> "{\"" + each.kind + "\":\"" + each.text + "\"" + afterText.apply(each.text) + "}")
+            .map(each ->
+                "{\"" + each.kind + "\":\"" + each.text + "\"" + afterText.apply(each.text) + "}")
             .toList();
     String guards = String.join(",", objects.subList(0, objects.size() - 1));
     return "\"if\":[" + guards + "],\"do\":[" + objects.getLast() + "]";

@@ -35,11 +35,13 @@ public final class Rehearsal {
    * @param tls what its port uses, or null
    * @param tokens those that its port takes
    */
-  public record Stage(ScratchCluster cluster, InetSocketAddress address, @Nullable SslContext tls, Tokens tokens) {}
+  public record Stage(
+      ScratchCluster cluster, InetSocketAddress address, @Nullable SslContext tls, Tokens tokens) {}
 
   private static final Duration TOKEN_LIFE = Duration.ofHours(1);
   private static final int MOST_IN_BATCH = 64;
 
+  private final ScratchCluster cluster;
   private final Tokens tokens;
   private final String writerToken;
   private final Size size;
@@ -54,11 +56,13 @@ public final class Rehearsal {
     script = new Script(size.users());
     this.clients = clients;
     this.goesOn = goesOn;
+    cluster = stage.cluster();
     tokens = stage.tokens();
     writerToken = tokens.mint(Role.WRITE, "warm-up", TOKEN_LIFE, Map.of());
     byte[] names = script.definitions().getBytes(UTF_8);
     // The load follows it in the same log.
-    stage.cluster().commit(CommitCodec.defining(DefinitionJson.decode(names, 0, names.length), true), 0, _ -> {});
+    cluster.commit(
+        CommitCodec.defining(DefinitionJson.decode(names, 0, names.length), true), 0, _ -> {});
     List<String> load = script.load();
     writer = clients.connect(writerToken, load.getFirst());
     clients.await(1);
@@ -89,7 +93,10 @@ public final class Rehearsal {
     for (int wave = 0; wave < size.waves() && goesOn.test(round); wave++) {
       for (int i = 0; i < size.consolesInWave(); i++) {
         boolean byName = i % 3 == 0;
-        String token = byName ? tokens.mint(Role.CONSOLE, "console " + consoles.size(), TOKEN_LIFE, Map.of()) : writerToken;
+        String token =
+            byName
+                ? tokens.mint(Role.CONSOLE, "console " + consoles.size(), TOKEN_LIFE, Map.of())
+                : writerToken;
         consoles.add(clients.connect(token, script.subscribe(round, i % 4 == 0 ? 1 : 0, byName)));
       }
       consoles.add(clients.connect(writerToken, script.query(round)));
@@ -98,6 +105,7 @@ public final class Rehearsal {
         int commits = MOST_IN_BATCH >> (batch % 4);
         // A leader takes other ways while conflicts are frequent, and must know both.
         boolean contends = round % 4 != 1;
+        cluster.gather(batch % 4 == 3 ? 1 : commits);
         commit(Stream.generate(() -> script.nextCommit(contends)).limit(commits).toList());
       }
       clients.await(size.consolesInWave() + 1);

@@ -21,8 +21,11 @@ import dev.abreast.replication.feed.Role;
 import dev.abreast.replication.feed.Summary;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.voter.Voter;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +45,12 @@ public final class ScratchCluster implements Replication {
   private final Listener listener;
   private final Executor thread;
   private final Sequencer sequencer;
+  private final Deque<Runnable> tasks = new ConcurrentLinkedDeque<>();
+  private final List<Waiting> gathered = new ArrayList<>();
+  private int batchSize = 1;
+
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  private record Waiting(byte[] commit, Consumer<Outcome> answer) {}
 
   /**
    * Makes a cluster that decides and applies commits on {@code thread}, which must run its tasks in
@@ -54,9 +63,34 @@ public final class ScratchCluster implements Replication {
     listener.onGraph(replica);
   }
 
+  /** Has the next commits reach the leader together, so that they can conflict. */
+  synchronized void gather(int commits) {
+    batchSize = commits;
+  }
+
   @Override
   public void commit(byte[] commit, int lane, Consumer<Outcome> answer) {
-    sequencer.submit(List.of(commit), outcomes -> answer.accept(outcomes.getFirst()));
+    List<Waiting> batch = batchEndedBy(new Waiting(commit, answer));
+    if (!batch.isEmpty()) {
+      sequencer.submit(
+          batch.stream().map(Waiting::commit).toList(),
+          outcomes -> {
+            for (int i = 0; i < batch.size(); i++) {
+              batch.get(i).answer.accept(outcomes.get(i));
+            }
+          });
+    }
+  }
+
+  private synchronized List<Waiting> batchEndedBy(Waiting last) {
+    gathered.add(last);
+    if (gathered.size() < batchSize) {
+      return List.of();
+    }
+    List<Waiting> batch = List.copyOf(gathered);
+    gathered.clear();
+    batchSize = 1;
+    return batch;
   }
 
   private void applyEntry() {
@@ -96,9 +130,11 @@ public final class ScratchCluster implements Replication {
       return ThreadLocalRandom.current().nextLong();
     }
 
+    /** A real leader's workers finish in any order. */
     @Override
     public void execute(Runnable task) {
-      thread.execute(task);
+      tasks.add(task);
+      thread.execute(() -> (draw() % 2 == 0 ? tasks.removeFirst() : tasks.removeLast()).run());
     }
 
     @Override

@@ -99,7 +99,9 @@ final class Script {
     return load;
   }
 
-  /** A group. Unless it goes by name, its views are those of no other round, and some texts its own. */
+  /**
+   * A group. Unless it goes by name, its views are those of no other round, and some texts its own.
+   */
   String subscribe(int round, long after, boolean byName) {
     String resume = after == 0 ? "" : ",'after':" + after + ",'fingerprint':'0'";
     return json("{'op':'subscribe','id':1" + resume + ",'members':") + members(round, byName) + "}";
@@ -135,7 +137,9 @@ final class Script {
   /** One small commit. If it {@code contends}, it often reads what the last few have written. */
   String nextCommit(boolean contends) {
     if (random.nextBoolean()) {
-      CypherWrite write = writes.get(random.nextInt(writes.size()));
+      // The last takes thousands of steps, and is as rare as such statements are.
+      int choices = writes.size() - (random.nextInt(32) == 0 ? 0 : 1);
+      CypherWrite write = writes.get(random.nextInt(choices));
       Map<String, String> values = parameters(contends && random.nextBoolean());
       return commit(random.nextBoolean() ? write.asCall(values) : write.asText(values));
     }
@@ -160,7 +164,7 @@ final class Script {
   }
 
   private Map<String, String> parameters(boolean isBusy) {
-    String price = Double.toString(value() * 13 / 100.0);
+    String price = Double.toString((value() - 100) * 13 / 100.0);
     String name = "'note " + value() + "'";
     return Map.ofEntries(
         Map.entry("item", pick("Item", items, isBusy)),
@@ -176,12 +180,20 @@ final class Script {
         Map.entry("kinds", "[" + random.nextInt(KINDS) + "," + random.nextInt(KINDS) + "]"),
         Map.entry(
             "fields",
-            json("{'state':'open','name':" + name + ",'price':" + price + ",'size':" + value() + ",'done':false}")));
+            json(
+                "{'state':'open','name':"
+                    + name
+                    + ",'price':"
+                    + price
+                    + ",'size':"
+                    + value()
+                    + ",'done':false}")));
   }
 
   private String pick(String label, int count, boolean isBusy) {
     int firstBusy = (int) (commits / BUSY_COMMITS) * BUSY;
-    return json(id(label, isBusy ? (firstBusy + random.nextInt(BUSY)) % count : random.nextInt(count)));
+    return json(
+        id(label, isBusy ? (firstBusy + random.nextInt(BUSY)) % count : random.nextInt(count)));
   }
 
   /** A commit that changes many groups. */
@@ -208,7 +220,9 @@ final class Script {
   private String commit(String fields) {
     long seq = ++commits;
     String follows = seq % 4 == 0 ? "" : ",'follows':" + (seq - 1);
-    return json("{'op':'commit','id':" + seq + ",'writer':'w','seq':" + seq + follows + ",") + fields + "}";
+    return json("{'op':'commit','id':" + seq + ",'writer':'w','seq':" + seq + follows + ",")
+        + fields
+        + "}";
   }
 
   private String sizes() {

@@ -57,15 +57,14 @@ final class WarmUpClients implements AutoCloseable {
   }
 
   private static WebSocketClientProtocolConfig handshake(String token) {
-    return
-        WebSocketClientProtocolConfig.newBuilder()
-            .webSocketUri("ws://localhost" + Protocol.WEBSOCKET_PATH)
-            .customHeaders(
-                new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token))
-            .generateOriginHeader(false)
-            .maxFramePayloadLength(Limits.PUSH_BYTES)
-            .sendCloseFrame(null)
-            .build();
+    return WebSocketClientProtocolConfig.newBuilder()
+        .webSocketUri("ws://localhost" + Protocol.WEBSOCKET_PATH)
+        .customHeaders(
+            new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token))
+        .generateOriginHeader(false)
+        .maxFramePayloadLength(Limits.PUSH_BYTES)
+        .sendCloseFrame(null)
+        .build();
   }
 
   /** Connects a client, which sends one request once it is greeted. */

@@ -31,3 +31,5 @@ cypher UNWIND $kinds AS kind MATCH (k:Kind {id: kind}), (i:Item {id: $item}) OPT
 
 some MATCH (i:Item {id: $item})-[:IN]->(b:Box) RETURN b
 cypher MATCH (i:Item {id: $item})-[r:IN]->(b:Box) DELETE r CREATE (i)-[:IN]->(b) SET i.state = 'moved', i.seen = i.limit + $now
+
+cypher MATCH (k:Kind {id: $size % 6})<-[:IS]-(i:Item) WITH k, i ORDER BY i.state, i.price DESC LIMIT 1 SET k.dearest = i.id
