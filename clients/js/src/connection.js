@@ -39,7 +39,8 @@ export class Connection {
   constructor(node, openSocket, { onOpen, onPart, onText, onEnd }, near) {
     this.node = node;
     this.#onEnd = onEnd;
-    const query = new URLSearchParams({ parts: "1", ...(near !== undefined && { near }) });
+    const query = new URLSearchParams({ parts: "1", handover: "1" });
+    if (near !== undefined) query.set("near", near);
     this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?${query}`);
     this.#socket.addEventListener("open", () => {
       this.#isOpen = true;

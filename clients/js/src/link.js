@@ -3,6 +3,7 @@
 import { backoffMs } from "./backoff.js";
 import { Connection } from "./connection.js";
 import { isTransient } from "./error.js";
+import { Handover } from "./handover.js";
 import { decode, encode } from "./json.js";
 import { Lookout } from "./lookout.js";
 import { Nodes } from "./nodes.js";
@@ -26,6 +27,7 @@ const TOKEN_WAIT_MS = 1000;
  * @property {(hello: Hello) => void} onConnected
  * @property {(ms: number) => void} onSlowMessage a message has been arriving for this long
  * @property {(message: Message) => void} onMessage
+ * @property {() => Map<number, string>} servedGroups requests that start each anew, by their ids
  * @property {(reason: string, loss?: Loss) => void} onDisconnected
  * @property {(failure: Failure, mayPass: boolean) => void} onRejected the nodes turn this client
  *   away; if that may pass, groups and feeds wait for it
@@ -76,6 +78,11 @@ export class Link {
   #lookout = new Lookout(
     () => this.#scout(),
     (to, reason) => this.#move(reason, { to }),
+  );
+  #handover = new Handover(
+    (onMessage, onLost) =>
+      this.#dialAside(this.#nodes.besides(this.node, undefined, 1), onMessage, onLost),
+    (request) => this.send(request),
   );
 
   /**
@@ -201,6 +208,7 @@ export class Link {
   close() {
     clearTimeout(this.#redial);
     this.#lookout.stop();
+    this.#handover.close();
     this.#tokens?.close();
     for (const probe of this.#probes.values()) probe.close();
     this.#spare?.close();
@@ -264,30 +272,44 @@ export class Link {
   }
 
   #scout() {
-    const node = this.#nodes.besides(this.node);
+    const scout = this.#dialAside(
+      this.#nodes.besides(this.node),
+      (message) => {
+        if (message.op === "hello" && message.full) scout?.end("is full");
+        else if (message.op === "hello") this.#lookout.onScoutLag(0);
+        else if (message.op === "node_lag") this.#lookout.onScoutLag(message.ms);
+      },
+      () => this.#lookout.recall(),
+    );
+    return scout;
+  }
+
+  /**
+   * Presents this client to a node that it doesn't use. Any refusal ends the connection.
+   * @param {string | undefined} node
+   * @param {(message: Message) => void} onMessage
+   * @param {() => void} onLost
+   */
+  #dialAside(node, onMessage, onLost) {
     if (node === undefined) return undefined;
     /** @type {Connection} */
-    const scout = new Connection(node, this.#openSocket, {
-      onOpen: () => this.#present(scout),
+    const side = new Connection(node, this.#openSocket, {
+      onOpen: () => this.#present(side),
       onPart: () => {},
       onText: (text) => {
         const message = decode(text);
-        if (message.op === "hello" && !this.#objection(message)) {
-          this.#nodes.reached(node);
-          if (message.full) scout.end("is full");
-          else this.#lookout.onScoutLag(0);
-        } else if (message.op === "node_lag") {
-          this.#lookout.onScoutLag(message.ms);
-        } else if (message.op === "hello" || message.op === "error") {
-          scout.end("refused");
+        if (message.op === "error" || (message.op === "hello" && this.#objection(message))) {
+          return side.end("refused");
         }
+        if (message.op === "hello") this.#nodes.reached(node);
+        onMessage(message);
       },
       onEnd: () => {
         this.#nodes.failed(node);
-        this.#lookout.recall();
+        onLost();
       },
     });
-    return scout;
+    return side;
   }
 
   #present(connection = this.#current) {
@@ -317,6 +339,8 @@ export class Link {
     if (!left) return;
     this.#current = undefined;
     this.#lookout.stop();
+    const prepared = this.#handover.onLeft();
+    const chosen = to ?? prepared;
     left.close();
     this.#nodes.failed(left.node);
     if (this.#spare?.hello) {
@@ -324,9 +348,9 @@ export class Link {
       return;
     }
     // A move to a chosen address is no failure, and whoever chose it limits how often.
-    const waitMs = leastWaitMs + backoffMs(50, 2000, to ? 0 : this.#failures++);
+    const waitMs = leastWaitMs + backoffMs(50, 2000, chosen ? 0 : this.#failures++);
     this.#redial = setTimeout(
-      () => this.#dial(to ?? this.#nodes.next(), this.#helloTimeoutMs),
+      () => this.#dial(chosen ?? this.#nodes.next(), this.#helloTimeoutMs),
       waitMs,
     );
     const cause = `${left.node} ${reason}`;
@@ -346,6 +370,7 @@ export class Link {
     } else if (connection.hello) {
       if (message.op === "alive") this.#epoch = Math.max(this.#epoch, message.epoch ?? 0);
       if (message.op === "node_lag") this.#lookout.onLag(message.ms);
+      if (message.op === "stopping") this.#handover.begin(this.#listener.servedGroups());
       this.#listener.onMessage(message);
     } else if (message.op === "hello") {
       this.#greet(connection, message);

@@ -57,6 +57,7 @@ export type Message =
   | { op: "lagging"; id: number; ms: number; member?: string }
   | { op: "changed"; id: number; revisions: Changed[]; more?: boolean }
   | { op: "node_lag"; id?: never; ms: number }
+  | { op: "stopping"; id?: never }
   | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }
   | { op: "subscribed"; id: number; revision?: number }
   | { op: "unsubscribed"; id: number };
@@ -82,6 +83,8 @@ export interface Operation {
   readonly next?: Operation | undefined;
   /** The id and text of the next attempt, unless it has failed or must wait its turn. */
   attempt(): [id: number, request: string] | undefined;
+  /** For a group: the same of a request for its members that resumes nothing. */
+  attemptAnew?(): [id: number, request: string];
   receive(message: Message): void;
   /** Hears of each message that may show that a lag is over. */
   overhear?(): void;

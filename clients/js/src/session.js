@@ -59,6 +59,12 @@ export class Session {
         if (this.delay.onWait(ms)) this.reviewGroups();
       },
       onMessage: (message) => this.#route(message),
+      servedGroups: () =>
+        new Map(
+          [...this.#subscriptions].flatMap((group) =>
+            group.served && group.attemptAnew ? [group.attemptAnew()] : [],
+          ),
+        ),
       onDisconnected: (reason, loss) => {
         this.delay.disconnected();
         for (const operation of [...this.#operations.keys()]) {

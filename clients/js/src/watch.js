@@ -89,9 +89,20 @@ export class Watch {
 
   /** @returns {[number, string]} */
   attempt() {
-    const id = this.#session.newId();
     const mark = this.#session.link.hasFeature("marks") ? this.#revisionMark : undefined;
-    const resume = { after: this.state?.revision, mark, fingerprint: this.#fingerprint };
+    return this.#subscribe({ after: this.state?.revision, mark, fingerprint: this.#fingerprint });
+  }
+
+  attemptAnew() {
+    return this.#subscribe({});
+  }
+
+  /**
+   * @param {object} resume
+   * @returns {[number, string]}
+   */
+  #subscribe(resume) {
+    const id = this.#session.newId();
     const gap =
       this.#everyMs && this.#session.link.hasFeature("every_ms") ? { every_ms: this.#everyMs } : {};
     return [id, encode({ op: "subscribe", id, ...resume, ...gap, members: this.#members })];

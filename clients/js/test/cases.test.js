@@ -76,7 +76,9 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   let told = client.connection;
   client.onConnection((connection) => (told = connection));
 
-  const socket = () => sockets.findLast(({ state }) => state === "open");
+  let turnedTo;
+  const socket = () =>
+    sockets.findLast(({ state, node }) => state === "open" && node === (turnedTo ?? node));
   const dialOf = (url) => sockets.find(({ state, node }) => state === "dialling" && node === url);
   const failedAs = (name) => (error) => outcomes.set(name, error);
   const track = (name, promise) =>
@@ -137,7 +139,9 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       groups.get(name).close();
       outcomes.set(name, {});
     },
+    turnTo: (url) => (turnedTo = bound(url)),
     async accept(url, { not }) {
+      turnedTo = undefined;
       const dialled = await until(() => sockets.find(({ state }) => state === "dialling"), 3000);
       match(url, dialled.node);
       expect(dialled.node).not.toBe(bound(not));

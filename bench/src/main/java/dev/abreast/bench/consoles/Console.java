@@ -169,20 +169,30 @@ final class Console implements Link.Owner {
     if (subscribedNanos == 0) {
       subscribedNanos = Clock.nanos();
     }
-    String token = panels.token();
-    if (token != null) {
-      link.write(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
-    }
     changesSinceSubscribing = 0;
-    link.send(
+    requestsToOpen(state.revision(), state.fingerprint()).forEach(link::write);
+    link.flush();
+  }
+
+  @Override
+  public List<byte[]> groupAnew() {
+    return subscribed ? requestsToOpen(Protocol.NONE, null) : List.of();
+  }
+
+  private List<byte[]> requestsToOpen(long after, @Nullable String fingerprint) {
+    byte[] subscribe =
         RequestJson.encode(
             new Request.Subscribe(
                 GROUP_ID,
                 panels.sent(),
                 Protocol.NONE,
-                state.revision(),
-                state.fingerprint(),
-                Freshness.DEFAULT_WAIT_MILLIS)));
+                after,
+                fingerprint,
+                Freshness.DEFAULT_WAIT_MILLIS));
+    String token = panels.token();
+    return token == null
+        ? List.of(subscribe)
+        : List.of(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)), subscribe);
   }
 
   @Override

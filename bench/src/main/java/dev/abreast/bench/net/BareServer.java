@@ -41,7 +41,7 @@ public final class BareServer implements AutoCloseable {
                             new HttpServerCodec(),
                             new HttpObjectAggregator(MESSAGE_BYTES),
                             new WebSocketServerProtocolHandler(
-                                Protocol.WEBSOCKET_PATH, null, false, MESSAGE_BYTES),
+                                Protocol.WEBSOCKET_PATH, null, false, MESSAGE_BYTES, false, true),
                             handlers.get());
                   }
                 })

@@ -151,8 +151,9 @@ public final class Dialer implements AutoCloseable {
       headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + target.token());
     }
     String scheme = Target.isSecure(url) ? "wss://" : "ws://";
+    String path = Protocol.WEBSOCKET_PATH + "?" + Protocol.HANDOVER_PARAMETER + "=1";
     return WebSocketClientProtocolConfig.newBuilder()
-        .webSocketUri(scheme + url.getRawAuthority() + Protocol.WEBSOCKET_PATH)
+        .webSocketUri(scheme + url.getRawAuthority() + path)
         .customHeaders(headers)
         .generateOriginHeader(false)
         .maxFramePayloadLength(Limits.PUSH_BYTES)

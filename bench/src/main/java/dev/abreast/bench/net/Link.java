@@ -3,10 +3,14 @@ package dev.abreast.bench.net;
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.protocol.Lookout;
 import dev.abreast.protocol.NodeDirectory;
+import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -35,6 +39,11 @@ public final class Link {
     void onDown(long nanos);
 
     void onViolation(String problem);
+
+    /** The requests that start its group anew, if it has one. */
+    default List<byte[]> groupAnew() {
+      return List.of();
+    }
   }
 
   private final LinkOwner linkOwner;
@@ -45,6 +54,7 @@ public final class Link {
   private final Scouting scouting = new Scouting();
   private URI node;
   private @Nullable Attempt attempt;
+  private @Nullable Forerunner forerunner;
   private boolean up;
   private Response.@Nullable Hello greeting;
   private boolean closed;
@@ -139,6 +149,7 @@ public final class Link {
 
   public void close() {
     closed = true;
+    var _ = endHandover();
     hangUp();
   }
 
@@ -159,7 +170,8 @@ public final class Link {
     lastProblem = reason;
     hangUp();
     nodes.failed(node);
-    node = to == null ? nodes.next() : to;
+    URI prepared = endHandover();
+    node = to != null ? to : prepared != null ? prepared : nodes.next();
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
     if (!linkOwner.thread().isShuttingDown()) {
@@ -168,6 +180,24 @@ public final class Link {
     if (wasUp) {
       owner.onDown(stoppedNanos);
     }
+  }
+
+  private void beginHandover() {
+    Runnable leave = () -> send(RequestJson.encode(new Request.Leave(Protocol.NO_ID)));
+    List<byte[]> requests = owner.groupAnew();
+    URI next = requests.isEmpty() ? null : nodes.bestBesides(node).orElse(null);
+    if (next == null || !Scout.hasRoom(linkOwner.dialer())) {
+      leave.run();
+    } else {
+      forerunner = new Forerunner(linkOwner, next, requests, leave);
+    }
+  }
+
+  /** Returns the node at which the group is ready, if any. */
+  private @Nullable URI endHandover() {
+    URI prepared = forerunner == null ? null : forerunner.onLeft();
+    forerunner = null;
+    return prepared;
   }
 
   private void hangUp() {
@@ -201,6 +231,10 @@ public final class Link {
       Response response = ResponseJson.decode(json, 0, json.length);
       if (response instanceof Response.NodeLag(long millis)) {
         scouting.lookout.onLag(millis);
+        return;
+      }
+      if (response instanceof Response.Stopping) {
+        beginHandover();
         return;
       }
       if (response instanceof Response.Hello hello) {

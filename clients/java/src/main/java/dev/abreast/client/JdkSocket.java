@@ -53,7 +53,8 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   static JdkSocket open(
       HttpClient http, URI node, Executor clientThread, Environment.SocketListener listener) {
     var socket = new JdkSocket(clientThread, listener);
-    var address = NodeDirectory.socketAt(node);
+    String handover = (node.getRawQuery() == null ? "?" : "&") + Protocol.HANDOVER_PARAMETER + "=1";
+    var address = URI.create(NodeDirectory.socketAt(node) + handover);
     WebSocket.Builder builder = http.newWebSocketBuilder().connectTimeout(OPEN_TIMEOUT);
     socket.reportFailure(resolve(address).thenCompose(found -> builder.buildAsync(found, socket)));
     return socket;

@@ -42,6 +42,9 @@ final class Link {
 
     void onResponse(Response response);
 
+    /** Requests that start anew each group that the node in use serves. */
+    List<Request> servedGroups();
+
     /** A message has been arriving, or waiting for the client's thread, for this long. */
     void onSlowMessage(long millis);
 
@@ -61,6 +64,7 @@ final class Link {
   private final NodeDirectory nodes;
   private final Listener listener;
   private final Scouting scouting;
+  private final Handover handover;
   private final @Nullable Tokens tokens;
   private final boolean renewsTokens;
   private final long timeoutMillis;
@@ -98,6 +102,7 @@ final class Link {
             environment::monotonicMillis,
             environment.random());
     scouting = new Scouting(environment, nodes, this);
+    handover = new Handover(environment, nodes, this);
     probes = new Probes(environment, this);
     cluster = options.cluster();
     near = options.near();
@@ -204,6 +209,8 @@ final class Link {
     }
     current = null;
     scouting.stop();
+    URI prepared = handover.onLeft();
+    URI chosen = to == null ? prepared : to;
     left.close();
     nodes.failed(left.node);
     String cause = left.node + " " + reason;
@@ -214,11 +221,11 @@ final class Link {
     }
     // A move to a chosen address is no failure, and whoever chose it limits how often.
     long backoffMillis =
-        Backoff.RECONNECT.delayMillis(to == null ? failures++ : 0, environment.random());
+        Backoff.RECONNECT.delayMillis(chosen == null ? failures++ : 0, environment.random());
     redial =
         environment.schedule(
             Math.max(0, leastWaitMillis) + backoffMillis,
-            () -> dial(to == null ? nodes.next() : to));
+            () -> dial(chosen == null ? nodes.next() : chosen));
     Status trying = hasBeenGreeted ? Status.RECONNECTING : Status.CONNECTING;
     enter(new ConnectionState(isRejection ? Status.REFUSED : trying, null, cause));
     if (left.hello != null) {
@@ -236,6 +243,7 @@ final class Link {
   void close() {
     redial.cancel();
     scouting.stop();
+    handover.close();
     probes.close();
     dropSpare();
     if (current != null) {
@@ -301,6 +309,8 @@ final class Link {
         nodes.learn(alive.nodes());
       } else if (response instanceof Response.NodeLag lag) {
         scouting.onLag(lag.millis());
+      } else if (response instanceof Response.Stopping) {
+        handover.begin(connection.node, listener.servedGroups());
       }
       listener.onResponse(response);
     } else if (response instanceof Response.Hello hello) {

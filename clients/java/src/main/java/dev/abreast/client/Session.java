@@ -5,6 +5,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -253,6 +254,17 @@ final class Session implements Link.Listener {
                   || (response instanceof Response.Push && watch.equals(operation)))
               && watch.endLagIfOver());
     }
+  }
+
+  @Override
+  public List<Request> servedGroups() {
+    List<Request> requests = new ArrayList<>();
+    for (Subscription subscription : subscriptions) {
+      if (subscription instanceof Watch watch && watch.isServed()) {
+        requests.add(watch.requestAnew(newId()));
+      }
+    }
+    return requests;
   }
 
   private void noteProgress(Response response) {

@@ -1,11 +1,13 @@
 package dev.abreast.client;
 
 import dev.abreast.protocol.ProtocolViolation;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
 
-/** Presents a link to another node, and sends no request. Owned by the client's thread. */
+/** Presents a link to a node that it does not use. Owned by the client's thread. */
 abstract class SideConnection implements Environment.SocketListener {
   final URI node;
   private final Link link;
@@ -25,6 +27,10 @@ abstract class SideConnection implements Environment.SocketListener {
   abstract void onLost();
 
   void onOther(Response response) {}
+
+  void send(Request request) {
+    socket.send(RequestJson.encode(request));
+  }
 
   public void close() {
     closed = true;

@@ -74,13 +74,23 @@ final class Watch extends Subscription {
   Request request(long id) {
     GroupState held = state;
     long after = held == null ? Protocol.NONE : held.revision();
+    long mark = session.link.hasFeature("marks") ? revisionMark : Protocol.NONE;
+    return subscribe(id, after, mark, fingerprint);
+  }
+
+  /** A request for the same members that resumes nothing. */
+  Request requestAnew(long id) {
+    return subscribe(id, Protocol.NONE, Protocol.NONE, null);
+  }
+
+  private Request subscribe(long id, long after, long mark, @Nullable String heldFingerprint) {
     return new Request.Subscribe(
         id,
         members,
         Protocol.NONE,
         after,
-        session.link.hasFeature("marks") ? revisionMark : Protocol.NONE,
-        fingerprint,
+        mark,
+        heldFingerprint,
         Freshness.DEFAULT_WAIT_MILLIS,
         session.link.hasFeature("every_ms") ? everyMillis : 0);
   }

@@ -41,6 +41,12 @@ final class FakeEnvironment implements Environment {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
   private final RandomGenerator random;
+
+  /**
+   * Until the next dial is accepted, only sockets to this node count as open, unless it is null.
+   */
+  URI turnedTo;
+
   private long nowMillis;
   private long order;
 
@@ -77,6 +83,7 @@ final class FakeEnvironment implements Environment {
   private FakeSocket newest(boolean accepted) {
     return sockets.reversed().stream()
         .filter(socket -> !socket.closed && socket.accepted == accepted)
+        .filter(socket -> !accepted || turnedTo == null || socket.node.equals(turnedTo))
         .findFirst()
         .orElse(null);
   }
@@ -88,6 +95,7 @@ final class FakeEnvironment implements Environment {
     if (socket == null) {
       throw new AssertionError("the client did not dial");
     }
+    turnedTo = null;
     socket.accepted = true;
     socket.listener.onOpen();
     return socket;

@@ -17,6 +17,7 @@ import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -178,6 +179,7 @@ class ProtocolCasesTest {
           var changed = new Response.Changed((Long) bound(subject), List.of(revision));
           world.socket().listener.onMessage(ResponseJson.encode(changed));
         }
+        case "turnTo" -> world.turnedTo = URI.create((String) bound(subject));
         case "part" -> world.socket().listener.onProgress();
         case "sync" -> {
           Group group = groups.get(step.get("group"));

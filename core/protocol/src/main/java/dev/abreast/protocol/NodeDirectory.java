@@ -135,6 +135,11 @@ public final class NodeDirectory {
     return besides(other, monotonicMillis.getAsLong(), MOST_HINTS);
   }
 
+  /** The best of those. */
+  public Optional<URI> bestBesides(URI other) {
+    return besides(other, monotonicMillis.getAsLong(), 1);
+  }
+
   private Optional<URI> besides(@Nullable URI other, long atMillis, int bestHints) {
     Predicate<URI> isUntried = node -> !node.equals(other) && !isShunned(node, atMillis);
     Optional<URI> hint =

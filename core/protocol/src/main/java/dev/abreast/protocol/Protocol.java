@@ -36,6 +36,9 @@ public final class Protocol {
   /** The parameter of the WebSocket's URL by which a client asks for long messages in parts. */
   public static final String PARTS_PARAMETER = "parts";
 
+  /** The parameter of that URL by which a client asks to be warned before its node stops. */
+  public static final String HANDOVER_PARAMETER = "handover";
+
   /** The parameter of that URL, and the claim, whose value brings clients to the same nodes. */
   public static final String NEAR = "near";
 

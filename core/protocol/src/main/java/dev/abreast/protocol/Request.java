@@ -12,6 +12,9 @@ public sealed interface Request {
   /** Chosen by the client and repeated in every answer; {@link Protocol#NO_ID} if there is none. */
   long id();
 
+  /** Has the node answer the commits that it has taken, and then close. Its id is optional. */
+  record Leave(long id) implements Request {}
+
   /** Presents a token, first and again before it expires. Its id is optional. */
   record Auth(long id, String token) implements Request {
     /** Leaves the token out, so that it cannot reach a log. */

@@ -28,6 +28,7 @@ public final class RequestJson {
   private static final Map<Class<? extends Request>, String> OPS =
       Map.ofEntries(
           Map.entry(Request.Auth.class, "auth"),
+          Map.entry(Request.Leave.class, "leave"),
           Map.entry(Request.Commit.class, "commit"),
           Map.entry(Request.Query.class, "query"),
           Map.entry(Request.Subscribe.class, "subscribe"),

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader {
   private static final List<String> ENVELOPE = List.of("op", "id", "cluster");
   private static final String OPS =
-      "commit, query, subscribe, sync, modify, unsubscribe, changes, explain and auth";
+      "commit, query, subscribe, sync, modify, unsubscribe, changes, explain, leave and auth";
   private static final Map<String, List<String>> FIELDS =
       Map.of(
           "commit",
@@ -37,6 +37,7 @@ final class RequestReader {
           "unsubscribe", List.of(),
           "changes", List.of("after", "mark", "parts"),
           "explain", List.of("members"),
+          "leave", List.of(),
           "auth", List.of("token"));
 
   private final List<String> given = new ArrayList<>();
@@ -97,7 +98,7 @@ final class RequestReader {
         throw bad("\"%s\" is not a field of %s; its fields are %s".formatted(name, op, fields()));
       }
     }
-    if (!isBody && !op.equals("auth")) {
+    if (!isBody && !op.equals("auth") && !op.equals("leave")) {
       require("id");
     }
     return build(op);
@@ -188,6 +189,7 @@ final class RequestReader {
         require("members");
         yield new Request.Explain(id, members);
       }
+      case "leave" -> new Request.Leave(id);
       case "auth" -> {
         require("token");
         yield new Request.Auth(id, token);

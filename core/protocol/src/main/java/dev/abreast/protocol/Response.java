@@ -156,6 +156,9 @@ public sealed interface Response {
   /** The whole node is this far behind the cluster, or has recovered if that is 0. */
   record NodeLag(long millis) implements Response {}
 
+  /** The node will soon close the connection, and does so at once on a {@link Request.Leave}. */
+  record Stopping() implements Response {}
+
   /** A group or a change feed has ended, as the client asked. */
   record Unsubscribed(long id) implements Response {}
 

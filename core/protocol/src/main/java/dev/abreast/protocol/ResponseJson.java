@@ -23,6 +23,7 @@ public final class ResponseJson {
           Map.entry(Response.Delta.class, "delta"),
           Map.entry(Response.Lagging.class, "lagging"),
           Map.entry(Response.NodeLag.class, "node_lag"),
+          Map.entry(Response.Stopping.class, "stopping"),
           Map.entry(Response.Unsubscribed.class, "unsubscribed"),
           Map.entry(Response.Changed.class, "changed"),
           Map.entry(Response.Explained.class, "explained"),

@@ -30,6 +30,7 @@ final class ResponseReader {
           "delta",
           "lagging",
           "node_lag",
+          "stopping",
           "unsubscribed",
           "changed",
           "explained",
@@ -172,6 +173,7 @@ final class ResponseReader {
               fingerprint,
               members == null ? Map.of() : members);
       case "lagging" -> new Response.Lagging(id, millis, member);
+      case "stopping" -> new Response.Stopping();
       case "node_lag" -> new Response.NodeLag(millis);
       case "unsubscribed" -> new Response.Unsubscribed(id);
       case "changed" -> new Response.Changed(id, revisions, more);

@@ -174,7 +174,7 @@ public final class Console {
           reads().start(id, (gate, to) -> node.query(query, this::caller, account, gate, to));
       case Request.Explain ask ->
           reads().start(id, (gate, to) -> node.explain(ask, caller, account, gate, to));
-      case Request.Auth _, Request.Commit _, Request.Changes _ ->
+      case Request.Auth _, Request.Leave _, Request.Commit _, Request.Changes _ ->
           throw new IllegalArgumentException("not a console's request: " + request);
     }
   }

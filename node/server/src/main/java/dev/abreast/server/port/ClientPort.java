@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -148,18 +149,21 @@ public final class ClientPort implements AutoCloseable {
 
   /**
    * Sends the consoles to other nodes a few at a time, so that those are not stormed: 2,000 a
-   * second, or fast enough to be done in 5 s.
+   * second, or fast enough to have told all in 5 s.
    */
   public void drain() {
     PortCounters traffic = backend.traffic();
     int inStep = Math.max(LEAST_DRAINED_IN_STEP, Math.ceilDiv(traffic.consoles(), DRAIN_STEPS));
     int onThread = Math.ceilDiv(inStep, threads.size());
     int steps = traffic.consoles() / inStep + TIMEOUT_STEPS;
-    for (int step = 0; step < steps && traffic.consoles() > 0; step++) {
+    var moreSteps = new AtomicLong();
+    for (int step = 0; step < steps + moreSteps.get() && traffic.consoles() > 0; step++) {
       for (SocketThread thread : threads.values()) {
         thread.execute(() -> {
           for (int i = 0; i < onThread && !thread.sockets().isEmpty(); i++) {
-            thread.sockets().removeFirst().leave();
+            if (thread.sockets().removeFirst().leave()) {
+              moreSteps.set(SocketConnection.HANDOVER.dividedBy(DRAIN_STEP));
+            }
           }
         });
       }

@@ -171,6 +171,10 @@ final class Session {
       commit((Request.Commit) request, commit);
       return;
     }
+    if (request instanceof Request.Leave) {
+      leave();
+      return;
+    }
     if (request instanceof Request.Changes || request instanceof Request.Explain) {
       allowed.require(Role.READ);
     }
@@ -343,6 +347,14 @@ final class Session {
     if (!ended) {
       console.onWritable();
     }
+  }
+
+  /** Tells the client that the node is stopping, unless it has yet to be greeted. */
+  boolean warnOfStop() {
+    if (grant != null) {
+      send(ResponseJson.encode(new Response.Stopping()));
+    }
+    return grant != null;
   }
 
   /** Takes no more requests, and closes once every commit has its answer. */

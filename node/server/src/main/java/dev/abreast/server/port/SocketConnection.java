@@ -36,6 +36,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,9 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private static final long CLOSE_NANOS = MILLISECONDS.toNanos(10_000);
 
+  /** For how long a stopping node serves a client that is getting its groups ready elsewhere. */
+  static final Duration HANDOVER = Duration.ofSeconds(4);
+
   private final Channel channel;
   private final Backend backend;
   private final SocketThread thread;
@@ -66,6 +70,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
   /** No frame is taken before the session has started, or while one is decoded elsewhere. */
   private boolean busy = true;
 
+  private boolean wantsHandover;
   private boolean flushQueued;
   private boolean closing;
 
@@ -114,6 +119,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     pipeline.addLast(new WebSocketFrameAggregator(Limits.REQUEST_BYTES), connection);
     connection.session.near =
         parameters.getOrDefault(Protocol.NEAR, List.of()).stream().findFirst().orElse(null);
+    connection.wantsHandover = parameters.containsKey(Protocol.HANDOVER_PARAMETER);
     thread.sockets().add(connection);
     backend.traffic().addConsoles(1);
     // The HTTP encoder leaves the pipeline once the handshake's write is done, which is by then.
@@ -249,9 +255,19 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Ses
     }
   }
 
-  /** Sends the client to another node, once its commits are answered. */
-  void leave() {
-    session.leave();
+  /**
+   * Sends the client to another node, once its commits are answered.
+   *
+   * @return whether it has been given the time of a {@link #HANDOVER} first
+   */
+  boolean leave() {
+    boolean isWarned = wantsHandover && !closing && session.warnOfStop();
+    if (isWarned) {
+      thread.schedule(HANDOVER.toNanos(), session::leave);
+    } else {
+      session.leave();
+    }
+    return isWarned;
   }
 
   /** Takes the frames that wait, for as long as their answers have somewhere to go. */

@@ -1,0 +1,77 @@
+/** @import { Connection } from "./connection.js" */
+/** @import { Message, Timer } from "./messages.js" */
+import { encode } from "./json.js";
+
+/** After the client has left, the forerunner keeps the views in use for this long. */
+const OVERLAP_MS = 1000;
+
+/**
+ * Takes a client from a node that is stopping to another. A forerunner first opens the same groups
+ * there, while the old node still keeps them live. The client then finds their views ready.
+ */
+export class Handover {
+  #dial;
+  #send;
+  /** @type {Connection | undefined} */
+  #forerunner;
+  /**
+   * The node that has greeted the forerunner, until the client leaves for it.
+   * @type {string | undefined}
+   */
+  #destination;
+  #isWaiting = false;
+  /** @type {Timer} */
+  #overlap;
+
+  /**
+   * @param {(onMessage: (message: Message) => void, onLost: () => void) => Connection | undefined} dial
+   *   opens a forerunner, if there is a node for it
+   * @param {(request: string) => void} send sends to the node in use
+   */
+  constructor(dial, send) {
+    this.#dial = dial;
+    this.#send = send;
+  }
+
+  /** @param {Map<number, string>} groups the requests that start them anew, by their ids */
+  begin(groups) {
+    this.close();
+    this.#isWaiting = true;
+    /** @param {Message} message */
+    const onMessage = (message) => {
+      if (message.op === "hello") {
+        this.#destination = this.#forerunner?.node;
+        for (const request of groups.values()) this.#forerunner?.send(request);
+      } else if (message.op === "snapshot" && groups.delete(message.id) && groups.size === 0) {
+        this.#endWait();
+      }
+    };
+    const onLost = () => {
+      this.close();
+      this.#endWait();
+    };
+    if (groups.size > 0) this.#forerunner = this.#dial(onMessage, onLost);
+    if (!this.#forerunner) this.#endWait();
+  }
+
+  /** The client has left its node. Returns where it should go, if a forerunner is there. */
+  onLeft() {
+    const to = this.#destination;
+    this.#destination = undefined;
+    this.#isWaiting = false;
+    if (to === undefined) this.close();
+    else this.#overlap = setTimeout(() => this.close(), OVERLAP_MS);
+    return to;
+  }
+
+  close() {
+    clearTimeout(this.#overlap);
+    this.#forerunner?.close();
+    this.#forerunner = this.#destination = undefined;
+  }
+
+  #endWait() {
+    if (this.#isWaiting) this.#send(encode({ op: "leave" }));
+    this.#isWaiting = false;
+  }
+}
