@@ -113,6 +113,27 @@ final class ResumeTest {
     assertThat(screen.read().getLast()).isInstanceOf(Delta.class);
   }
 
+  @Test
+  void costlyResumesInARowGetSnapshotsUntilTheNodeHasRested() {
+    node.commit(trucks(9000, 1));
+    screen.subscribe(1, Map.of("trucks", new Member("MATCH (t:Truck) RETURN t.id, t.fuel")));
+    node.settle();
+    State costly = screen.state(1);
+    node.commit(truck(2, 61));
+
+    int id = 1;
+    do {
+      screen.resume(++id, costly);
+      node.settle();
+    } while (screen.read().getLast() instanceof Delta && id < 200);
+    assertThat(id).isBetween(3, 199);
+
+    node.pass(2_000);
+    screen.resume(++id, costly);
+    node.settle();
+    assertThat(screen.read().getLast()).isInstanceOf(Delta.class);
+  }
+
   private void resumeCrowdOnANodeThatIsBehind() {
     long latest = node.revision() + 1;
     node.cluster.acknowledged = () -> latest;

@@ -28,12 +28,10 @@ final class Opening {
   /** While a crowd keeps asking, a leader's last answer is seldom older than this. */
   private static final long PROMPT_MILLIS = 50;
 
-  /** A member that takes more to recall is sent whole. */
-  private static final long RECALL_WORK = 1_000_000;
-
   private final Context context;
   private final Reads reads;
   private final Crowds crowds;
+  private final Recalls recalls;
   private final Request.Subscribe request;
   private final Caller caller;
   private final Account client;
@@ -58,6 +56,7 @@ final class Opening {
     context = services.context;
     reads = services.reads;
     crowds = services.crowds;
+    recalls = services.recalls;
     this.request = request;
     this.caller = caller;
     this.client = client;
@@ -119,7 +118,7 @@ final class Opening {
 
   /** Whatever stops this, such as a revision that has left history, means a snapshot. */
   private void recall(Roster roster, Consumer<@Nullable Version @Nullable []> finish) {
-    if (context.nowMillis() - startMillis > LATE_MILLIS) {
+    if (context.nowMillis() - startMillis > LATE_MILLIS || !recalls.spend(0)) {
       finish.accept(null);
       return;
     }
@@ -127,7 +126,7 @@ final class Opening {
     attempt.step(() -> {
       Snapshot held = context.graph.pin(request.after());
       Consumer<@Nullable Result[]> done = results -> finish.accept(versionsOf(results));
-      new Evaluation(context, client, roster, held, RECALL_WORK, attempt, done).start();
+      new Evaluation(context, client, roster, held, recalls::spend, attempt, done).start();
     });
   }
 

@@ -27,6 +27,7 @@ public final class Services {
   final Reads reads;
   final Arrears arrears;
   final Crowds crowds;
+  final Recalls recalls;
 
   public Services(Context context, Coordinator coordinator, Reads reads, Arrears arrears) {
     this.context = context;
@@ -34,6 +35,7 @@ public final class Services {
     this.reads = reads;
     this.arrears = arrears;
     crowds = new Crowds(context);
+    recalls = new Recalls(context);
     room = new Room(context.counters.groups::get, context.counters.groupsStarting::get);
   }
 

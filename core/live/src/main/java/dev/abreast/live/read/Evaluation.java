@@ -1,5 +1,6 @@
 package dev.abreast.live.read;
 
+import java.util.function.LongPredicate;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.SlowLane;
@@ -24,7 +25,7 @@ public final class Evaluation {
   private final Account client;
   private final Roster roster;
   private final Snapshot snapshot;
-  private final long workEach;
+  private final LongPredicate mayGoOn;
   private final Call call;
   private final Consumer<@Nullable Result[]> done;
   private final @Nullable Result[] results;
@@ -36,21 +37,22 @@ public final class Evaluation {
   /**
    * Makes an evaluation.
    *
-   * @param workEach a member that needs more is given up, and its result is null
+   * @param mayGoOn hears of the work of each slice. An unfinished member is given up if it says no,
+   *     and its result is null
    */
   public Evaluation(
       Context context,
       Account client,
       Roster roster,
       Snapshot snapshot,
-      long workEach,
+      LongPredicate mayGoOn,
       Call call,
       Consumer<@Nullable Result[]> done) {
     this.context = context;
     this.client = client;
     this.roster = roster;
     this.snapshot = snapshot;
-    this.workEach = workEach;
+    this.mayGoOn = mayGoOn;
     this.call = call;
     this.done = done;
     results = new Result[roster.size()];
@@ -111,7 +113,7 @@ public final class Evaluation {
     if (ended) {
       keep(running);
     }
-    if (ended || running.work() > workEach) {
+    if (!mayGoOn.test(running.work() - workBefore) || ended) {
       results[slot++] = ended ? running.result() : null;
       view = null;
     }

@@ -369,6 +369,6 @@ public final class Reads {
                     query.id(), snapshot.revision(), snapshot.timeMillis(), members));
           }
         };
-    new Evaluation(context, client, roster, snapshot, Long.MAX_VALUE, call, done).start();
+    new Evaluation(context, client, roster, snapshot, _ -> true, call, done).start();
   }
 }
