@@ -33,9 +33,6 @@ public final class Planner {
   private final Samples samples = new Samples();
   private final Censuses censuses = new Censuses();
 
-  /** How many views run each planning. */
-  private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
-
   /** Binding copies lists and maps, and no request is charged for a definition's or a token's. */
   private final Interner<Object> collections = new Interner<>();
 
@@ -135,7 +132,7 @@ public final class Planner {
   public List<Replan> review(Snapshot newest, int most) {
     List<Replan> better = new ArrayList<>();
     List<Planning> stale =
-        running.keySet().stream()
+        planned.running()
             .filter(old -> !old.isOutdated && !old.basis.holds(newest, interest))
             .limit(most)
             .toList();
@@ -178,7 +175,7 @@ public final class Planner {
 
   /** Counts one view more or less that runs a planning. */
   void count(Planning planning, int change) {
-    running.merge(planning, change, (users, more) -> users + more == 0 ? null : users + more);
+    planned.count(planning, change);
   }
 
   private Statistics statisticsOf(Snapshot graph) {

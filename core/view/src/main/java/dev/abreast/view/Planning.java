@@ -49,6 +49,9 @@ final class Planning {
   /** Set once the views that run it should start over with a newer plan. */
   volatile boolean isOutdated;
 
+  /** Whether {@link PlannedShapes} has room for it, even if no view runs it. */
+  volatile boolean isRecent;
+
   Planning(
       Shape shape,
       Rewritten query,

@@ -52,6 +52,22 @@ final class PlannerTest {
     }
   }
 
+  @Test
+  void aPlanThatAViewRunsServesLaterViewsUntilThatEnds() {
+    try (Graph graph = new Graph()) {
+      ViewKey key = planner.key(new Member("MATCH (v) RETURN v.a"));
+      View running = new Watched(planner, key, graph).view;
+      for (int i = 0; i < 4; i++) {
+        planner.read(
+            planner.key(new Member("MATCH (v)-[*1..32]->() RETURN v.p" + i)), graph.pinNewest());
+      }
+
+      assertThat(planner.read(key, graph.pinNewest()).plan()).isSameAs(running.plan());
+      running.close();
+      assertThat(planner.read(key, graph.pinNewest()).plan()).isNotSameAs(running.plan());
+    }
+  }
+
   static Stream<String> hardToPlan() {
     String constants = "coalesce(1" + ", 1".repeat(12_000) + ")";
 
