@@ -168,6 +168,11 @@ final class Advance extends Latecomer {
     ReadAhead.keep(read);
   }
 
+  /** How many wait for it, if it is their view's first evaluation, and else 0. */
+  int firstUsers() {
+    return before == null ? shared.firstUsers : 0;
+  }
+
   int touchCount() {
     return touchCount;
   }
@@ -222,7 +227,7 @@ final class Advance extends Latecomer {
       runner.releaseFreed();
       return true;
     } finally {
-      runner.indexNewWatches();
+      runner.updateIndex();
       cpuNanos += timeWeight == 0 ? 0 : timeWeight * (runner.threadNanos() - startNanos);
       timeWeight = 1;
     }

@@ -134,6 +134,7 @@ final class Group {
     for (int slot = 0; slot < positions.length; slot++) {
       positions[slot] = views[slot].groups.size();
       views[slot].groups.add(this);
+      views[slot].noteUsers();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.view.watch.WatchIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
@@ -30,6 +32,8 @@ final class Runner implements Watches {
   /** The same for a sieve, most of which are shared. */
   private static final int BYTES_A_SIEVE = 64;
 
+  private static final int MOST_ENDED = 1024;
+
   private final Context context;
   private final ViewKey key;
   private final Member member;
@@ -57,6 +61,12 @@ final class Runner implements Watches {
 
   /** The last revision that may have been routed before all of that was. */
   long lateThrough;
+
+  /** The watches that have ended, and are still in the index. */
+  private @Nullable LongArrayList endedWatches;
+
+  /** They stay held until those have left, or their numbers could come to mean other sieves. */
+  private @Nullable IntArrayList releasedSieves;
 
   Runner(Context context, ViewKey key, Member member, int id, Account client) {
     this.client = client;
@@ -86,17 +96,28 @@ final class Runner implements Watches {
   @Override
   public void watch(long key, long mask, int sieve) {
     watches++;
-    newWatches = newWatches == null ? new LongArrayList() : newWatches;
-    newWatches.add(key);
-    newWatches.add(mask);
-    newWatches.add(sieve);
+    newWatches = append(newWatches, key, mask, sieve);
+  }
+
+  private static LongArrayList append(
+      @Nullable LongArrayList some, long key, long mask, int sieve) {
+    LongArrayList list = some == null ? new LongArrayList(4 * WatchIndex.STRIDE) : some;
+    if (list.size() == list.elements().length && list.size() < WatchIndex.STRIDE * MOST_ENDED) {
+      list.ensureCapacity(4 * list.size());
+    }
+    list.add(key);
+    list.add(mask);
+    list.add(sieve);
+    return list;
   }
 
   @Override
   public void unwatch(long key, long mask, int sieve) {
-    indexNewWatches();
-    context.watches.remove(key, mask, sieve, id);
     watches--;
+    endedWatches = append(endedWatches, key, mask, sieve);
+    if (endedWatches.size() >= WatchIndex.STRIDE * MOST_ENDED) {
+      updateIndex();
+    }
   }
 
   @Override
@@ -108,7 +129,8 @@ final class Runner implements Watches {
   @Override
   public void release(int sieve) {
     sieves--;
-    context.watches.sieves.release(sieve);
+    releasedSieves = releasedSieves == null ? new IntArrayList() : releasedSieves;
+    releasedSieves.add(sieve);
   }
 
   @Override
@@ -131,12 +153,20 @@ final class Runner implements Watches {
     return known == null || known.isRightFor(graph);
   }
 
-  /** Must end each slice of work. New watches enter the index together, so their misses overlap. */
-  void indexNewWatches() {
+  /** Must end each slice of work. Watches come and go together, so their misses overlap. */
+  void updateIndex() {
     if (newWatches != null && indexed < newWatches.size()) {
       context.watches.addAll(newWatches, indexed, id);
       indexed = newWatches.size();
       lateThrough = context.routingThrough.get();
+    }
+    if (endedWatches != null) {
+      context.watches.removeAll(endedWatches, id);
+      endedWatches = null;
+    }
+    if (releasedSieves != null) {
+      releasedSieves.forEach(context.watches.sieves::release);
+      releasedSieves = null;
     }
   }
 
@@ -217,6 +247,7 @@ final class Runner implements Watches {
     view = null;
     if (known != null) {
       known.close();
+      updateIndex();
     }
     countPlan(null);
     countWatches();

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * few entries, with no regions, and need no {@link Filing}. Its shard's lock guards it.
  */
 final class Crowd {
+  /** How many cache misses follow each other on the way to a view's place in an entry. */
+  static final int DEPTH = 5;
+
   private static final int FEW = Scale.of(8, 1);
   private static final Entry[] NO_ENTRIES = {};
 
@@ -79,6 +82,25 @@ final class Crowd {
       }
     }
     return few.length == 0 && filing == null;
+  }
+
+  /** For {@link ReadAhead}: reads so far toward a watch. It needs no lock. */
+  long readAhead(int depth, long mask, int number, int view) {
+    // Without the lock, even a field that is never null may seem to be.
+    @Nullable Entry @Nullable [] entries = few;
+    if (entries == null || depth < 2) {
+      return entries == null ? 0 : depth == 0 ? 1 : entries.length;
+    }
+    long read = 0;
+    for (Entry entry : entries) {
+      if (entry != null && depth == 2) {
+        read += entry.mask;
+      } else if (entry != null && entry.mask == mask && entry.number == number) {
+        int[] bag = entry.views;
+        return bag == null ? 0 : depth == 3 ? bag.length : ViewBag.readAhead(bag, view);
+      }
+    }
+    return read;
   }
 
   void collect(Probe probe) {

@@ -1,5 +1,6 @@
 package dev.abreast.view.watch;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -7,8 +8,6 @@ import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ final class Shard extends StampedLock {
 
   private final Sieves sieves;
   private final Masks masks;
-  private final List<@Nullable Crowd> crowds = new ArrayList<>(0);
+  private @Nullable Crowd[] crowds = {};
+  private int crowdLimit;
   private final IntArrayList freeCrowds = new IntArrayList(0);
   private int[] table = new int[MIN_SLOTS * STRIDE];
   private int slots = MIN_SLOTS;
@@ -101,7 +101,7 @@ final class Shard extends StampedLock {
       if (!crowd(slot).remove(masks.get(mask), sieve, view)) {
         return;
       }
-      crowds.set(low(slot), null);
+      crowds[low(slot)] = null;
       freeCrowds.add(low(slot));
     }
     free(slot);
@@ -167,6 +167,21 @@ final class Shard extends StampedLock {
     return known[home(print(key), known.length / STRIDE) * STRIDE + 1];
   }
 
+  /** For {@link ReadAhead}. It takes no lock, so it may give any crowd or none. */
+  @Nullable Crowd guessCrowd(long key) {
+    int[] known = table;
+    @Nullable Crowd[] all = crowds;
+    int print = print(key);
+    for (int at = home(print, known.length / STRIDE) * STRIDE; at < known.length; at += STRIDE) {
+      long content = content(known, at);
+      if (content == 0 || known[at] == print) {
+        int index = (int) content & FIELD;
+        return content >>> (2 * FIELD_BITS) == Masks.SPARE && index < all.length ? all[index] : null;
+      }
+    }
+    return null;
+  }
+
   /** Moves all watches of a key into a crowd, and returns its slot. */
   private int gather(int print) {
     var crowd = new Crowd();
@@ -177,11 +192,11 @@ final class Shard extends StampedLock {
       crowd.add(mask, middle(slot), sieves.get(middle(slot)), low(slot));
     }
     if (freeCrowds.isEmpty()) {
-      BrokenInvariant.check(crowds.size() <= FIELD, "a table of watches has too many crowds");
-      freeCrowds.add(crowds.size());
-      crowds.add(null);
+      BrokenInvariant.check(crowdLimit <= FIELD, "a table of watches has too many crowds");
+      freeCrowds.add(crowdLimit++);
+      crowds = crowdLimit > crowds.length ? Arrays.copyOf(crowds, 2 * crowdLimit) : crowds;
     }
-    crowds.set(freeCrowds.topInt(), crowd);
+    crowds[freeCrowds.topInt()] = crowd;
     put(print, content(Masks.SPARE, digest(all), freeCrowds.popInt()));
     return find(print, home(print));
   }
@@ -235,7 +250,7 @@ final class Shard extends StampedLock {
   }
 
   private Crowd crowd(int slot) {
-    return requireNonNull(crowds.get(low(slot)));
+    return requireNonNull(crowds[low(slot)]);
   }
 
   private int home(int print) {

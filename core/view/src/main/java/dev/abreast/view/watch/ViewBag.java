@@ -46,6 +46,10 @@ final class ViewBag {
     return size * 8 < last && last >= MIN_SLOTS ? resized(bag, slots(bag) / 2) : bag;
   }
 
+  static long readAhead(int[] bag, int view) {
+    return (long) size(bag) + bag[HashCommon.mix(view) & (slots(bag) - 1)];
+  }
+
   static void forEach(int[] bag, IntConsumer visitor) {
     for (int slot = 0; slot < slots(bag); slot++) {
       if (bag[slot] != 0) {

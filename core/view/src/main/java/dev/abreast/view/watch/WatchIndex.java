@@ -1,5 +1,6 @@
 package dev.abreast.view.watch;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -61,17 +62,50 @@ public final class WatchIndex {
 
   /** Adds the watches of a list, from a position on, so that their cache misses overlap. */
   public void addAll(LongArrayList watches, int from, int view) {
-    for (int start = from; start < watches.size(); start += STRIDE * RUN) {
-      int end = Math.min(start + STRIDE * RUN, watches.size());
-      long read = 0;
-      for (int i = start; i < end; i += STRIDE) {
-        read += readAhead(watches.getLong(i));
+    changeAll(watches, from, view, true);
+  }
+
+  public void removeAll(LongArrayList watches, int view) {
+    changeAll(watches, 0, view, false);
+  }
+
+  private void changeAll(LongArrayList list, int from, int view, boolean adds) {
+    long[] watches = list.elements();
+    for (int start = from; start < list.size(); start += STRIDE * RUN) {
+      int end = Math.min(start + STRIDE * RUN, list.size());
+      if (end - start > STRIDE) {
+        readAhead(watches, start, (end - start) / STRIDE, view);
       }
-      ReadAhead.keep(read);
       for (int i = start; i < end; i += STRIDE) {
-        add(watches.getLong(i), watches.getLong(i + 1), (int) watches.getLong(i + 2), view);
+        if (adds) {
+          add(watches[i], watches[i + 1], (int) watches[i + 2], view);
+        } else {
+          remove(watches[i], watches[i + 1], (int) watches[i + 2], view);
+        }
       }
     }
+  }
+
+  /** A crowd is a chain of objects, so each loop takes one step for all watches. */
+  private void readAhead(long[] watches, int start, int count, int view) {
+    long read = 0;
+    for (int i = 0; i < count; i++) {
+      read += readAhead(watches[start + STRIDE * i]);
+    }
+    @Nullable Crowd[] crowds = new Crowd[count];
+    for (int i = 0; i < count; i++) {
+      long key = watches[start + STRIDE * i];
+      crowds[i] = shardOf(key).guessCrowd(key);
+    }
+    for (int depth = 0; depth < Crowd.DEPTH; depth++) {
+      for (int i = 0, at = start; i < count; i++, at += STRIDE) {
+        Crowd crowd = crowds[i];
+        if (crowd != null) {
+          read += crowd.readAhead(depth, watches[at + 1], (int) watches[at + 2], view);
+        }
+      }
+    }
+    ReadAhead.keep(read);
   }
 
   public void remove(long key, long mask, int sieve, int view) {
