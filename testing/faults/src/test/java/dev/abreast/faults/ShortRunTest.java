@@ -22,6 +22,12 @@ class ShortRunTest {
     assertPromisesHold(folder, 16_920, "firewall-leader");
   }
 
+  @Test
+  void aClusterKeepsItsPromisesThroughCrowdsAndNewDefinitions(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    assertPromisesHold(folder, 16_940, "crowd,redefine");
+  }
+
   private static void assertPromisesHold(Path folder, int port, String faults) {
     int exitCode =
         Faults.execute(

@@ -1,5 +1,8 @@
 package dev.abreast.faults.cluster;
 
+import dev.abreast.protocol.ValueJson;
+import java.util.Map;
+import java.nio.file.Files;
 import static dev.abreast.cli.NodeProcess.kill;
 
 import dev.abreast.faults.load.Await;
@@ -148,6 +151,16 @@ public final class Cluster implements AutoCloseable {
       fewestVoters = Math.min(fewestVoters, voters().size() - 1);
     }
     SystemCommand.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
+  }
+
+  void define(Map<String, ?> definitions) throws IOException, InterruptedException {
+    Path file = Files.write(Files.createTempFile("names", ".json"), ValueJson.encode(definitions));
+    try {
+      String url = "--url=" + String.join(",", urls());
+      SystemCommand.run(launcher.toString(), "define", file.toString(), url);
+    } finally {
+      Files.delete(file);
+    }
   }
 
   /** As an operator would among faults: after a failure, it looks at the voters and tries again. */

@@ -35,7 +35,9 @@ public enum Fault {
   SURGE,
   FIREWALL_LEADER,
   SWAP_ADDRESSES,
-  FREEZE_LEADER_DISK;
+  FREEZE_LEADER_DISK,
+  CROWD,
+  REDEFINE;
 
   /** Those of a run that names none. The list is fixed, so that a seed keeps its meaning. */
   public static List<Fault> usual() {
@@ -50,6 +52,8 @@ public enum Fault {
           ROLLING_RESTART,
           STALL,
           SURGE,
+          CROWD,
+          REDEFINE,
           FIREWALL_LEADER,
           FREEZE_LEADER_DISK ->
           true;

@@ -1,5 +1,7 @@
 package dev.abreast.faults.cluster;
 
+import dev.abreast.kit.bank.Bank;
+import java.util.function.UnaryOperator;
 import static dev.abreast.faults.cluster.Cluster.except;
 
 import dev.abreast.cli.NodeProcess;
@@ -111,12 +113,37 @@ public final class FaultInjector {
         load().stall(overloadTime);
         Thread.sleep(overloadTime);
       }
-      case SURGE -> {
-        load().multiplyRate(10);
-        Thread.sleep(overloadTime);
-        load().multiplyRate(1);
+      case SURGE -> surge();
+      case CROWD -> {
+        load().addCrowd(3, UnaryOperator.identity());
+        surge();
+        dismissCrowd();
       }
+      case REDEFINE -> redefine();
     }
+  }
+
+  /** Some versions come before all consoles have taken up the last. */
+  private void redefine() throws IOException, InterruptedException {
+    cluster.define(Bank.definitions(0));
+    load().addCrowd(1, Bank::byName);
+    for (int version = 1; version <= 5; version++) {
+      Thread.sleep(random.nextInt(1500));
+      cluster.define(Bank.definitions(version));
+    }
+    dismissCrowd();
+  }
+
+  private void dismissCrowd() throws InterruptedException {
+    if (!load().dismissCrowd()) {
+      cluster.onFailure.accept("some consoles did not become live again");
+    }
+  }
+
+  private void surge() throws InterruptedException {
+    load().multiplyRate(10);
+    Thread.sleep(overloadTime);
+    load().multiplyRate(1);
   }
 
   private void kill(List<TestedNode> victims) {

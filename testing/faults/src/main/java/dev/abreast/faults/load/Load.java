@@ -1,5 +1,7 @@
 package dev.abreast.faults.load;
 
+import java.util.function.UnaryOperator;
+import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -48,6 +50,7 @@ public final class Load implements AutoCloseable {
   private final List<Writer> writers = new ArrayList<>();
   private final List<Client> readers = new ArrayList<>();
   private final List<Group> consoles = new ArrayList<>();
+  private final Map<Client, Group> crowd = new HashMap<>();
   private final List<Thread> pacers = new ArrayList<>();
   private final LongAdder states = new LongAdder();
   private final LongAdder offered = new LongAdder();
@@ -200,6 +203,33 @@ public final class Load implements AutoCloseable {
     var over =
         new CompletableFuture<Boolean>().completeOnTimeout(true, duration.toMillis(), MILLISECONDS);
     stallingThread.execute(over::join);
+  }
+
+  /** Opens a multiple of the usual consoles besides, with many members each, in some form. */
+  public void addCrowd(int factor, UnaryOperator<Map<String, Member>> form) {
+    JdkEnvironment thread = newThread();
+    var own = new SplittableRandom(options.seed() + clients.size());
+    for (int i = 0; i < factor * options.consoles(); i++) {
+      Client client = connect(thread, urls);
+      crowd.put(client, client.watch(form.apply(bank.console(STALLING_WIDTH, own)), _ -> states.increment()));
+    }
+  }
+
+  /** Closes those once every console is live at a recent revision, and says whether all were. */
+  public boolean dismissCrowd() throws InterruptedException {
+    long recent = lastRevision();
+    List<Group> stale = new ArrayList<>(consoles);
+    stale.addAll(crowd.values());
+    boolean recovered =
+        Await.until(
+            TIMEOUT,
+            () -> {
+              stale.removeIf(it -> it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
+              return stale.isEmpty();
+            });
+    crowd.keySet().forEach(Client::close);
+    crowd.clear();
+    return recovered;
   }
 
   /** Sets the rate of commits to a multiple of the usual one. */

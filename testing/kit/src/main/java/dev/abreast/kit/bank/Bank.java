@@ -109,6 +109,22 @@ public final class Bank {
     return members;
   }
 
+  /** The same members by the names of {@link #definitions}. */
+  public static Map<String, Member> byName(Map<String, Member> members) {
+    var named = new LinkedHashMap<>(members);
+    named.replaceAll((_, member) -> Member.named(Panel.of(member).name(), member.params()));
+    return named;
+  }
+
+  /** One version of the queries, as a file for {@code abreast define} has them. */
+  public static Map<String, Map<String, String>> definitions(int version) {
+    var definitions = new LinkedHashMap<String, Map<String, String>>();
+    for (Panel panel : Panel.values()) {
+      definitions.put(panel.name(), Map.of("query", panel.text(version)));
+    }
+    return definitions;
+  }
+
   /** Every counter. */
   public Map<String, Member> counters() {
     var members = new LinkedHashMap<String, Member>();

@@ -34,9 +34,14 @@ enum Panel {
     return new Member(query, Map.of("id", id));
   }
 
+  /** Each version means the same, and has views of its own. */
+  String text(int version) {
+    return "WITH " + version + " AS version " + query;
+  }
+
   static Panel of(Member member) {
     for (Panel panel : ALL) {
-      if (panel.query.equals(member.query())) {
+      if (panel.query.equals(member.query()) || panel.name().equals(member.name())) {
         return panel;
       }
     }
