@@ -17,6 +17,7 @@ final class RoomTest {
   private double worstLagMillis;
   private double mostBusy = 1;
   private boolean isCold;
+  private boolean isSaturatedByStarts;
   private int sharers = 1;
   private int shed;
 
@@ -107,6 +108,33 @@ final class RoomTest {
     assertThat(lagMillis).isZero();
   }
 
+  @Test
+  void aSuddenCrowdIsSoonEndedAgainAndThoseBeforeItStay() {
+    wanted = 500;
+    var _ = refusesWithin(5);
+    wanted = 4000;
+    isCold = true;
+
+    for (int second = 0; second < 15; second++) {
+      var _ = refusesWithin(1);
+      assertThat(groups).isGreaterThanOrEqualTo(500);
+    }
+
+    assertThat(lagMillis).isLessThan(1000);
+  }
+
+  @Test
+  void workThatPassesKeepsNobodyOutOnceTheLoadHasDropped() {
+    wanted = 2000;
+    var _ = refusesWithin(60);
+
+    capacity = 4000;
+    isSaturatedByStarts = true;
+    var _ = refusesWithin(3);
+
+    assertThat(groups).isEqualTo(wanted);
+  }
+
   private boolean refusesWithin(int seconds) {
     boolean refuses = false;
     for (int tick = 0; tick < 10 * seconds; tick++) {
@@ -121,7 +149,8 @@ final class RoomTest {
         tally.add(client, (long) lagMillis, sharers);
       }
       room.add(tally);
-      room.tick(new Room.Effort(Math.min(mostBusy, lagMillis > 0 ? 1 : load), isCold));
+      double lasting = Math.min(mostBusy, lagMillis > 0 ? 1 : load);
+      room.tick(new Room.Effort(isSaturatedByStarts ? 1 : lasting, lasting, isCold));
       refuses |= room.isFull();
       int ended = (int) (room.shareToShed() * groups);
       groups -= ended;

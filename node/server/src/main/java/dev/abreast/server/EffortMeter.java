@@ -1,5 +1,6 @@
 package dev.abreast.server;
 
+import java.util.function.LongSupplier;
 import com.sun.management.OperatingSystemMXBean;
 import dev.abreast.live.budget.Room;
 import java.io.IOException;
@@ -20,13 +21,21 @@ final class EffortMeter {
   /** A compiler that works for more than this share of the time is not nearly done. */
   private static final double COLD_SHARE = 0.2;
 
+  private static final double LEAST_LASTING_SHARE = 0.25;
   private static final String ALLOWED_CORES = "Cpus_allowed:";
 
   /** Running totals, in nanoseconds. */
-  record Reading(long elapsed, long own, long idle, long compiling) {}
+  record Reading(long elapsed, long own, long idle, long compiling, long starting) {}
 
-  private Reading last = read();
+  private final LongSupplier startingNanos;
+  private Reading last;
   private volatile Room.Effort latest = Room.Effort.UNKNOWN;
+
+  /** Takes the running total of the CPU time of first evaluations. */
+  EffortMeter(LongSupplier startingNanos) {
+    this.startingNanos = startingNanos;
+    last = read();
+  }
 
   /** Any thread may ask. */
   Room.Effort latest() {
@@ -48,17 +57,22 @@ final class EffortMeter {
     double elapsed = Math.max(1, to.elapsed - from.elapsed);
     double own = (to.own - from.own) / elapsed / cores;
     double taken = 1 - (to.idle - from.idle) / elapsed / cores;
-    double busy = Math.max(own, Math.min(taken, 2 * own));
-    return new Room.Effort(Math.min(1, busy), to.compiling - from.compiling > COLD_SHARE * elapsed);
+    double busy = Math.min(1, Math.max(own, Math.min(taken, 2 * own)));
+    long compiling = to.compiling - from.compiling;
+    // The compiler's time includes its waits for a core.
+    double passing = to.starting - from.starting + compiling / 2.0;
+    double lasting = Math.max(LEAST_LASTING_SHARE, 1 - passing / Math.max(1, to.own - from.own));
+    return new Room.Effort(busy, busy * lasting, compiling > COLD_SHARE * elapsed);
   }
 
-  private static Reading read() {
+  private Reading read() {
     return new Reading(
         System.nanoTime(),
         ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
         idleTicks() * NANOS_A_TICK,
         TimeUnit.MILLISECONDS.toNanos(
-            ManagementFactory.getCompilationMXBean().getTotalCompilationTime()));
+            ManagementFactory.getCompilationMXBean().getTotalCompilationTime()),
+        startingNanos.getAsLong());
   }
 
   /** Of the cores that this process may run on. Stolen time is not idle. */

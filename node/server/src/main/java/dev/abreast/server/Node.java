@@ -97,7 +97,7 @@ public final class Node implements AutoCloseable {
             bridge);
     LiveEngine engine =
         bridge.startEngine(replication, threads.host(clockMillis), threads.guardThread());
-    var effort = new EffortMeter();
+    var effort = new EffortMeter(engine.context.counters.startingNanos::sum);
     threads.every(EffortMeter.PERIOD_MILLIS, effort::measure);
     threads.every(LiveEngine.TIMER_MILLIS, () -> engine.onTimer(effort.latest()));
     threads.every(

@@ -7,6 +7,8 @@ import dev.abreast.server.EffortMeter.Reading;
 import org.junit.jupiter.api.Test;
 
 class EffortMeterTest {
+  private static final Reading START = new Reading(0, 0, 0, 0, 0);
+
   @Test
   void stolenTimeCountsAsBusy() {
     assertThat(onTwoCores(120, 0, 0)).isEqualTo(new Effort(1, false));
@@ -20,10 +22,16 @@ class EffortMeterTest {
 
   @Test
   void aQuotaIsUsedUpThoughTheMachineHasIdleCores() {
-    assertThat(onTwoCores(200, 3000, 50)).isEqualTo(new Effort(1, true));
+    assertThat(onTwoCores(200, 3000, 50)).isEqualTo(new Effort(1, 0.875, true));
+  }
+
+  @Test
+  void firstEvaluationsKeepANodeBusyButDoNotLast() {
+    assertThat(EffortMeter.between(START, new Reading(100, 200, 0, 0, 100), 2))
+        .isEqualTo(new Effort(1, 0.5, false));
   }
 
   private static Effort onTwoCores(long own, long idle, long compiling) {
-    return EffortMeter.between(new Reading(0, 0, 0, 0), new Reading(100, own, idle, compiling), 2);
+    return EffortMeter.between(START, new Reading(100, own, idle, compiling, 0), 2);
   }
 }

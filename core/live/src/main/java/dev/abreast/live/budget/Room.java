@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * <p>Busy cores prove little, since batches grow under load and so get cheaper. The node goes by
  * how late its typical group is, and only once that has lasted, because a stall, a hot commit and a
  * crowd's first evaluations all pass. It then takes no more groups. If most stay stale, it ends its
- * newest, a few at a time. Afterwards its limit rises slowly, or as fast as its cores fall idle.
+ * newest: quickly those that have come since it was last well, and then others a few at a time. Afterwards its limit rises slowly, or as fast as its cores fall idle.
  *
  * <p>Time is counted in ticks of a tenth of a second, so a stall of the whole process is one tick.
  */
@@ -39,6 +39,12 @@ public final class Room {
   private static final double COLD_PATIENCE = 4;
 
   private static final double SHED_IN_TICK = 0.1 / SECOND;
+  private static final double NEWCOMERS_SHED_IN_TICK = 0.7 / SECOND;
+
+  /** It sheds faster for each such span of lag, up to {@link #MOST_HASTE} times. */
+  private static final double HASTE_MILLIS = 2000;
+
+  private static final double MOST_HASTE = 3;
   private static final double RISE_IN_TICK = 0.01 / SECOND;
 
   /** The share of the effort at which it fell behind, up to which the node fills up at once. */
@@ -53,10 +59,16 @@ public final class Room {
    * How hard the node has lately worked.
    *
    * @param busy the share of its cores that was in use, from 0 to 1
+   * @param lasting the same without first evaluations and compiling, which come to an end
    * @param isCold whether much of its code is being compiled
    */
-  public record Effort(double busy, boolean isCold) {
+  public record Effort(double busy, double lasting, boolean isCold) {
     public static final Effort UNKNOWN = new Effort(0, false);
+
+    /** One that all lasts. */
+    public Effort(double busy, boolean isCold) {
+      this(busy, busy, isCold);
+    }
   }
 
   /** The lags of some groups. One thread fills it. */
@@ -128,6 +140,9 @@ public final class Room {
   /** It stays 0 while only shared views have been late, which says nothing of the node's room. */
   private double busyWhenFull;
 
+  /** How many groups it had been serving for a while when it was last well. */
+  private int provenGroups;
+
   private int ticksUnneeded;
   private volatile double limit = NO_LIMIT;
   private volatile double shareToShed;
@@ -177,16 +192,32 @@ public final class Room {
     boolean isStale = now.stale > 0.5;
     boolean isBehind = isStale || (now.slow > 0.5 && isSaturated && !isStorm);
     boolean isStuck = isBehind && !now.isBetterThan(earlier);
+    // Ending a crowd that has only just come is no worse than having refused it.
+    boolean hasNewcomers = provenGroups >= FEW_GROUPS && open > provenGroups + provenGroups / 10;
     if (isStuck) {
-      strain = Math.min(SHED_AFTER, strain + (effort.isCold ? 1 / COLD_PATIENCE : 1));
+      strain = Math.min(SHED_AFTER, strain + (effort.isCold && !hasNewcomers ? 1 / COLD_PATIENCE : 1));
     } else if (!isBehind) {
       // A node that has a limit is known to be near it, and needs no new proof.
       strain = Math.max(limit == NO_LIMIT ? 0 : REFUSE_AFTER, strain - 1);
     }
     boolean lacksCores = effort.busy >= HARD_AT_WORK && open > FEW_GROUPS;
-    boolean sheds = isStuck && lacksCores && now.isCrowded() && strain >= SHED_AFTER;
-    shareToShed = !sheds ? 0 : isStale ? SHED_IN_TICK : open > settledLimit ? SHED_IN_TICK / 2 : 0;
-    settledLimit = sheds && isStale ? 0 : settledLimit;
+    int patience = hasNewcomers && isStale ? REFUSE_AFTER : SHED_AFTER;
+    if (!isStuck || !lacksCores || !now.isCrowded() || strain < patience) {
+      shareToShed = 0;
+    } else if (!isStale) {
+      shareToShed = open > settledLimit ? SHED_IN_TICK / 2 : 0;
+    } else if (hasNewcomers) {
+      shareToShed = NEWCOMERS_SHED_IN_TICK;
+      settledLimit = Math.min(settledLimit, provenGroups);
+      // The others need some time to catch up, once they are alone.
+      strain = REFUSE_AFTER;
+    } else {
+      shareToShed = SHED_IN_TICK * Math.clamp(now.lagMillis / HASTE_MILLIS, 1, MOST_HASTE);
+      settledLimit = 0;
+    }
+    if (now.slow < 0.25 && earlier.slow < 0.25) {
+      provenGroups = Math.min(now.settled, earlier.settled);
+    }
     if (isBehind && strain >= REFUSE_AFTER) {
       lowerLimit(open, now, effort);
     } else if (limit != NO_LIMIT) {
@@ -239,7 +270,7 @@ public final class Room {
       // The effort is of the recent past, so it says nothing of groups that have only just come.
       int measured = Math.min(now.settled, earlier.settled);
       double mostBusy = SAFE_EFFORT * (busyWhenFull > 0 ? busyWhenFull : 1);
-      double safe = measured * mostBusy / Math.max(effort.busy, 0.01);
+      double safe = measured * mostBusy / Math.max(effort.lasting, 0.01);
       limit = Math.max(limit * (1 + RISE_IN_TICK), safe);
     }
   }

@@ -24,6 +24,10 @@ public final class Counters {
   public final LongAdder mergedCuts = new LongAdder();
   public final LongAdder resyncs = new LongAdder();
   public final LongAdder laggingNotices = new LongAdder();
+
+  /** The CPU time that views have taken for their first results. */
+  public final LongAdder startingNanos = new LongAdder();
+
   private final LongAdder events = new LongAdder();
   private final LongAdder candidates = new LongAdder();
   private final LongAdder sifts = new LongAdder();

@@ -228,7 +228,11 @@ final class Advance extends Latecomer {
       return true;
     } finally {
       runner.updateIndex();
-      cpuNanos += timeWeight == 0 ? 0 : timeWeight * (runner.threadNanos() - startNanos);
+      long nanos = timeWeight == 0 ? 0 : timeWeight * (runner.threadNanos() - startNanos);
+      cpuNanos += nanos;
+      if (before == null) {
+        runner.countStarting(nanos);
+      }
       timeWeight = 1;
     }
   }

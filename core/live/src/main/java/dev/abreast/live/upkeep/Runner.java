@@ -235,6 +235,10 @@ final class Runner implements Watches {
     return context.host.threadNanos().getAsLong();
   }
 
+  void countStarting(long nanos) {
+    context.counters.startingNanos.add(nanos);
+  }
+
   Version firstVersion(Result result) {
     return new Version(result, context.encoded);
   }
