@@ -51,7 +51,7 @@ public final class ClientPort implements AutoCloseable {
   private static final int IDLE_HTTP_SECONDS = 120;
   private static final Duration DRAIN_STEP = Duration.ofMillis(20);
   private static final int DRAIN_STEPS = 250;
-  private static final int LEAST_DRAINED_IN_STEP = 40;
+  private static final int LEAST_DRAINED_IN_STEP = 10;
   private static final int TIMEOUT_STEPS = 100;
 
   private final Backend backend;
@@ -148,7 +148,7 @@ public final class ClientPort implements AutoCloseable {
   }
 
   /**
-   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 2,000 a
+   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 500 a
    * second, or fast enough to have told all in 5 s.
    */
   public void drain() {
