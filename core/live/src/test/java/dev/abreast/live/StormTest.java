@@ -1,12 +1,12 @@
 package dev.abreast.live;
 
-import java.util.stream.IntStream;
-import dev.abreast.protocol.Response;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Response;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -1,15 +1,16 @@
 package dev.abreast.view;
 
-import java.util.stream.Stream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Bounds the plans that shapes keep for later views, by making the oldest forget theirs. A short
  * text can have a plan of a megabyte, and a request that only waits holds its shapes too. A plan
- * that a view runs is there anyway, so its shape keeps it until the last such view ends. Any thread may call it.
+ * that a view runs is there anyway, so its shape keeps it until the last such view ends. Any thread
+ * may call it.
  */
 final class PlannedShapes {
 

@@ -22,7 +22,6 @@ import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes views of queries, with one plan for each shape. Any thread may call it. */
@@ -132,7 +131,8 @@ public final class Planner {
   public List<Replan> review(Snapshot newest, int most) {
     List<Replan> better = new ArrayList<>();
     List<Planning> stale =
-        planned.running()
+        planned
+            .running()
             .filter(old -> !old.isOutdated && !old.basis.holds(newest, interest))
             .limit(most)
             .toList();

@@ -1,6 +1,5 @@
 package dev.abreast.server;
 
-import java.util.function.LongSupplier;
 import com.sun.management.OperatingSystemMXBean;
 import dev.abreast.live.budget.Room;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Measures how busy this node's cores are, with what the host and other programs take of them. */
 final class EffortMeter {

@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
  * <p>Busy cores prove little, since batches grow under load and so get cheaper. The node goes by
  * how late its typical group is, and only once that has lasted, because a stall, a hot commit and a
  * crowd's first evaluations all pass. It then takes no more groups. If most stay stale, it ends its
- * newest: quickly those that have come since it was last well, and then others a few at a time. Afterwards its limit rises slowly, or as fast as its cores fall idle.
+ * newest: quickly those that have come since it was last well, and then others a few at a time.
+ * Afterwards its limit rises slowly, or as fast as its cores fall idle.
  *
  * <p>Time is counted in ticks of a tenth of a second, so a stall of the whole process is one tick.
  */
@@ -195,7 +196,8 @@ public final class Room {
     // Ending a crowd that has only just come is no worse than having refused it.
     boolean hasNewcomers = provenGroups >= FEW_GROUPS && open > provenGroups + provenGroups / 10;
     if (isStuck) {
-      strain = Math.min(SHED_AFTER, strain + (effort.isCold && !hasNewcomers ? 1 / COLD_PATIENCE : 1));
+      strain =
+          Math.min(SHED_AFTER, strain + (effort.isCold && !hasNewcomers ? 1 / COLD_PATIENCE : 1));
     } else if (!isBehind) {
       // A node that has a limit is known to be near it, and needs no new proof.
       strain = Math.max(limit == NO_LIMIT ? 0 : REFUSE_AFTER, strain - 1);

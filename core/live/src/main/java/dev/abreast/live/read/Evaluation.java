@@ -1,6 +1,5 @@
 package dev.abreast.live.read;
 
-import java.util.function.LongPredicate;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.SlowLane;
@@ -14,6 +13,7 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates every member of a roster once, at one revision, in slices on the slow lane. */

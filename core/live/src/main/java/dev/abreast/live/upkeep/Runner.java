@@ -1,7 +1,5 @@
 package dev.abreast.live.upkeep;
 
-import dev.abreast.view.watch.WatchIndex;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
@@ -16,7 +14,9 @@ import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.WatchIndex;
 import dev.abreast.view.watch.Watches;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

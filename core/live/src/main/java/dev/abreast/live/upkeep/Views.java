@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Views {
   public static final long LINGER_MILLIS = 30_000;
 
-  /** Past this share of all views, unused ones stay only briefly, since their changes are routed. */
+  /**
+   * Past this share of all views, unused ones stay only briefly, since their changes are routed.
+   */
   private static final int UNUSED_SHARE = 16;
 
   private static final int FEW_UNUSED = 1000;

@@ -1,6 +1,5 @@
 package dev.abreast.view.watch;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Keys;
@@ -8,6 +7,7 @@ import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -176,7 +176,9 @@ final class Shard extends StampedLock {
       long content = content(known, at);
       if (content == 0 || known[at] == print) {
         int index = (int) content & FIELD;
-        return content >>> (2 * FIELD_BITS) == Masks.SPARE && index < all.length ? all[index] : null;
+        return content >>> (2 * FIELD_BITS) == Masks.SPARE && index < all.length
+            ? all[index]
+            : null;
       }
     }
     return null;

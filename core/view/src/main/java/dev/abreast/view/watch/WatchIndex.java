@@ -1,8 +1,8 @@
 package dev.abreast.view.watch;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which views wait on which keys. Any thread may call it.

@@ -148,8 +148,8 @@ public final class ClientPort implements AutoCloseable {
   }
 
   /**
-   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 500 a
-   * second, or fast enough to have told all in 5 s.
+   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 500 a second,
+   * or fast enough to have told all in 5 s.
    */
   public void drain() {
     PortCounters traffic = backend.traffic();

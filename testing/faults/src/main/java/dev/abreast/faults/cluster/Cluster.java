@@ -1,16 +1,16 @@
 package dev.abreast.faults.cluster;
 
-import dev.abreast.protocol.ValueJson;
-import java.util.Map;
-import java.nio.file.Files;
 import static dev.abreast.cli.NodeProcess.kill;
 
 import dev.abreast.faults.load.Await;
+import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 

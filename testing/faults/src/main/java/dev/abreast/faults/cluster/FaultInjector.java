@@ -1,12 +1,11 @@
 package dev.abreast.faults.cluster;
 
-import dev.abreast.kit.bank.Bank;
-import java.util.function.UnaryOperator;
 import static dev.abreast.faults.cluster.Cluster.except;
 
 import dev.abreast.cli.NodeProcess;
 import dev.abreast.faults.load.Await;
 import dev.abreast.faults.load.Load;
+import dev.abreast.kit.bank.Bank;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.abreast.faults.load;
 
-import java.util.function.UnaryOperator;
-import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,6 +16,7 @@ import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,6 +27,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 
 /** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
 public final class Load implements AutoCloseable {
@@ -50,7 +50,7 @@ public final class Load implements AutoCloseable {
   private final List<Writer> writers = new ArrayList<>();
   private final List<Client> readers = new ArrayList<>();
   private final List<Group> consoles = new ArrayList<>();
-  private final Map<Client, Group> crowd = new HashMap<>();
+  private final Map<Integer, Group> crowd = new HashMap<>();
   private final List<Thread> pacers = new ArrayList<>();
   private final LongAdder states = new LongAdder();
   private final LongAdder offered = new LongAdder();
@@ -211,7 +211,9 @@ public final class Load implements AutoCloseable {
     var own = new SplittableRandom(options.seed() + clients.size());
     for (int i = 0; i < factor * options.consoles(); i++) {
       Client client = connect(thread, urls);
-      crowd.put(client, client.watch(form.apply(bank.console(STALLING_WIDTH, own)), _ -> states.increment()));
+      crowd.put(
+          clients.size() - 1,
+          client.watch(form.apply(bank.console(STALLING_WIDTH, own)), _ -> states.increment()));
     }
   }
 
@@ -224,10 +226,14 @@ public final class Load implements AutoCloseable {
         Await.until(
             TIMEOUT,
             () -> {
-              stale.removeIf(it -> it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
+              stale.removeIf(it ->
+                  it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
               return stale.isEmpty();
             });
-    crowd.keySet().forEach(Client::close);
+    for (int number : crowd.keySet()) {
+      clients.get(number).close();
+      recorder.note(Event.Kind.LEFT, number, "");
+    }
     crowd.clear();
     return recovered;
   }

@@ -43,6 +43,7 @@ public final class Checker implements Consumer<Event> {
     String node = "no node";
     @Nullable String cluster;
     boolean stalls;
+    boolean hasLeft;
     long backlogMillis;
     @Nullable Long committedMillis;
     @Nullable FeedChecker feed;
@@ -106,6 +107,7 @@ public final class Checker implements Consumer<Event> {
         client.node = event.text();
         client.attempts.values().forEach(attempt -> attempt.excuses.onEnded());
       }
+      case LEFT -> client.hasLeft = true;
       case STALLS -> client.stalls = true;
       case FAULT -> {
         pauses.onFault(event.text());
@@ -275,6 +277,7 @@ public final class Checker implements Consumer<Event> {
   private void onSettled(Seen seen) {
     settled = true;
     commits.onSettled();
+    clients.values().removeIf(client -> client.hasLeft);
     clients.forEach((number, client) -> {
       for (Attempt attempt : client.attempts.values()) {
         GroupChecker.State held = attempt.group.state();

@@ -33,7 +33,9 @@ public record Event(Kind kind, int client, long millis, byte[] body) {
     /** The client's next message has waited for the client's own thread, for the body's millis. */
     BACKLOG,
     /** The body is a {@link MemorySample}. */
-    MEMORY
+    MEMORY,
+    /** The client has hung up for good, so it is owed nothing more. */
+    LEFT
   }
 
   @Override

@@ -4,20 +4,42 @@ import dev.abreast.client.Environment;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
-/** One client's environment, with all that its sockets carry recorded, tokens aside. */
-public record Tap(Environment world, Recorder recorder, int client) implements Environment {
+/**
+ * One client's environment, with all that its sockets carry recorded, tokens aside. A socket that
+ * it opens on hearing that its node is stopping has groups of its own, and so counts as another
+ * client.
+ */
+public final class Tap implements Environment {
+  private static final int MOST_CLIENTS = 100_000;
+  private static final byte[] STOPPING = ResponseJson.encode(new Response.Stopping());
+
   /** An auth message up to the text of its token. */
   private static final byte[] AUTH = RequestJson.encode(new Request.Auth(Protocol.NO_ID, ""));
 
   private static final int AUTH_PREFIX = AUTH.length - "\"}".length();
 
+  private final Environment world;
+  private final Recorder recorder;
+  private final int client;
+  private boolean isHearingOfStop;
+  private int handovers;
+
+  public Tap(Environment world, Recorder recorder, int client) {
+    this.world = world;
+    this.recorder = recorder;
+    this.client = client;
+  }
+
   @Override
   public Socket open(URI node, SocketListener listener) {
-    return new TappedSocket(node, listener);
+    return new TappedSocket(
+        node, listener, isHearingOfStop ? client + MOST_CLIENTS * ++handovers : client);
   }
 
   @Override
@@ -48,10 +70,12 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
   private final class TappedSocket implements Socket, SocketListener {
     private final URI node;
     private final SocketListener listener;
+    private final int party;
     private final Socket socket;
     private boolean closed;
 
-    TappedSocket(URI node, SocketListener listener) {
+    TappedSocket(URI node, SocketListener listener, int party) {
+      this.party = party;
       this.node = node;
       this.listener = listener;
       socket = world.open(node, this);
@@ -60,7 +84,7 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
     @Override
     public void send(byte[] message) {
       if (Arrays.mismatch(message, AUTH) < AUTH_PREFIX) {
-        recorder.add(Event.Kind.SENT, client, message);
+        recorder.add(Event.Kind.SENT, party, message);
       }
       socket.send(message);
     }
@@ -68,13 +92,16 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
     @Override
     public void close() {
       closed = true;
+      if (party != client) {
+        recorder.note(Event.Kind.LEFT, party, "");
+      }
       socket.close();
     }
 
     @Override
     public void onOpen() {
       if (!closed) {
-        recorder.note(Event.Kind.OPENED, client, node.toString());
+        recorder.note(Event.Kind.OPENED, party, node.toString());
         listener.onOpen();
       }
     }
@@ -86,15 +113,17 @@ public record Tap(Environment world, Recorder recorder, int client) implements E
 
     @Override
     public void onBacklog(long millis) {
-      recorder.note(Event.Kind.BACKLOG, client, Long.toString(millis));
+      recorder.note(Event.Kind.BACKLOG, party, Long.toString(millis));
       listener.onBacklog(millis);
     }
 
     @Override
     public void onMessage(byte[] message) {
       if (!closed) {
-        recorder.add(Event.Kind.RECEIVED, client, message);
+        recorder.add(Event.Kind.RECEIVED, party, message);
+        isHearingOfStop = Arrays.equals(message, STOPPING);
         listener.onMessage(message);
+        isHearingOfStop = false;
       }
     }
 
