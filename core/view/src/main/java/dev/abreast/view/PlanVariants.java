@@ -17,8 +17,22 @@ final class PlanVariants {
   /** Nor does a large plan get any, since only those that run are counted as memory. */
   private static final long MOST_BYTES = 256 << 10;
 
+  private static final int MANY_BUSY_VIEWS = 16;
+
   private final Map<Map<Object, Long>, Planning> known = new HashMap<>(0);
   private long bytes;
+
+  /** How many views have started over for busy sort keys. A race costs only a count. */
+  private int busyViews;
+
+  void noteBusyKeys() {
+    busyViews = Math.min(MANY_BUSY_VIEWS, busyViews + 1);
+  }
+
+  /** Whether so many have that a view which starts anyway should not wait to meet them too. */
+  boolean expectsBusyKeys() {
+    return busyViews == MANY_BUSY_VIEWS;
+  }
 
   synchronized @Nullable Planning of(
       Map<Object, Long> fanOuts, Snapshot graph, Supplier<Planning> planner) {

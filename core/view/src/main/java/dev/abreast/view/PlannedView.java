@@ -29,6 +29,9 @@ final class PlannedView implements View {
   /** Coarse keys take memory for each row, so a dearer view must have a bound to take them. */
   private static final long MOST_UNBOUNDED_WORK = 16_384;
 
+  /** One that has taken them, and turns out this dear, gives them up. */
+  private static final long MOST_UNBOUNDED_COARSE_WORK = 4 * MOST_UNBOUNDED_WORK;
+
   private final ShapeKey key;
 
   /** What each advance needs of the key, which would cost it a cache miss. */
@@ -145,7 +148,9 @@ final class PlannedView implements View {
       restart(planner.plans(key, to));
     } else if (from == null && hasStoppedSharing && !isAlone) {
       restart(planning);
-    } else if (wasteOnKeys > PATIENCE + pipeline.fullWork()) {
+    }
+    if (wasteOnKeys > PATIENCE + pipeline.fullWork()
+        || (from == null && watches != null && planning.variants.expectsBusyKeys())) {
       coarsenKeys(to);
     }
     if (touches != null) {
@@ -157,7 +162,7 @@ final class PlannedView implements View {
     }
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
-    hasSecondTry = hasBegun || pipeline.isHinted();
+    hasSecondTry = hasBegun || pipeline.isHinted() || hasCoarseKeys();
     hasBegun = true;
   }
 
@@ -169,7 +174,11 @@ final class PlannedView implements View {
       boolean shares = !plan().equals(planning.alone.plan());
       if (!pipeline.proceed(budget)) {
         Surprise surprise = pipeline.takeSurprise();
-        if (surprise != null && !shares) {
+        if (hasCoarseKeys()
+            && !plan().hasScreen()
+            && pipeline.fullWork() > MOST_UNBOUNDED_COARSE_WORK) {
+          tryAfresh(requireNonNull(target));
+        } else if (surprise != null && !shares) {
           reconsider(surprise, requireNonNull(pipeline.target()));
         }
         return false;
@@ -282,7 +291,7 @@ final class PlannedView implements View {
   /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */
   private void coarsenKeys(Snapshot graph) {
     wasteOnKeys = 0;
-    if (!mayCoarsenKeys || fanOuts.containsKey(Statistics.BUSY_KEYS)) {
+    if (!mayCoarsenKeys || hasCoarseKeys()) {
       return;
     }
     Map<Object, Long> met = fanOutsWith(Statistics.BUSY_KEYS, 1);
@@ -290,10 +299,15 @@ final class PlannedView implements View {
     boolean isSmall = !plan().hasScreen() && pipeline.fullWork() <= MOST_UNBOUNDED_WORK;
     if (other != null && (isSmall || planOf(other).hasScreen())) {
       fanOuts = met;
+      planning.variants.noteBusyKeys();
       restart(other);
     } else {
       mayCoarsenKeys = false;
     }
+  }
+
+  private boolean hasCoarseKeys() {
+    return fanOuts.containsKey(Statistics.BUSY_KEYS);
   }
 
   private Map<Object, Long> fanOutsWith(Object site, long fanOut) {

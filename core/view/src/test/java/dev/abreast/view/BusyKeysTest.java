@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import org.junit.jupiter.api.Test;
 import static dev.abreast.view.Warehouse.SITE;
 import static dev.abreast.view.Warehouse.bin;
 import static dev.abreast.view.Warehouse.item;
@@ -76,6 +77,19 @@ final class BusyKeysTest {
       raise(warehouse, ITEMS - 2, 2 * GAP);
       assertAgrees(warehouse, watched, query);
       watched.close();
+    }
+  }
+
+  @Test
+  void aNewViewLearnsFromTheOthersOfItsQuery() {
+    String query = ONLY_SORT.getFirst();
+    try (var warehouse = new Warehouse(ITEMS)) {
+      spreadPrices(warehouse);
+      countUp(warehouse, Stream.generate(() -> warehouse.watch(query)).limit(20).toList());
+      Watched late = warehouse.watch(query);
+      int advances = late.advances;
+      countUp(warehouse, List.of(late));
+      assertThat(late.advances).isEqualTo(advances);
     }
   }
 
