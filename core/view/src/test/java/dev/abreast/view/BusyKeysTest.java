@@ -1,6 +1,5 @@
 package dev.abreast.view;
 
-import org.junit.jupiter.api.Test;
 import static dev.abreast.view.Warehouse.SITE;
 import static dev.abreast.view.Warehouse.bin;
 import static dev.abreast.view.Warehouse.item;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
