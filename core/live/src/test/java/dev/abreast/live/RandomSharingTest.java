@@ -38,6 +38,13 @@ final class RandomSharingTest {
           "<-[o:ON]-(l:Load) WHERE l.kg >= d.x RETURN d.x AS x, r.x AS y, o.x AS z, l.kg AS kg",
           "<-[:ON]-(l:Load) WHERE d.x < 3 RETURN count(l) + timestamp() / 300 AS n");
 
+  /** The parts of these change without telling their views. */
+  private static final List<String> CALM_ENDS =
+      List.of(
+          "<-[:ON]-(l:Load) WITH d, l ORDER BY l.kg DESC LIMIT 3 RETURN d.x AS x, l.id AS id",
+          "<-[:ON]-(l:Load) RETURN l.id AS id ORDER BY l.kg LIMIT 2",
+          "<-[:ON]-(l:Load) WITH d, t, sum(l.kg) AS kg RETURN 6 / d.x AS x, kg / 4 AS quarter");
+
   /** The clock alone takes these views from one part to another. */
   private static final List<String> ENDS_BY_CLOCK =
       List.of(
@@ -64,6 +71,12 @@ final class RandomSharingTest {
         seed,
         ENDS_BY_CLOCK,
         (random, now) -> random.nextInt(4) == 0 ? change(random) : shift(random, now));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soTheyDoWherePartsKeepChangesToThemselves(long seed) {
+    run(seed, CALM_ENDS, (random, _) -> change(random));
   }
 
   private static void run(

@@ -44,7 +44,10 @@ final class PartKeys implements PartStep.Keys {
         shapes.computeIfAbsent(
             vertex == null ? NO_LABEL : vertex.label(),
             label ->
-                interner.apply(new Shape(query.piece(sharing.partFrom(label), parameters), true)));
+                interner.apply(
+                    Shape.ofPart(
+                        query.piece(sharing.partFrom(label), parameters),
+                        sharing.orderingColumns())));
     return new ShapeKey(shape, List.of(), shared);
   }
 }

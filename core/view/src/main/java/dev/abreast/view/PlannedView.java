@@ -216,7 +216,10 @@ final class PlannedView implements View {
     }
     mayHaveChanged = false;
     SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes);
-    if (result != null && next.isSameAs(result)) {
+    if (result != null
+        && (columns.isEmpty()
+            ? next.isSamePartAs(result, key.shape.orderingColumns)
+            : next.isSameAs(result))) {
       result.shareRowsOf(next);
       return false;
     }

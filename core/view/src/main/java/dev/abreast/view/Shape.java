@@ -23,6 +23,10 @@ final class Shape {
   private final Rewritten query;
   private final boolean isPart;
   private final int hash;
+
+  /** How many of a part's last columns its views only sort by. */
+  final int orderingColumns;
+
   private final boolean readsClock;
   private final @Nullable Sharing split;
 
@@ -30,13 +34,23 @@ final class Shape {
 
   private volatile @Nullable Planning planning;
 
-  Shape(Rewritten query, boolean isPart) {
+  /** That of a whole query. */
+  Shape(Rewritten query) {
+    this(query, false, 0);
+  }
+
+  static Shape ofPart(Rewritten part, int orderingColumns) {
+    return new Shape(part, true, orderingColumns);
+  }
+
+  private Shape(Rewritten query, boolean isPart, int orderingColumns) {
+    this.orderingColumns = orderingColumns;
     Block tree = query.tree();
     this.query = query;
     this.isPart = isPart;
     this.hash = tree.hashCode();
     this.readsClock = Plans.readsClock(tree);
-    this.split = isPart ? null : Split.of(tree);
+    this.split = isPart ? null : Split.of(query);
 
     this.gate = split == null ? null : Gate.of(split);
   }
@@ -68,17 +82,18 @@ final class Shape {
     Rewritten tuned = rewriter.tune(query, new GraphEstimates(statistics));
     Planned alone = planAlone(tuned, statistics, rowLimit);
     boolean mayShare = !isPart && !statistics.hasMetFanOuts();
-    Sharing cut = mayShare ? cut(tuned.tree(), statistics) : null;
+    Sharing cut = mayShare ? cut(tuned, statistics) : null;
     Rewritten shown = tuned;
     if (cut == null && mayShare && !tuned.equals(query) && (split == null || gate != null)) {
       // What is shared is tuned by itself, so sharing is the greater gain.
-      cut = cut(query.tree(), statistics);
+      cut = cut(query, statistics);
       shown = cut == null ? tuned : query;
     }
     // Such a part would wake all its views for each write to the key.
     if (statistics.hasBusyKeys()
         && cut != null
         && gate == null
+        && cut.orderingColumns() == 0
         && alone.plan().hasScreen()
         && !Collections.disjoint(cut.part().columns(), HiddenKeys.of(shown.tree()).keySet())) {
       cut = null;
@@ -92,11 +107,11 @@ final class Shape {
   }
 
   /** The {@link #gate} holds for every plan, so a shape with one always takes the same part. */
-  private @Nullable Sharing cut(Block tree, Statistics statistics) {
+  private @Nullable Sharing cut(Rewritten whole, Statistics statistics) {
     if (split == null) {
-      return KeyedSplit.of(tree, statistics);
+      return KeyedSplit.of(whole, statistics);
     }
-    Sharing cut = Split.of(tree);
+    Sharing cut = Split.of(whole);
     boolean isSame =
         cut != null && cut.part().equals(split.part()) && Objects.equals(Gate.of(cut), gate);
     return (gate == null || isSame) ? cut : null;
@@ -119,6 +134,7 @@ final class Shape {
         || (other instanceof Shape shape
             && hash == shape.hash
             && isPart == shape.isPart
+            && orderingColumns == shape.orderingColumns
             && query.equals(shape.query));
   }
 

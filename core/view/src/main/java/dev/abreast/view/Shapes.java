@@ -93,7 +93,7 @@ final class Shapes {
     Shape shape = choice.find(arguments);
     if (shape == null) {
       Rewritten normal = rewriter.normalize(tree, arguments);
-      shape = intern(new Shape(normal.with(SearchRules.withSearches(normal.tree())), false));
+      shape = intern(new Shape(normal.with(SearchRules.withSearches(normal.tree()))));
       choice.add(normal.answers(), shape);
       shapes.incrementAndGet();
       charge(choice.shapes.size() > 1 ? chars : 0);

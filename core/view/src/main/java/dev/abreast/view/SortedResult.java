@@ -106,10 +106,7 @@ final class SortedResult extends Output implements Result {
 
   /** Whether nobody who reads this result could tell it from the other. */
   boolean isSameAs(SortedResult other) {
-    if (columns.isEmpty()) {
-      // A shared part is read with its error's stage, and with its rows even while it fails.
-      return Objects.equals(error(), other.error()) && !differsFrom(other);
-    }
+
     if (failure != null || other.failure != null) {
       return Objects.equals(failure, other.failure);
     }
@@ -117,6 +114,16 @@ final class SortedResult extends Output implements Result {
       return false;
     }
     return mayHideChanges(other) ? looksTheSame(other, editsFrom(other)) : !differsFrom(other);
+  }
+
+  /**
+   * The same for a shared part, which is read with its error's stage, and with its rows even while
+   * it fails. Its views only sort by so many of its last columns.
+   */
+  boolean isSamePartAs(SortedResult other, int orderingColumns) {
+    return Objects.equals(error(), other.error())
+        && (!differsFrom(other)
+            || (orderingColumns > 0 && OrderedAlike.test(other, this, orderingColumns)));
   }
 
   /**

@@ -73,7 +73,9 @@ final class RulesTest {
     "MOVED_BOUNDS, where",
     "SCREENS, only what can reach the ranking",
     "WINDOWS, look ahead on the clock",
-    "SHARED_SUBQUERIES, from the shared part"
+    "SHARED_SUBQUERIES, from the shared part",
+    "SHARED_VALUES, from the shared part",
+    "SHARED_RANKINGS, from the shared part"
   })
   void norDoesAWayToPlan(String section, String step) {
     assumeTrue(System.getProperty("rules", section).contains(section));

@@ -41,6 +41,12 @@ final class CutVertices {
   /** A vertex that fewer anchors than this lead to is one console's own. */
   private static final double POPULAR = 3;
 
+  /**
+   * A ranking or a rounded total is woken by far more writes than change it. So one behind a vertex
+   * that very many anchors lead to is shared with this many times fewer edges.
+   */
+  private static final int CALM_WEIGHT = 8;
+
   /** A guess at the length of a list of ids. */
   private static final double LISTED = 4;
 
@@ -48,10 +54,12 @@ final class CutVertices {
    * A query's clauses, cut at a vertex.
    *
    * @param vertex the head binds it, and never to null. There is none if the tail begins with a
-   *     subquery that reads nothing of the head
+   *     subquery or a pattern that reads nothing of the head
    * @param rows about how many rows the head gives
    * @param isCommon whether many views are likely to come to the same vertex
    * @param endsOnItsOwn whether they have only the first aggregation or ranking in common
+   * @param isSmall whether so little lies behind the vertex that only a rounded total is worth a
+   *     part
    */
   record Cut(
       List<Clause> head,
@@ -59,7 +67,8 @@ final class CutVertices {
       List<Clause> tail,
       double rows,
       boolean isCommon,
-      boolean endsOnItsOwn) {}
+      boolean endsOnItsOwn,
+      boolean isSmall) {}
 
   /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
   private record Reach(double anchors, double rows, boolean isAnchor) {}
@@ -138,17 +147,21 @@ final class CutVertices {
         spread(match);
         for (PatternVertex node : match.nodes()) {
           for (Hop hop : match.hops()) {
-            if (isWorthSharing(node.variable(), hop, match) && !searches(match)) {
+            if ((isWorthSharing(node.variable(), hop, match)
+                    || isPopular(node.variable(), hop, match))
+                && !searches(match)) {
               cutWithin(index, match, node, hop);
             }
           }
         }
+        cutBeforeCommonPattern(index, match);
       }
       case Clause.Apply(_, Block body, _) when isWorthSharing(body) ->
           add(
               clauses.subList(0, index),
               body.imports().isEmpty() ? null : body.imports().getFirst(),
-              clauses.subList(index, clauses.size()));
+              clauses.subList(index, clauses.size()),
+              false);
       case Clause.Filter _ -> cutAtSubqueries(index);
       case Clause.Let let -> {
         cutAtSubqueries(index);
@@ -163,11 +176,46 @@ final class CutVertices {
     }
   }
 
+  /** Cuts between some vertices that are only found by id, and a pattern that doesn't read them. */
+  private void cutBeforeCommonPattern(int index, Clause.Match match) {
+    var nodes = partition(match.nodes(), node -> !isFoundById(node, match));
+    List<Variable> named = nodes.head.stream().map(PatternVertex::variable).toList();
+    var conditions =
+        partition(match.conditions(), each -> Syntax.within(each).noneMatch(named::contains));
+    List<Clause> head = new ArrayList<>(clauses.subList(0, index));
+    if (!named.isEmpty()) {
+      head.add(match.with(nodes.head, List.of(), conditions.head));
+    }
+    if (head.isEmpty()
+        || !head.stream().allMatch(CutVertices::onlyFindsById)
+        || (match.barrier().hidesAny() && !named.isEmpty())
+        || match.hops().stream().anyMatch(hop -> !Collections.disjoint(hop.variables(), named))) {
+      return;
+    }
+    Clause.Match common = match.with(nodes.tail, match.hops(), conditions.tail);
+    Set<Variable> own = Syntax.variables(Syntax.within(head));
+    if (Syntax.within(List.of(common)).noneMatch(own::contains)
+        && KeyedSplit.bounded(Syntax.within(List.of(common))).isEmpty()
+        && isWorthSharing(new Block(List.of(), List.of(common), List.of(), List.of()))) {
+      List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
+      tail.set(0, common);
+      add(head, null, tail, false);
+    }
+  }
+
+  private static boolean onlyFindsById(Clause clause) {
+    return clause instanceof Clause.Match match
+        && match.hops().isEmpty()
+        && isSafe(match)
+        && match.nodes().stream().allMatch(node -> isFoundById(node, match));
+  }
+
   /** Cuts ahead of a clause, so that the tail begins with its subqueries of one vertex. */
   private void cutAtSubqueries(int index) {
     Set<List<Variable>> choices = new LinkedHashSet<>();
-    for (Expr part : Syntax.within(clauses.subList(index, index + 1)).toList()) {
-      if (part instanceof Expr.Subquery subquery && isWorthSharing(subquery)) {
+    List<Expr> parts = Syntax.within(clauses.subList(index, index + 1)).toList();
+    for (Expr part : parts) {
+      if (part instanceof Expr.Subquery subquery && isWorthSharing(subquery, parts)) {
         choices.add(subquery.body().imports());
       }
     }
@@ -176,19 +224,27 @@ final class CutVertices {
           Hoisting.of(
               query,
               clauses.get(index),
-              each -> each.body().imports().equals(imports) && isWorthSharing(each));
+              each -> each.body().imports().equals(imports) && isWorthSharing(each, parts));
       if (!hoisted.ahead().bindings().isEmpty()) {
         List<Clause> tail = new ArrayList<>(List.of(hoisted.ahead(), hoisted.rest()));
         tail.addAll(clauses.subList(index + 1, clauses.size()));
-        add(clauses.subList(0, index), imports.isEmpty() ? null : imports.getFirst(), tail);
+        add(clauses.subList(0, index), imports.isEmpty() ? null : imports.getFirst(), tail, false);
       }
     }
   }
 
-  /** The edges of one hop with no condition are counted in bulk, and need no state. */
-  private boolean isWorthSharing(Expr.Subquery subquery) {
+  /**
+   * The edges of one hop with no condition are counted in bulk, and need no state. Such a count is
+   * worth a part only if its clause divides it, which may hide most changes.
+   */
+  private boolean isWorthSharing(Expr.Subquery subquery, List<Expr> ofClause) {
     return isWorthSharing(subquery.body())
         && (subquery instanceof Expr.Collect
+            || ofClause.stream()
+                .anyMatch(each ->
+                    each instanceof Expr.Binary(var operator, var left, _)
+                        && operator == BinaryOperator.DIVIDE
+                        && left.equals(subquery))
             || subquery.body().imports().isEmpty()
             || !subquery.body().clauses().stream()
                 .allMatch(each ->
@@ -205,9 +261,28 @@ final class CutVertices {
       return hasOtherAnchor(body.clauses())
           && MoveOrder.of(match, new Draft(statistics)).visits() >= statistics.tuning.sharedEdges();
     }
+    Variable vertex = body.imports().getFirst();
+    boolean ranks = body.clauses().stream().anyMatch(Split::isRanking);
     return body.imports().size() == 1
+        && match.nodes().stream().noneMatch(node -> isFoundById(node, match))
         && match.hops().stream()
-            .anyMatch(hop -> isWorthSharing(body.imports().getFirst(), hop, match));
+            .anyMatch(hop ->
+                isWorthSharing(vertex, hop, match) || (ranks && isPopular(vertex, hop, match)));
+  }
+
+  private boolean isPopular(Variable vertex, Hop hop, Clause.Match match) {
+    Reach reach = reached.get(vertex);
+    int many = statistics.tuning.sharedEdges();
+    return reach != null
+        && hop.variables().contains(vertex)
+        && reach.rows <= MORE_ROWS
+        && (reach.isAnchor || reach.anchors >= many)
+        && CALM_WEIGHT * fanOut(vertex, hop, match) >= many;
+  }
+
+  private static boolean isFoundById(PatternVertex node, Clause.Match match) {
+    Expr id = new Expr.Property(node.variable(), Entities.ID);
+    return !node.bound() && match.conditions().stream().anyMatch(each -> isAnchor(each, id));
   }
 
   /** Goes out from the vertices that are found by id. */
@@ -217,7 +292,7 @@ final class CutVertices {
         labels.put(node.variable(), node.label());
       }
       Expr id = new Expr.Property(node.variable(), Entities.ID);
-      if (!node.bound() && match.conditions().stream().anyMatch(each -> isAnchor(each, id))) {
+      if (isFoundById(node, match)) {
         reached.put(node.variable(), new Reach(1, 1, true));
       } else if (!node.bound()
           && match.conditions().stream().anyMatch(each -> isListed(each, id))) {
@@ -264,7 +339,9 @@ final class CutVertices {
         && (least == 0
             || (reach.rows <= MORE_ROWS
                 && fanOut(vertex, hop, match)
-                    >= (reach.rows <= FEW_ROWS ? least : statistics.tuning.hubEdges())));
+                    >= ((reach.rows <= FEW_ROWS || reach.anchors >= least)
+                        ? least
+                        : statistics.tuning.hubEdges())));
   }
 
   /** The paths that begin with a hop, and may take one more. */
@@ -320,7 +397,7 @@ final class CutVertices {
       head.add(match.with(nodes.head, hops.head, conditions.head));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
       tail.set(0, match.with(nodes.tail, hops.tail, conditions.tail));
-      add(head, vertex, tail);
+      add(head, vertex, tail, !isWorthSharing(vertex, first, match));
     }
   }
 
@@ -329,9 +406,10 @@ final class CutVertices {
     return reach != null && reach.isAnchor;
   }
 
-  private void add(List<Clause> head, @Nullable Variable vertex, List<Clause> tail) {
+  private void add(
+      List<Clause> head, @Nullable Variable vertex, List<Clause> tail, boolean isSmall) {
     if (vertex == null) {
-      cuts.add(new Cut(head, null, tail, 1, true, false));
+      cuts.add(new Cut(head, null, tail, 1, true, false, false));
       return;
     }
     // Views that differ in nothing but the vertex's id would share nothing.
@@ -343,13 +421,15 @@ final class CutVertices {
         reach.isAnchor
             ? own.cardinality() > 1 || endsOnItsOwn
             : !own.isEmpty() && (reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0);
-    cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon, endsOnItsOwn));
+    cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon, endsOnItsOwn, isSmall));
   }
 
   /** Whether the query goes on from another id once it has reduced what lies behind the vertex. */
   private boolean comesBackToItsOwn(List<Clause> head, List<Clause> tail) {
+    boolean beginsWithSubqueries = !(tail.getFirst() instanceof Clause.Match);
     Stream<Clause> first =
         tail.stream()
+            .limit(beginsWithSubqueries ? 1 : tail.size())
             .takeWhile(each -> !(each instanceof Clause.Aggregate || each instanceof Clause.Slice));
     return hasOtherAnchor(Stream.concat(head.stream(), first).toList());
   }

@@ -1,16 +1,14 @@
 package dev.abreast.view.plan;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.view.rewrite.Facts;
 import dev.abreast.view.rewrite.Halves;
+import dev.abreast.view.rewrite.Rewritten;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>Where each view comes to one vertex, as through a check of its user's permission, all the
- *       rest of the query is shared.
+ *       rest of the query is shared, or at least all up to its first ranking.
  *   <li>Otherwise the first aggregation is done for each vertex, and each view adds those up, or
  *       takes them as they are.
  *   <li>A query that only ranks does so for each vertex, and each view merges those rankings.
@@ -50,48 +47,74 @@ public final class KeyedSplit {
   /** Slots for the variables that this makes up, which are apart from all others. */
   private static final int FIRST_SLOT = -(1 << 20);
 
+  /** A constant, which stands in for the vertex of a cut that has none. */
+  private static final Variable NO_VERTEX = new Variable(FIRST_SLOT + 1, "true");
+
   private final Block query;
+  private final Facts facts;
   private final CutVertices.Cut cut;
   private final Statistics statistics;
 
   /** The head's variables, which the part can't read. */
   private final Set<Variable> own;
 
+  /**
+   * It is the same in all rows of a part. With it as a key, a part that matches nothing has no
+   * group.
+   */
+  private final Variable unit;
+
   private int madeUp;
 
-  private KeyedSplit(Block query, CutVertices.Cut cut, Statistics statistics) {
+  private KeyedSplit(Rewritten query, CutVertices.Cut cut, Statistics statistics) {
     this.statistics = statistics;
-    this.query = query;
+    this.query = query.tree();
+    facts = query.facts();
+    unit = cut.vertex() == null ? NO_VERTEX : cut.vertex();
     this.cut = cut;
     own = Syntax.variables(Syntax.within(cut.head()));
     own.remove(cut.vertex());
   }
 
   /** The split, or null where sharing is unlikely to pay. */
-  public static @Nullable Sharing of(Block query, Statistics statistics) {
-    if (Syntax.within(query).count() > MOST_EXPRESSIONS) {
+  public static @Nullable Sharing of(Rewritten query, Statistics statistics) {
+    if (Syntax.within(query.tree()).count() > MOST_EXPRESSIONS) {
       return null;
     }
-    for (CutVertices.Cut cut : CutVertices.of(query, statistics)) {
+    for (CutVertices.Cut cut : CutVertices.of(query.tree(), statistics)) {
       var split = new KeyedSplit(query, cut, statistics);
-      List<Supplier<@Nullable Sharing>> ways =
-          cut.vertex() == null
-              ? List.of(split::ofSubqueries)
-              : cut.isCommon()
-                  ? List.of(
-                      split::ofAllTheRest,
-                      split::ofAggregation,
-                      split::ofRanking,
-                      split::ofSubqueries)
-                  : List.of(split::ofAggregation);
-      for (Supplier<@Nullable Sharing> way : ways) {
+      for (Supplier<@Nullable Sharing> way : split.ways()) {
         Sharing sharing = way.get();
         if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
-          return sharing;
+          return PartValues.of(sharing, split.facts).orderingLast();
         }
       }
     }
     return null;
+  }
+
+  private List<Supplier<@Nullable Sharing>> ways() {
+    if (cut.vertex() == null) {
+      return cut.tail().getFirst() instanceof Clause.Match
+          ? List.of(this::ofFirstRanking, this::ofAggregation)
+          : List.of(this::ofSubqueries);
+    }
+    return cut.isCommon() && !cut.isSmall()
+        ? List.of(
+            this::ofAllTheRest,
+            this::ofFirstRanking,
+            this::ofAggregation,
+            this::ofRanking,
+            this::ofSubqueries)
+        : List.of(this::ofAggregation);
+  }
+
+  private List<Clause> withUnit(List<Clause> shared) {
+    var constant =
+        new Clause.Let(0, List.of(new Clause.Binding(NO_VERTEX, new Expr.Literal(true))));
+    return cut.vertex() == null
+        ? Stream.concat(Stream.of(constant), shared.stream()).toList()
+        : shared;
   }
 
   /** Bounds on both sides, as of a map's viewport, are as a rule each view's own. */
@@ -100,7 +123,7 @@ public final class KeyedSplit {
     return Set.copyOf(bounded).size() < bounded.size();
   }
 
-  private static List<Expr> bounded(Stream<Expr> exprs) {
+  static List<Expr> bounded(Stream<Expr> exprs) {
     return exprs
         .flatMap(each ->
             each instanceof Expr.Binary(var operator, var left, Expr.Parameter _)
@@ -122,8 +145,7 @@ public final class KeyedSplit {
     }
     // A total of no rows is a row too, which the part of a null vertex gives.
     List<Clause> head = cut.head();
-    if (cut.tail().stream()
-        .anyMatch(each -> each instanceof Clause.Aggregate total && total.keys().isEmpty())) {
+    if (cut.tail().stream().anyMatch(KeyedSplit::isTotalOfAll)) {
       head =
           List.of(
               new Clause.Apply(
@@ -136,6 +158,43 @@ public final class KeyedSplit {
         rest,
         Map.of(),
         List.of());
+  }
+
+  /** The head has one row, so its variables tell no groups or ranked rows apart. */
+  private @Nullable Sharing ofFirstRanking() {
+    List<Clause> tail = cut.tail();
+    int end = 1 + (int) tail.stream().takeWhile(each -> !Split.isRanking(each)).count();
+    if (cut.rows() > ONE_ROW || end >= tail.size()) {
+      return null;
+    }
+    List<Clause> shared = tail.subList(0, end).stream().map(this::withoutOwnKeys).toList();
+    if (readsOwn(Syntax.within(shared))
+        || Split.comparesId(Syntax.within(shared))
+        || shared.stream().anyMatch(KeyedSplit::isTotalOfAll)) {
+      return null;
+    }
+    Block rest = restAfter(end);
+    Sharing split = Split.at(withUnit(shared), rest);
+    return new Sharing(cut.head(), cut.vertex(), split.part(), rest, split.properties(), List.of());
+  }
+
+  private Clause withoutOwnKeys(Clause clause) {
+    return switch (clause) {
+      case Clause.Slice(int stage, var order, var skip, var limit) ->
+          new Clause.Slice(stage, without(order, own), skip, limit);
+      case Clause.Aggregate total ->
+          new Clause.Aggregate(
+              total.stage(),
+              total.keys().stream().map(key -> own.contains(key) ? unit : key).distinct().toList(),
+              total.aggregations(),
+              without(total.collectOrder(), own),
+              total.firstOrder());
+      default -> clause;
+    };
+  }
+
+  private static boolean isTotalOfAll(Clause clause) {
+    return clause instanceof Clause.Aggregate total && total.keys().isEmpty();
   }
 
   private @Nullable Sharing ofRanking() {
@@ -183,9 +242,7 @@ public final class KeyedSplit {
       }
       shared.add(clause);
     }
-    var rest =
-        new Block(
-            List.of(), tail.subList(shared.size(), tail.size()), query.columns(), query.order());
+    Block rest = restAfter(shared.size());
     return columns.isEmpty() || ranksManyRows()
         ? null
         : new Sharing(
@@ -211,8 +268,7 @@ public final class KeyedSplit {
   }
 
   private static boolean reduces(Clause clause) {
-    return clause instanceof Clause.Aggregate
-        || (clause instanceof Clause.Slice slice && slice.limit() != null);
+    return clause instanceof Clause.Aggregate || Split.isRanking(clause);
   }
 
   private @Nullable Sharing ofAggregation() {
@@ -242,22 +298,26 @@ public final class KeyedSplit {
     boolean pays = cut.isCommon() || later.stream().anyMatch(KeyedSplit::readsProperty);
     List<Variable> columns = new ArrayList<>(total.keys());
     columns.removeIf(key -> unshared.contains(key) || key.equals(cut.vertex()));
-    // With the vertex as a key, a part that matches nothing has no row.
-    List<Variable> keys = Stream.concat(Stream.of(cut.vertex()), columns.stream()).toList();
+    List<Variable> keys = Stream.concat(Stream.of(unit), columns.stream()).toList();
     Halves halves =
         Halves.of(total.aggregations(), each -> new Variable(FIRST_SLOT - madeUp++, Text.of(each)));
-    if (halves == null) {
-      shared.add(
-          new Clause.Aggregate(
-              total.stage(),
-              keys,
-              total.aggregations(),
-              without(total.collectOrder(), unshared),
-              without(total.firstOrder(), unshared)));
-      total.aggregations().forEach(each -> columns.add(each.result()));
-      return !cut.isCommon() || Syntax.within(shared).anyMatch(unshared::contains)
-          ? null
-          : ofWholeGroups(later, shared, columns);
+    List<Clause> grouped = new ArrayList<>(shared);
+    grouped.add(
+        new Clause.Aggregate(
+            total.stage(),
+            keys,
+            total.aggregations(),
+            without(total.collectOrder(), unshared),
+            without(total.firstOrder(), unshared)));
+    Sharing whole =
+        !cut.isCommon() || Syntax.within(grouped).anyMatch(unshared::contains)
+            ? null
+            : ofWholeGroups(later, grouped, new ArrayList<>(columns));
+    if (whole != null && roundsTotals(whole, total) && areLikelyApart(total, later)) {
+      return whole;
+    }
+    if (halves == null || cut.isSmall()) {
+      return cut.isSmall() ? null : whole;
     }
     columns.addAll(halves.results());
     shared.add(new Clause.Aggregate(total.stage(), keys, halves.partial(), List.of()));
@@ -268,52 +328,70 @@ public final class KeyedSplit {
         : new Sharing(
             cut.head(),
             cut.vertex(),
-            Sharing.partOf(shared, columns),
+            Sharing.partOf(withUnit(shared), columns),
             new Block(List.of(), rest, query.columns(), query.order()),
             Map.of(),
             null);
   }
 
+  /** Whether the views would take only what the part makes of its totals. */
+  private boolean roundsTotals(Sharing whole, Clause.Aggregate total) {
+    List<Variable> columns = PartValues.of(whole, facts).part().columns();
+    return total.aggregations().stream().noneMatch(each -> columns.contains(each.result()));
+  }
+
+  /** Whether each group is likely to have only one row of the head. */
+  private boolean areLikelyApart(Clause.Aggregate total, List<Clause.Binding> ownValues) {
+    if (cut.rows() <= ONE_ROW) {
+      return true;
+    }
+    if (cut.head().size() != 1
+        || !(cut.head().getFirst() instanceof Clause.Match match && match.hops().size() == 1)) {
+      return false;
+    }
+    return total.keys().contains(unit)
+        || ownValues.stream()
+            .anyMatch(
+                each -> total.keys().contains(each.variable()) && isName(each.value(), match));
+  }
+
+  /** Whether it is a property in which nearly all vertices like the cut's differ. */
+  private boolean isName(Expr value, Clause.Match head) {
+    return value instanceof Expr.Property(var owner, String name)
+        && owner.equals(unit)
+        && head.nodes().stream()
+            .anyMatch(node ->
+                node.variable().equals(unit)
+                    && node.label() != null
+                    && (name.equals(Entities.ID) || statistics.isMostlyUnique(node.label(), name)));
+  }
+
   /**
-   * Aggregates that can't be added up are right as the parts give them, for as long as each group
-   * has one row of the head, as it has while the vertices' names differ.
+   * Aggregates are right as the parts give them, for as long as each group has one row of the head,
+   * as it has while the vertices' names differ.
    */
   private @Nullable Sharing ofWholeGroups(
       List<Clause.Binding> ownValues, List<Clause> shared, List<Variable> columns) {
     var total = (Clause.Aggregate) cut.tail().get(shared.size() - 1);
+    total.aggregations().forEach(each -> columns.add(each.result()));
     List<Variable> apart = total.keys().stream().filter(key -> !columns.contains(key)).toList();
     List<Clause> head = new ArrayList<>(cut.head());
     head.add(new Clause.Let(total.stage(), ownValues));
     if (apart.isEmpty() || Syntax.within(head).anyMatch(Expr.Timestamp.class::isInstance)) {
       return null;
     }
-    List<Clause> after = new ArrayList<>(cut.tail().subList(shared.size(), cut.tail().size()));
-    // What is made of a list, such as a median, is far smaller than the list.
-    if (!after.isEmpty() && after.getFirst() instanceof Clause.Let(int stage, var bindings)) {
-      Set<Variable> given = Set.copyOf(columns);
-      var isOfPart =
-          bindings.stream()
-              .collect(
-                  Collectors.partitioningBy(each ->
-                      given.containsAll(Parts.freeVariables(each.value()))
-                          && Syntax.within(each.value()).anyMatch(part -> isList(part, total))
-                          && Syntax.within(each.value())
-                              .noneMatch(Expr.Timestamp.class::isInstance)));
-      List<Clause.Binding> moved = requireNonNull(isOfPart.get(true));
-      shared.add(new Clause.Let(stage, moved));
-      moved.forEach(each -> columns.add(each.variable()));
-      after.set(0, new Clause.Let(stage, requireNonNull(isOfPart.get(false))));
-    }
-    var rest = new Block(List.of(), after, query.columns(), query.order());
+    Block rest = restAfter(shared.size());
     columns.retainAll(Syntax.variables(Syntax.within(rest)));
     return columns.isEmpty()
         ? null
-        : new Sharing(head, cut.vertex(), Sharing.partOf(shared, columns), rest, Map.of(), apart);
+        : new Sharing(
+            head, cut.vertex(), Sharing.partOf(withUnit(shared), columns), rest, Map.of(), apart);
   }
 
-  private static boolean isList(Expr value, Clause.Aggregate total) {
-    return total.aggregations().stream()
-        .anyMatch(each -> each.kind() == Aggregation.Kind.COLLECT && each.result().equals(value));
+  /** What is left once a part has so many clauses of the tail. */
+  private Block restAfter(int shared) {
+    List<Clause> tail = cut.tail();
+    return new Block(List.of(), tail.subList(shared, tail.size()), query.columns(), query.order());
   }
 
   private static List<SortKey> without(List<SortKey> order, Set<Variable> some) {
@@ -322,7 +400,7 @@ public final class KeyedSplit {
 
   /** The bindings that each view can compute from its own row, with no error. */
   private List<Clause.Binding> ownBindings(Clause.Let let) {
-    Set<Variable> entities = new HashSet<>(Set.of(requireNonNull(cut.vertex())));
+    Set<Variable> entities = new HashSet<>(Set.of(unit));
     for (Clause clause : cut.head()) {
       entities.addAll(
           clause instanceof Clause.Match match ? CutVertices.entitiesOf(match) : Set.of());

@@ -22,10 +22,19 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
- * from each by the move that visits the least, and keeps the order with the least visits in all.
+ * from each by the move that visits the least, and keeps the order with the least visits in all. If
+ * that is still dear, it also tries the second best move at each later point.
  */
 final class MoveOrder {
   private static final int FIRST_MOVES_TRIED = 8;
+
+  /** An order that costs this much is worth more planning. */
+  private static final double DEAR = 256;
+
+  /**
+   * The guesses are rough, so a second best move has to look this many times cheaper in the end.
+   */
+  private static final double SECOND_BEST_MARGIN = 2;
 
   /** A guess at the rows that a hop between two vertices keeps. */
   private static final double CLOSING_SHARE = 0.5;
@@ -119,8 +128,27 @@ final class MoveOrder {
             .limit(FIRST_MOVES_TRIED)
             .map(first -> order.new Attempt().complete(first))
             .min(Comparator.comparingDouble(Attempt::weighedCost))
+            .map(order::improved)
             .orElseGet(() -> order.new Attempt())
             .chosen();
+  }
+
+  /** The cheapest move may multiply the rows of a dearer one that has to come anyway. */
+  private Attempt improved(Attempt greedy) {
+    Attempt best = greedy;
+    for (int at = 1;
+        at < best.taken.size() - 1 && best.cost > DEAR && draft.hasWorkToSpare();
+        at++) {
+      var other = new Attempt();
+      best.taken.subList(0, at).forEach(other::take);
+      List<Option> options = other.options();
+      if (options.size() > 1
+          && SECOND_BEST_MARGIN * other.complete(options.get(1)).weighedCost()
+              < best.weighedCost()) {
+        best = other;
+      }
+    }
+    return best;
   }
 
   /** The variables that the clause binds. */
@@ -133,7 +161,7 @@ final class MoveOrder {
 
   private final class Attempt {
     final List<Move> moves = new ArrayList<>();
-    final List<Double> kept = new ArrayList<>();
+    final List<Option> taken = new ArrayList<>();
     final Set<Variable> unbound = newVariables(match);
     final List<Hop> hops = new ArrayList<>(match.hops());
     double rows = 1;
@@ -141,7 +169,8 @@ final class MoveOrder {
     double visits;
 
     Chosen chosen() {
-      return new Chosen(moves, kept, visits, rows, hasOwnAnchor);
+      return new Chosen(
+          moves, taken.stream().map(Option::kept).toList(), visits, rows, hasOwnAnchor);
     }
 
     double weighedCost() {
@@ -362,7 +391,7 @@ final class MoveOrder {
 
     private void take(Option option) {
       moves.add(option.move);
-      kept.add(option.kept);
+      taken.add(option);
       cost += rows * (option.visits + option.kept);
       visits += rows * option.visits;
       rows *= option.kept;

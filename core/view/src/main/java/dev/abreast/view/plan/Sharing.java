@@ -9,8 +9,11 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Order;
+import dev.abreast.view.rewrite.HiddenKeys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,34 @@ public record Sharing(
       long limit = Clauses.count(ranking.limit(), arguments, 0);
       ofPart[index] = skip + Math.min(limit, Long.MAX_VALUE - skip);
     }
+  }
+
+  /** How many of the part's columns its views only sort by. In {@link #orderingLast}, the last. */
+  public int orderingColumns() {
+    return ordering().size();
+  }
+
+  /**
+   * A change that leaves their values in the same order need not reach the views. There are none if
+   * a view may compare the values of one part with those of another.
+   */
+  private List<Variable> ordering() {
+    boolean takesOnePart = vertex == null || List.of().equals(apart);
+    Set<Variable> sorted = takesOnePart ? HiddenKeys.onlySortedIn(rest) : Set.of();
+    return part.columns().stream().filter(sorted::contains).toList();
+  }
+
+  /** The same with those columns last, so that a change of theirs moves no row of the part. */
+  Sharing orderingLast() {
+    List<Variable> ordering = ordering();
+    List<Variable> columns = new ArrayList<>(part.columns());
+    columns.removeAll(ordering);
+    columns.addAll(ordering);
+    return with(partOf(part.clauses(), columns), rest, properties);
+  }
+
+  Sharing with(Block newPart, Block newRest, Map<Variable, Expr.Property> newProperties) {
+    return new Sharing(before, vertex, newPart, newRest, newProperties, apart, ranking);
   }
 
   /** The indexes of the arguments that the part reads, ascending. */

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.view.rewrite.Rewritten;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,23 +14,40 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query cut in two after its first aggregation, so that views which differ only in what follows
- * share one view of the first half. That half also reads the properties which the second needs of
- * its rows, so the second keeps nothing for a row that it rejects.
+ * A query cut in two after its first aggregation or ranking, so that views which differ only in
+ * what follows share one view of the first half. That half also reads the properties which the
+ * second needs of its rows, so the second keeps nothing for a row that it rejects.
  */
 public final class Split {
   private Split() {}
 
   /** The split, or null where sharing is unlikely to pay. */
-  public static @Nullable Sharing of(Block query) {
+  public static @Nullable Sharing of(Rewritten query) {
+    Sharing split = after(query.tree(), Clause.Aggregate.class::isInstance);
+    split = split == null ? afterRanking(query.tree()) : split;
+    return split == null ? null : PartValues.of(split, query.facts()).orderingLast();
+  }
+
+  /** A ranking is often one user's own search, unless the user comes into the query only later. */
+  private static @Nullable Sharing afterRanking(Block query) {
+    Sharing split = after(query, Split::isRanking);
+    return split != null && comparesId(Syntax.within(split.rest())) ? split : null;
+  }
+
+  static boolean isRanking(Clause clause) {
+    return clause instanceof Clause.Slice slice && slice.limit() != null;
+  }
+
+  private static @Nullable Sharing after(Block query, Predicate<Clause> reduces) {
     List<Clause> clauses = query.clauses();
     int cut = 0;
-    while (cut < clauses.size() && !(clauses.get(cut) instanceof Clause.Aggregate)) {
+    while (cut < clauses.size() && !reduces.test(clauses.get(cut))) {
       cut++;
     }
     if (cut++ == clauses.size() || !isLikelyCommon(clauses.subList(0, cut))) {
@@ -47,7 +65,7 @@ public final class Split {
     return at(clauses.subList(0, cut), new Block(List.of(), rest, query.columns(), query.order()));
   }
 
-  private static Sharing at(List<Clause> prefix, Block rest) {
+  static Sharing at(List<Clause> prefix, Block rest) {
     Set<Expr> known = Syntax.within(prefix).collect(Collectors.toCollection(HashSet::new));
     // A policy's loop may stand in both halves, with the same variables of its own.
     for (Expr loop : Syntax.within(prefix).filter(Expr.Quantified.class::isInstance).toList()) {
@@ -105,11 +123,15 @@ public final class Split {
 
   /** A half that starts from one vertex's id is, as a rule, one console's own. */
   private static boolean isLikelyCommon(List<Clause> clauses) {
-    return Syntax.within(clauses)
-        .noneMatch(each ->
-            each instanceof Expr.Timestamp
-                || (each instanceof Expr.Binary(_, var left, var right)
-                    && (comparesId(left, right) || comparesId(right, left))));
+    return Syntax.within(clauses).noneMatch(Expr.Timestamp.class::isInstance)
+        && !comparesId(Syntax.within(clauses));
+  }
+
+  /** Whether one of them compares an id with an argument. */
+  static boolean comparesId(Stream<Expr> exprs) {
+    return exprs.anyMatch(each ->
+        each instanceof Expr.Binary(_, var left, var right)
+            && (comparesId(left, right) || comparesId(right, left)));
   }
 
   private static boolean comparesId(Expr side, Expr other) {

@@ -134,6 +134,10 @@ public final class Statistics {
     return Math.max(LEAST_PER_VALUE, vertices(label) * share);
   }
 
+  boolean isMostlyUnique(String label, String property) {
+    return verticesPerValue(label, property) <= LEAST_PER_VALUE;
+  }
+
   /** How many edges of a type share one value of a property. */
   double edgesPerValue(String type, String property) {
     double share = samples.shareOfEdgeValue(graph, Name.of(type), Name.of(property));

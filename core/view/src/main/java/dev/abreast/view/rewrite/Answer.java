@@ -37,6 +37,14 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
           ScalarFunction.TO_LOWER,
           ScalarFunction.TO_UPPER);
 
+  /** Those with which queries scale and round their totals. */
+  private static final Expr ROUND_NUMBERS =
+      new Expr.Literal(
+          List.of(
+              0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 10.0, 20.0, 24.0, 25.0, 50.0, 60.0, 100.0, 500.0, 1e3,
+              1e4, 1e5, 1e6, 1e9, 0x1p10, 0x1p20, 0x1p30, 3600.0, 6e4, 3.6e6, 86_400.0, 8.64e7,
+              0.01, 0.05, 0.1, 0.2, 0.25, 0.5, 0.75, 0.8, 0.9, 0.95, 0.99, 0.999));
+
   /** The answer to a {@linkplain #isQuestion question}. */
   public static Answer to(Expr question, @Nullable Object[] arguments) {
     try {
@@ -60,6 +68,11 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
   /** The question for the text of an argument that names a property, a label or a type. */
   static Expr nameOf(Expr argument) {
     return new Expr.Call(ScalarFunction.TO_STRING, List.of(argument));
+  }
+
+  /** The question whether an argument is a round number. */
+  static Expr isRound(Expr argument) {
+    return new Expr.Binary(BinaryOperator.IN, argument, ROUND_NUMBERS);
   }
 
   boolean isKnown() {

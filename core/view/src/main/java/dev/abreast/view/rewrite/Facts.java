@@ -127,6 +127,11 @@ public final class Facts {
     return is(value, Types.ENTITY.or(ID).or(Types.BOOLEAN));
   }
 
+  /** Whether an argument is one of a few numbers, so that few views can differ in it. */
+  public boolean isRoundNumber(Expr.Parameter argument) {
+    return arguments.apply(Answer.isRound(argument)).isTrue();
+  }
+
   /** The vertex of the pattern that binds a variable, if one does. */
   @Nullable PatternVertex nodeOf(Variable variable) {
     return nodes.get(variable);

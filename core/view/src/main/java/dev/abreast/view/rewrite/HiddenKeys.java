@@ -32,6 +32,17 @@ public final class HiddenKeys {
 
   /** Each with the name of its property. */
   public static Map<Variable, String> of(Block query) {
+    HiddenKeys keys = read(query);
+    keys.properties.keySet().retainAll(keys.sorted);
+    return keys.properties;
+  }
+
+  /** The same for variables of any kind, which the block may be given. */
+  public static Set<Variable> onlySortedIn(Block block) {
+    return read(block).sorted;
+  }
+
+  private static HiddenKeys read(Block query) {
     var keys = new HiddenKeys();
     keys.visit(query, true);
     for (Aggregation first : keys.firsts.reversed()) {
@@ -39,9 +50,8 @@ public final class HiddenKeys {
         keys.seen.add(first.argument());
       }
     }
-    keys.properties.keySet().retainAll(keys.sorted);
-    keys.properties.keySet().removeAll(keys.seen);
-    return keys.properties;
+    keys.sorted.removeAll(keys.seen);
+    return keys;
   }
 
   private void visit(Block block, boolean showsColumns) {
@@ -64,7 +74,7 @@ public final class HiddenKeys {
       case Clause.Let let -> let.bindings().forEach(this::visit);
       case Clause.Slice slice -> sorted.addAll(Trees.variablesOf(slice.order()));
       case Clause.Aggregate total -> visitGrouping(total);
-      case Clause.Match match -> match.nodes().forEach(node -> seen.add(node.variable()));
+      case Clause.Match match -> seen.addAll(Trees.reads(match));
       case Clause.Filter _, Clause.Unwind _, Clause.Apply _, Clause.Union _ -> {}
     }
   }

@@ -13,10 +13,17 @@ import java.util.function.Predicate;
  * @param ahead has no binding if none could be taken out
  */
 public record Hoisting(Clause.Let ahead, Clause rest) {
-  /** Takes the wanted subqueries that cannot fail out of one of a query's clauses. */
+  /** Takes the wanted subqueries out of one of a query's clauses, where that changes no error. */
   public static Hoisting of(Block query, Clause clause, Predicate<Expr.Subquery> isWanted) {
-    var taker =
-        new Taker(new Context(query, _ -> Answer.UNKNOWN, null), isWanted, new ArrayList<>());
+    var context = new Context(query, _ -> Answer.UNKNOWN, null);
+    // A subquery's error is less than any that its projection has itself.
+    boolean mayFail =
+        clause instanceof Clause.Let
+            && Trees.blocks(clause).stream()
+                    .filter(each -> context.facts().canFail(each.clauses()))
+                    .count()
+                == 1;
+    var taker = new Taker(context, isWanted, mayFail, new ArrayList<>());
     Clause rest =
         Trees.isGuarded(clause)
             ? clause
@@ -25,18 +32,32 @@ public record Hoisting(Clause.Let ahead, Clause rest) {
   }
 
   private record Taker(
-      Context context, Predicate<Expr.Subquery> isWanted, List<Clause.Binding> taken) {
+      Context context,
+      Predicate<Expr.Subquery> isWanted,
+      boolean mayFail,
+      List<Clause.Binding> taken) {
     /** A list can always be too large, so it is taken only from where it is surely computed. */
     Expr take(Expr expr, boolean isSure) {
       if (expr instanceof Expr.Subquery subquery
           && (isSure || !(expr instanceof Expr.Collect))
-          && !context.facts().canFail(expr)
+          && ((isSure && mayFail) || !context.facts().canFail(expr))
           && isWanted.test(subquery)) {
         taken.add(new Clause.Binding(context.newVariable(), expr));
         return taken.getLast().variable();
       }
-      boolean computesAll = isSure && (expr instanceof Expr.MapOf || projectsPresent(expr));
-      return expr.mapOperands(each -> take(each, computesAll && !context.facts().canFail(expr)));
+      return expr.mapOperands(each -> take(each, isSure && comesTo(expr, each)));
+    }
+
+    /** Whether an expression always computes this operand. */
+    private boolean comesTo(Expr expr, Expr operand) {
+      boolean computesAll =
+          switch (expr) {
+            case Expr.MapOf _, Expr.ListOf _, Expr.Unary _, Expr.Binary _, Expr.Call _ -> true;
+            default -> projectsPresent(expr);
+          };
+      return computesAll
+          && expr.children().stream()
+              .allMatch(each -> each.equals(operand) || !context.facts().canFail(each));
     }
 
     /** Whether it is a map projection of what is never null. */

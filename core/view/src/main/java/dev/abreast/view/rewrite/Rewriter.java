@@ -74,6 +74,28 @@ public final class Rewriter {
       var _ = context.facts().failsByItself(part);
       var _ = Portion.of(part, context);
     }
+    if (scalesOrRounds(part) && !Parts.freeVariables(part).isEmpty()) {
+      part.children().stream()
+          .filter(Expr.Parameter.class::isInstance)
+          .forEach(argument -> context.ask(Answer.isRound(argument)));
+    }
+  }
+
+  private static boolean scalesOrRounds(Expr expr) {
+    return switch (expr) {
+      case Expr.Binary(var operator, var left, _) ->
+          switch (operator) {
+            case MULTIPLY, DIVIDE -> true;
+            case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> !(left instanceof Expr.Property);
+            default -> false;
+          };
+      case Expr.Call call ->
+          switch (call.function()) {
+            case ROUND, SLICE, CONTINUOUS_PERCENTILE, DISCRETE_PERCENTILE -> true;
+            default -> false;
+          };
+      default -> false;
+    };
   }
 
   private Rewritten run(Rewritten query, Context context) {

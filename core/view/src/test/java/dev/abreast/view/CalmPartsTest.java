@@ -1,0 +1,114 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.view.terms.ViewLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A shared part takes in the busy writes, and wakes its views only for what they can show. */
+final class CalmPartsTest {
+  private static final int FANS = 100;
+  private static final int SONGS = 100;
+  private static final VertexId BAND = new VertexId("Band", 0);
+
+  private final Planner planner = new Planner(ViewLimits.DEFAULT);
+  private final Graph graph = new Graph();
+  private final NaiveStore naive = new NaiveStore();
+
+  @BeforeEach
+  void populate() {
+    List<Change> changes = new ArrayList<>(List.of(put(BAND, Map.of("name", "b"))));
+    for (int i = 0; i < SONGS; i++) {
+      changes.add(put(song(i), Map.of("plays", 1000L * i, "isOut", true)));
+      changes.add(link(song(i), "BY", BAND));
+    }
+    for (int i = 0; i < FANS; i++) {
+      changes.add(put(new VertexId("Fan", i), Map.of("age", 0L)));
+      changes.add(link(new VertexId("Fan", i), "FOLLOWS", BAND));
+    }
+    apply(new Commit(List.of(), changes));
+  }
+
+  @AfterEach
+  void close() {
+    graph.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Band {name: 'b'})<-[:BY]-(s) WITH s ORDER BY s.plays DESC LIMIT 3 RETURN s.id, EXISTS { (s)<--(:Fan {id: $me}) }",
+        "MATCH (:Band {id: 0})<-[:BY]-(s) WITH s ORDER BY s.plays DESC LIMIT 3 RETURN s.id, EXISTS { (s)<--(:Fan {id: $me}) }",
+        "MATCH (me:Fan {id: $me}), (s:Song) WITH me, s ORDER BY s.plays DESC LIMIT 3 OPTIONAL MATCH (me)-[e]->(s) RETURN s.id, count(e)",
+        "MATCH (me:Fan {id: $me})-[:FOLLOWS]->(b:Band)<-[:BY]-(s) RETURN me.age, sum(s.plays) / 1000",
+        "MATCH (me:Fan {id: $me})-[:FOLLOWS]->(b:Band) CALL (b) { MATCH (b)<-[:BY]-(s) RETURN avg(s.plays) AS a } RETURN me.age + round(a)",
+        "MATCH (me:Fan {id: $me})-[:FOLLOWS]->(b:Band) RETURN me.age, COUNT { (b)<-[:BY]-(s) WHERE s.isOut AND s.plays % 2 = 0 } > 10",
+        "MATCH (s:Song) WITH sum(s.plays) / 1000 AS thousands MATCH (me:Fan {id: $me}) RETURN me.age, thousands",
+        "MATCH (me:Fan {id: $me}) MATCH (s:Song) RETURN me.age, sum(s.plays) / 1000"
+      })
+  void aWriteThatShowsInNoRowWakesOnlyThePart(String query) {
+    var member = new Member(query, Map.of("me", 0L));
+    Watched view = watch(member);
+    Watched other = watch(new Member(query, Map.of("me", 1L)));
+    assertThat(view.view.parts()).hasSize(1).isEqualTo(other.view.parts());
+    int advances = view.advances;
+    for (long plays = 98_001; plays < 98_010; plays++) {
+      setPlays(98, plays);
+      check(member, view);
+    }
+    assertThat(view.advances).isEqualTo(advances);
+    for (Object plays : List.of(99_000L, 99_000.0, 99_001L, "many", 98_000L)) {
+      setPlays(98, plays);
+      check(member, view);
+    }
+  }
+
+  @Test
+  void aValueThatFailsInThePartHidesNoLesserErrorOfTheView() {
+    var member =
+        new Member(
+            "MATCH (me:Fan {id: 0})-[:FOLLOWS]->(b:Band)<-[:BY]-(s) WITH me, collect(s.plays) AS all"
+                + " RETURN 1 / me.age, [x IN all | toUpper(x)]");
+    check(member, watch(member));
+  }
+
+  private Watched watch(Member member) {
+    var view = new Watched(planner, planner.key(member), graph);
+    view.catchUp();
+    return view;
+  }
+
+  private void check(Member member, Watched view) {
+    assertThat(view.catchUp().toMemberResult())
+        .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
+  }
+
+  private void setPlays(int song, Object plays) {
+    apply(Commit.of(put(song(song), Map.of("plays", plays))));
+  }
+
+  private void apply(Commit commit) {
+    graph.apply(0, commit);
+    naive.apply(0, commit);
+  }
+
+  private static VertexId song(int id) {
+    return new VertexId("Song", id);
+  }
+}
