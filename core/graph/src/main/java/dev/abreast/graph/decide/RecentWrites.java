@@ -44,7 +44,7 @@ final class RecentWrites {
     WriteLog.Window commits = between(from, end);
     hits.clear();
     if (commits != null) {
-      commits.find(key, hits);
+      commits.find(key, hits, 0);
     }
     return commits == null || !hits.isEmpty();
   }

@@ -17,9 +17,6 @@ final class Runner {
   /** A run on premises may read keys that the one before it did not. */
   private static final int MOST_RUNS_ON_PREMISES = 2;
 
-  /** A commit that depends on more is in a long chain, which only one thread can follow. */
-  private static final int MOST_PREMISES = 128;
-
   private final Graph graph;
   private final Pending pending;
   private final Decider.Shared shared;
@@ -115,7 +112,7 @@ final class Runner {
     }
 
     private boolean runOn(Slice slice, Attempt attempt, long snapshotEnd) {
-      List<Change> changes = slice.size() > MOST_PREMISES ? null : slice.changes(_ -> true);
+      List<Change> changes = slice.changes(_ -> true);
       Footing ahead = slice.isEmpty() ? footing : footing.after(changes, 0);
       Ruling ruling =
           ahead == null ? null : decider.decide(attempt.sent, ahead, attempt.timeMillis, true);

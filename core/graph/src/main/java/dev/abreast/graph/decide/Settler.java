@@ -26,8 +26,13 @@ final class Settler {
   private static final int COST_OF_COVERING = 6;
   private static final int COST_OF_RUN = 30;
 
-  /** Once slices have cost this much more than the overlay would have, that takes over. */
-  private static final int MOST_TOLL = Scale.of(2000, 20);
+  /** Once slices have cost this much more than the overlay would have, that takes over for a while. */
+  private static final int MOST_TOLL = Scale.of(2000, 100);
+
+  private static final int OVERLAID_COMMITS = Scale.of(4096, 20);
+
+  /** A worker's premises may lack this many changes, of commits that will fail. */
+  private static final int MOST_FAILING = 8;
 
   final Runner runner;
 
@@ -40,6 +45,7 @@ final class Settler {
   private int contention;
 
   private int toll;
+  private long overlaidUntil;
 
   /** That of the long commit which is being run again. */
   private @Nullable Claim claim;
@@ -132,7 +138,11 @@ final class Settler {
 
   private @Nullable Ruling decide(Attempt attempt) {
     pending.keepPutsFrom(Math.min(attempt.snapshotEnd, longSnapshotEnd));
-    toll = Math.clamp(toll - COST_OF_COVERING, 0, 2 * MOST_TOLL);
+    toll = Math.max(toll - COST_OF_COVERING, 0);
+    if (toll > MOST_TOLL) {
+      toll = 0;
+      overlaidUntil = end() + OVERLAID_COMMITS;
+    }
     Ruling upheld = attempt.ruling == null ? null : uphold(attempt.ruling, attempt);
     boolean isConflict = upheld == null || !attempt.premises.keys().isEmpty();
     contention = Math.clamp(contention + (isConflict ? CONFLICT : -1), 0, 2 * FREQUENT);
@@ -158,10 +168,10 @@ final class Settler {
       return ruling;
     }
     int restAt = ruling.restAt();
-    if (reads == null || missed == null || mayHavePhantom(ruling, restAt, reads.size(), missed)) {
+    if (reads == null || missed == null) {
       return null;
     }
-    Slice slice = new Slice(missed);
+    Slice slice = new Slice(missed, premises.changes().size() + MOST_FAILING);
     if (attempt.claim == null) {
       slice.widen(premises.keys());
       slice.widen(reads, restAt, reads.size());
@@ -171,6 +181,9 @@ final class Settler {
     boolean needsTrail = hasPremises || !slice.isEmpty();
     if (needsTrail
         && !(attempt.mayGuess() && premises.changes().equals(pending.expectedOf(slice)))) {
+      return null;
+    }
+    if (mayHavePhantom(ruling, restAt, reads.size(), missed)) {
       return null;
     }
     if (slice.lacks(reads, 0, restAt) || mayHavePhantom(ruling, 0, restAt, missed)) {
@@ -241,19 +254,21 @@ final class Settler {
   private @Nullable Ruling runInPlace(
       Attempt attempt, int mostKeys, Function<Footing, @Nullable Ruling> run) {
     WriteLog.Window unapplied = pending.since(pending.firstUnapplied());
-    Slice slice = unapplied == null || !attempt.mayGuess() ? null : new Slice(unapplied);
+    boolean maySlice = attempt.mayGuess() && end() >= overlaidUntil;
+    Slice slice = unapplied == null || !maySlice ? null : new Slice(unapplied);
     Ruling last = attempt.ruling;
     for (int runs = 0; unapplied != null && slice != null && last != null; runs++) {
       LongArrayList reads = last.reads();
       int stop = reads == null ? 0 : Math.min(reads.size(), runs == 0 ? mostKeys : reads.size());
       if (reads == null || mayHavePhantom(last, 0, stop, unapplied)) {
+        toll += COST_OF_RUN;
         break;
       }
       if (!slice.widen(reads, 0, stop) && runs > 0) {
         return last;
       }
       toll += slice.size() + (runs > 0 ? COST_OF_RUN : 0);
-      Footing footing = runs == MOST_RUNS_ON_SLICES || toll > MOST_TOLL ? null : footingOn(slice);
+      Footing footing = runs == MOST_RUNS_ON_SLICES ? null : footingOn(slice);
       if (footing == null) {
         break;
       }

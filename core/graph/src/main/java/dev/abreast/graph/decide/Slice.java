@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * snapshot with these changes from one with all of them.
  */
 final class Slice {
-  private static final int MOST_CHANGES = Scale.of(1024, 24);
+  /** A commit that depends on more is in a long chain, which only the overlay can follow. */
+  private static final int MOST_CHANGES = Scale.of(128, 24);
 
   private final WriteLog.Window commits;
+  private final int most;
 
   /** Those of its keys that are written. */
   private final LongSet keys = new LongOpenHashSet(4);
@@ -32,7 +34,13 @@ final class Slice {
   private boolean isWhole = true;
 
   Slice(WriteLog.Window commits) {
+    this(commits, MOST_CHANGES);
+  }
+
+  /** It gives up past so many changes. */
+  Slice(WriteLog.Window commits, int most) {
     this.commits = commits;
+    this.most = most;
   }
 
   boolean widen(LongArrayList more) {
@@ -54,13 +62,14 @@ final class Slice {
   }
 
   private void seek(long key) {
-    findNew(key);
+    findNew(key, most);
+    isWhole = hits.size() <= most;
     if (!hits.isEmpty()) {
       keys.add(key);
     }
     for (int i = 0; i < hits.size() && isWhole; i++) {
       Change change = commits.changeOf(hits.getLong(i));
-      if (change == null || byHit.size() == MOST_CHANGES) {
+      if (change == null || byHit.size() > most) {
         isWhole = false;
       } else if (byHit.put(hits.getLong(i), change) == null) {
         Footprint.addNeeds(change, unsought);
@@ -68,19 +77,19 @@ final class Slice {
     }
   }
 
-  private void findNew(long key) {
+  private void findNew(long key, int mostHits) {
     hits.clear();
     if (commits.mayWrite(key) && !keys.contains(key)) {
-      commits.find(key, hits);
+      commits.find(key, hits, mostHits);
     }
   }
 
   /** Whether it lacks any change for a range of keys. */
   boolean lacks(LongArrayList others, int start, int stop) {
     for (int i = start; i < stop; i++) {
-      findNew(others.getLong(i));
+      findNew(others.getLong(i), byHit.size());
       for (int hit = 0; hit < hits.size(); hit++) {
-        if (!byHit.containsKey(hits.getLong(hit))) {
+        if (hit == byHit.size() || !byHit.containsKey(hits.getLong(hit))) {
           return true;
         }
       }
@@ -93,8 +102,9 @@ final class Slice {
     return keys.isEmpty();
   }
 
+  /** How many changes it has at least. */
   int size() {
-    return byHit.size();
+    return isWhole ? byHit.size() : most;
   }
 
   /** Some keys that give the same changes. */

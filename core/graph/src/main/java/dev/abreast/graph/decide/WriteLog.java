@@ -134,9 +134,13 @@ final class WriteLog {
       return ceiling - distanceToLast(key, ceiling) - passed >= floor;
     }
 
-    /** Adds a hit for each change that writes the key. Hits sort in the order of their changes. */
-    void find(long key, LongArrayList hits) {
-      for (long position = ceiling - distanceToLast(key, ceiling); position >= floor; ) {
+    /**
+     * Adds a hit for each change that writes the key, until there are more than {@code most}. Hits
+     * sort in the order of their changes.
+     */
+    void find(long key, LongArrayList hits, int most) {
+      long position = ceiling - distanceToLast(key, ceiling);
+      while (position >= floor && hits.size() <= most) {
         int at = 2 * (int) position & (ring.length - 1);
         long rest = ring[at + 1];
         if (ring[at] == key) {
