@@ -52,6 +52,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The leader decides](deciding-on-the-leader.md): why the log holds only a statement's effects.
 - [Where queries ran before](transactions.md): the design of feature levels 2 to 6.
 - [Cypher at the full rate](cypher-at-the-full-rate.md): what limited the leader.
+- [Settling on slices](settling-on-slices.md): conflicts without an overlay of all pending commits, and long statements that let others pass.
 - [Compiled statements](compiled-statements.md): what a commit's queries cost the leader.
 - [Ranges, limits and searches](natural-writes.md): what commits may use, and how they avoid phantoms.
 - [Editions of Cypher](cypher-editions.md): replaying a commit as it first ran.

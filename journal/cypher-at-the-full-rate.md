@@ -75,6 +75,8 @@ One voter took about 2,500 short commits a second, beside five long statements a
 
 ## Wrong guesses, and what is left
 
+[Later work](settling-on-slices.md) took up the overlay and the long statements.
+
 - We took a line of 192 for the limit, and made it 512. That doubled the second runs. It is now 320.
 - A long statement that conflicts still runs again while all wait. Holding back only the writers of its keys would help little where a few connections carry all commits.
 - A leader with 256 MiB still dies under a flood of 10 MB commits. Letting 16 MiB wait for the log, and not 52, left it dead in two runs of four, so we took that back.

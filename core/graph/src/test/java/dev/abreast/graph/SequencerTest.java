@@ -392,11 +392,14 @@ final class SequencerTest {
     assertThat(other.getFirst()).isInstanceOf(Committed.class);
     assertThat(List.of(slow, rival, behindRival)).allMatch(List::isEmpty);
 
+    leader.submit(cypher("RETURN 1"), 3);
     secondRun.run();
+    List<Outcome> lastOfRival = leader.submit(Commit.of(), 2);
     leader.finish();
     assertThat(returned(slow)).isEqualTo(11L);
     assertThat(returned(rival)).isEqualTo(12L);
-    assertThat(((Committed) behindRival.getFirst()).revision()).isEqualTo(6);
+    assertThat(((Committed) behindRival.getFirst()).revision()).isEqualTo(7);
+    assertThat(((Committed) lastOfRival.getFirst()).revision()).isEqualTo(8);
   }
 
   @Test

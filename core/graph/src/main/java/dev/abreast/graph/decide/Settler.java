@@ -26,7 +26,9 @@ final class Settler {
   private static final int COST_OF_COVERING = 6;
   private static final int COST_OF_RUN = 30;
 
-  /** Once slices have cost this much more than the overlay would have, that takes over for a while. */
+  /**
+   * Once slices have cost this much more than the overlay would have, that takes over for a while.
+   */
   private static final int MOST_TOLL = Scale.of(2000, 100);
 
   private static final int OVERLAID_COMMITS = Scale.of(4096, 20);
