@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -102,6 +103,8 @@ final class Deferrals {
       if (crowd.ids.size() <= bursts.few) {
         release(crowd.ids);
       } else {
+        // The views of a group were made together, so by their ids it has them all at about one time.
+        Arrays.sort(crowd.ids.elements(), 0, crowd.ids.size());
         bursts.add(crowd.cause.urgency(), crowd.ids, this::release);
       }
     }
