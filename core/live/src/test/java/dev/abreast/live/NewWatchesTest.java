@@ -77,6 +77,35 @@ final class NewWatchesTest {
     }
   }
 
+  @Test
+  void aSmallViewThatIsFarBehindStartsOverInPlaceOfALongScan() {
+    var pacing = new LiveOptions.Pacing(1, 0, 5_000, 16, 1 << 8, 128, 10, Tuning.DEFAULT);
+    try (var node = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
+      fill(node);
+      Screen screen = node.connect();
+      String query = "MATCH (:Driver {id: 0})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN l.kg";
+      screen.subscribe(1, Map.of("m", new Member(query)));
+      node.commit("{'link':[['Driver',0],'DRIVES',['Truck',9]]}");
+
+      node.workers.paused = true;
+      node.commit("{'link':[['Driver',0],'DRIVES',['Truck',1]]}", truck(2, 0));
+      node.commit(load(1, 20, 1));
+      for (int kg = 1; kg <= 10_000; kg++) {
+        node.commit(load(2, kg, 2));
+      }
+      node.workers.paused = false;
+      node.slowLane.paused = true;
+      node.settle();
+
+      // A scan would take a dozen slices.
+      node.threads.pools().forEach(pool -> pool.paused = pool != node.slowLane);
+      node.threads.run(1);
+      node.threads.pools().forEach(pool -> pool.paused = pool == node.slowLane);
+      node.settle();
+      assertThat(screen.rows(1, "m")).hasSize(4).contains(List.of(20L));
+    }
+  }
+
   /** A truck with several loads keeps that hop out of a chain, so each truck needs a new watch. */
   private static void fill(TestNode node) {
     node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));

@@ -9,6 +9,7 @@ import dev.abreast.view.watch.Batch;
 import dev.abreast.view.watch.Router;
 import dev.abreast.view.watch.WatchIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -23,6 +24,12 @@ final class HistoryScan {
 
   /** What it costs to list a change and look its events up. */
   private static final int WORK_A_CHANGE = 4;
+
+  /** About what it costs to route a revision of a few changes. */
+  private static final int WORK_A_REVISION = 4 * WORK_A_CHANGE;
+
+  /** A scan is never cut shorter than so many of the largest batches that are not merged. */
+  private static final int FREE_BATCHES = 4;
 
   /** All its advances together may miss as much as this many could alone. */
   private static final int FULL_INBOXES = 4;
@@ -58,6 +65,34 @@ final class HistoryScan {
     excess = new Excess(pacing);
     workToStartOver =
         ended.stream().mapToLong(advance -> advance.workToStartOver(newest, graphSize)).sum();
+  }
+
+  /**
+   * Sorts advances, the furthest behind first, and returns how many had better start over. A scan
+   * goes back as far as any of them needs, and all of them wait for its end. One that has just
+   * started over is never counted, or it might do so for ever.
+   */
+  static int countStragglers(
+      List<? extends Latecomer> advances, Snapshot newest, LiveOptions.Pacing pacing) {
+    advances.sort(Comparator.comparingLong(advance -> advance.checkedThrough));
+    long freeFrom = newest.revision() - (long) FREE_BATCHES * pacing.mergedRevisions();
+    long graphSize = Growth.sizeOf(newest);
+    long workToStartOver = 0;
+    long leastWork = Long.MAX_VALUE;
+    int best = 0;
+    for (int count = 0; ; count++) {
+      Latecomer next = count < advances.size() ? advances.get(count) : null;
+      long revisions = next == null ? 0 : Math.max(0, freeFrom - next.checkedThrough);
+      long work = workToStartOver + revisions * WORK_A_REVISION;
+      if (work < leastWork) {
+        leastWork = work;
+        best = count;
+      }
+      if (next == null || revisions == 0 || next.startsOver()) {
+        return best;
+      }
+      workToStartOver += next.workToStartOver(newest, graphSize);
+    }
   }
 
   /**
@@ -113,8 +148,9 @@ final class HistoryScan {
 
   private boolean end(boolean isComplete) {
     for (Latecomer advance : ended) {
-      advance.wasGivenUp |= !isComplete && !advance.lostTrack;
-      advance.lostTrack |= !isComplete;
+      if (!isComplete) {
+        advance.giveUp();
+      }
       advance.checkedThrough = advance.missedThrough;
     }
     return true;

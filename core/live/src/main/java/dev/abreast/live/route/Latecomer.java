@@ -44,8 +44,17 @@ public abstract class Latecomer {
 
   protected abstract boolean hasFailed();
 
+  /** Whether it evaluates its view from nothing. */
+  protected abstract boolean startsOver();
+
   /** As {@link Watchers#workToStartOver}, once this has ended. */
   protected abstract long workToStartOver(Snapshot graph, long graphSize);
+
+  /** Has the view start over, in place of a search for what it has missed. */
+  void giveUp() {
+    wasGivenUp |= !lostTrack;
+    lostTrack = true;
+  }
 
   /** Adds to {@link #missed}, or gives up if that holds {@code limit} changes already. */
   void miss(Events events, int event, int limit) {

@@ -5,7 +5,6 @@ import dev.abreast.model.AbreastException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -34,7 +33,7 @@ public final class Reconciler<A extends Latecomer> {
   private final Frontier frontier;
   private final Consumer<List<A>> handBack;
   private final int limit;
-  private final AtomicBoolean scanning = new AtomicBoolean();
+  private volatile boolean isScanning;
   private List<A> toScan = new ArrayList<>();
 
   public Reconciler(Context context, Frontier frontier, Consumer<List<A>> handBack) {
@@ -102,17 +101,35 @@ public final class Reconciler<A extends Latecomer> {
   /** Ends a turn, and starts a scan if one is needed and none runs. */
   public void flush() {
     workLeft = ADVANCES_A_TURN * workEach;
-    if (!toScan.isEmpty() && scanning.compareAndSet(false, true)) {
-      List<A> advances = toScan;
-      toScan = new ArrayList<>();
-      var scan =
-          new HistoryScan(context.watches, advances, frontier.newest, context.options.pacing());
-      context.slowLane.alternate(
-          scan::slice,
-          () -> {
-            scanning.set(false);
-            handBack.accept(advances);
-          });
+    if (!toScan.isEmpty() && !isScanning) {
+      giveUpStragglers();
+      if (!toScan.isEmpty()) {
+        startScan();
+      }
     }
+  }
+
+  private void giveUpStragglers() {
+    int count = HistoryScan.countStragglers(toScan, frontier.newest, context.options.pacing());
+    if (count > 0) {
+      List<A> stragglers = toScan.subList(0, count);
+      stragglers.forEach(Latecomer::giveUp);
+      handBack.accept(List.copyOf(stragglers));
+      stragglers.clear();
+    }
+  }
+
+  private void startScan() {
+    List<A> advances = toScan;
+    toScan = new ArrayList<>();
+    isScanning = true;
+    var scan =
+        new HistoryScan(context.watches, advances, frontier.newest, context.options.pacing());
+    context.slowLane.alternate(
+        scan::slice,
+        () -> {
+          isScanning = false;
+          handBack.accept(advances);
+        });
   }
 }

@@ -183,6 +183,11 @@ final class Advance extends Latecomer {
   }
 
   @Override
+  protected boolean startsOver() {
+    return from == null;
+  }
+
+  @Override
   protected boolean hasFailed() {
     return failure != null;
   }

@@ -103,7 +103,8 @@ final class Deferrals {
       if (crowd.ids.size() <= bursts.few) {
         release(crowd.ids);
       } else {
-        // The views of a group were made together, so by their ids it has them all at about one time.
+        // The views of a group were made together, so by their ids it has them all at about one
+        // time.
         Arrays.sort(crowd.ids.elements(), 0, crowd.ids.size());
         bursts.add(crowd.cause.urgency(), crowd.ids, this::release);
       }
