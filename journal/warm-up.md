@@ -33,3 +33,23 @@ At first it ran at normal priority. A restarted leader replays its log at the sa
 
 **The target is still missed.** Four 6-core virtual machines took 11 to 13 s, or 9 with heaps touched in advance. On 24 shared cores freight took 13 s, as
 before, and payments 6.6 s in place of 9. A node needs 30 to 45 core-seconds, and 4 s would allow 24.
+
+## Rehearsing a leader
+
+A control room's first seconds of Cypher left a backlog. The JVM's log of deoptimizations (`-Xlog:deoptimization=debug`) showed why: code that the rehearsal had compiled was thrown away at the first real commits.
+The scratch leader applied each commit before the next came, so none ever conflicted. No statement wrote an edge's property or added a float, and nothing went by name or through TLS.
+
+One voter on six cores took 10,000 consoles and 30,000 commits a second, with names and TLS. These are single runs on a busy host, over the first six seconds.
+
+| Rehearsal | Deoptimizations | Methods compiled by C2 | Those of deciding and statements | Compiler, core-seconds | It took |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| as before | 530 | 826 | 195 | 4.4 | 10 s |
+| 12 writes, names, tokens for consoles, the node's own certificate | 411 | 728 | 172 | about 3.3 | 14 s |
+| and batches that reach the leader together, with workers in any order | 321 | 565 | 54 | 3.4, under a profiler | 13 s |
+| and `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | 36 | 361 | 25 | about 1 | |
+
+Busy vertices alone made no conflicts, which we had expected them to.
+
+The two flags make C2 compile the branches that it has not seen taken. That nearly ends the storm, but deciding then takes 30 µs in place of 22, and applying 13.5 in place of 11.7, for the life of the process. We left them out.
+
+What is still cold is Raft, the feed, a socket under back pressure, and the operators that a workload uses in its own way. The heap also grows in those seconds, which takes a third of a core.

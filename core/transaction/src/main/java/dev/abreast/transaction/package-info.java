@@ -1,6 +1,10 @@
 /**
  * Runs the guards by query and the Cypher writes of a commit.
  *
+ * <p>A text becomes a {@link dev.abreast.transaction.Program} once. {@code Plans} orders the moves
+ * of its patterns. {@code Terms}, {@code Clauses} and {@code Effects} then compile its expressions,
+ * clauses and writes to objects that call each other.
+ *
  * <p>From feature level 7 only the leader runs them, by the newest {@link
  * dev.abreast.cypher.value.Edition}, which may change freely. The log of an earlier level holds the
  * queries, so each voter must take the very same steps as that level's release did. Three rules see

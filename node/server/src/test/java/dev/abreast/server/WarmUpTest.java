@@ -7,8 +7,10 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.server.port.PortCounters;
+import dev.abreast.server.port.SelfSigned;
 import dev.abreast.server.warm.Rehearsal;
 import dev.abreast.server.warm.ScratchCluster;
+import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmUpTest {
   private static final LiveOptions LIMITS = LiveOptions.forHeap(1L << 30);
@@ -61,6 +64,15 @@ class WarmUpTest {
     assertThat(WarmUp.rehearse(LIMITS, null, Rehearsal.Size.HANDFUL, played -> played < 1)).isOne();
     assertThat(WarmUp.rehearse(LIMITS, null, Rehearsal.Size.CROWD, played -> played < 2))
         .isEqualTo(2);
+  }
+
+  /** Each of these keys has another library serve it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rsa:2048", "ed25519"})
+  void aNodeRehearsesWithItsOwnCertificate(String key) throws Exception {
+    SslContext tls = SelfSigned.server(folder, key);
+    assertThat(WarmUp.rehearse(LIMITS, () -> tls, Rehearsal.Size.HANDFUL, played -> played < 1))
+        .isOne();
   }
 
   @Test

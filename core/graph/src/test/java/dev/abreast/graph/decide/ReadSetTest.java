@@ -9,8 +9,11 @@ import dev.abreast.graph.apply.QueryShare;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
@@ -23,6 +26,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +88,23 @@ final class ReadSetTest {
       }
     }
     assertThat(compared).isGreaterThan(ROUNDS * COMMITS * CHANGES / 4);
+  }
+
+  @Test
+  void aGuardThatAnyEdgeMeetsRestsOnFewOfThem() {
+    graph.apply(
+        0,
+        Commit.of(
+            new Change.Cypher(
+                new Member(
+                    "CREATE (h:Hub {id: 1}) FOREACH (i IN range(1, 500) | CREATE (h)-[:R]->(:N {id: i}))"))));
+    Member any = new Member("MATCH (:Hub {id: 1})-[:R]->(n) RETURN n");
+    Ruling ruling = decide(new Commit(List.of(new Guard.Some(any)), List.of()));
+    var link =
+        new Change.Link(new EdgeId(new VertexId("Hub", 1), "R", new VertexId("N", 0)), Update.NONE);
+    assertThat(ruling.content().isRefused()).isFalse();
+    assertThat(isUntouched(ruling, link)).isTrue();
+    assertThat(requireNonNull(ruling.reads()).size()).isLessThan(20);
   }
 
   private static Commit next(SplittableRandom random, RandomQueries queries) {

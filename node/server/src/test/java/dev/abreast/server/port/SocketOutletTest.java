@@ -44,7 +44,7 @@ class SocketOutletTest extends WithBackend {
   })
   void aClientThatStallsAndChangesItsKeysGetsEveryRecordInOrder(String key, String version)
       throws Exception {
-    SslContext tls = serverWith(key);
+    SslContext tls = SelfSigned.server(folder, key);
     try (var port = new ClientPort(backend, 3);
         SSLSocket client =
             connect(port.listen(new Address("127.0.0.1", 0), () -> tls, List.of()), version)) {
@@ -69,13 +69,6 @@ class SocketOutletTest extends WithBackend {
       }
       assertThat(pings.get()).isEqualTo(PINGS);
     }
-  }
-
-  private SslContext serverWith(String key) throws Exception {
-    String command = "openssl req -x509 -nodes -subj /CN=test -keyout key -out cert -newkey " + key;
-    var openssl = new ProcessBuilder(command.split(" ")).directory(folder.toFile());
-    assertThat(openssl.redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor()).isZero();
-    return TlsFiles.forServer(folder.resolve("cert"), folder.resolve("key")).build();
   }
 
   private static SSLSocket connect(InetSocketAddress node, String version) throws IOException {
