@@ -33,6 +33,9 @@ One thread of a shared Xeon, from routing to JSON, in batches of 30. These are s
 
 About 30 MB of the growth is other members, which grow with the commits.
 
+**By itself this did not make the workload fit at full size.** One voter on six cores, with 10,000 consoles, shed most of its groups in both of two runs, before and after new views learnt from
+the others. Neither had a violation. In the second, much of the time went to starting over and to sieves with no region. A ranking has none if its own step has a test that can fail, such as `NOT t.explicit`.
+
 ## Wrong guesses
 
 - We thought that each view could learn for itself. On a real node with 10,000 consoles, thousands started over in the first seconds. The node shed groups,

@@ -1,6 +1,6 @@
 # Where an advance's time goes
 
-The goal was half of 0.8.0's CPU for views on retail, the help desk and the control room. **It was missed: they gained about 3%, 9% and 2%.**
+The goal was half of 0.8.0's CPU for views on retail, the help desk and the control room. **It was missed: their steps add up to about 3%, 9% and 2%.**
 What paid was to do fewer units of work, on three workloads that were new.
 
 ## The profile
@@ -35,7 +35,7 @@ All builds sent the same bytes. A cell is the time after over the time before. E
 | A view takes only the changes of a part that its threshold concerns (`985696b4`). In batches of 150 it gave 0.98 | 1.01 | | | no |
 
 Compiler flags against unrolling and for more inlining gave 0.93 to 1.02 in separate processes, which is within their noise.
-A box now leaves a crowded cell of a grid without a search, which was quadratic for a hub's views. We didn't time that.
+A box now leaves a crowded cell of a grid without a search, which was quadratic for a hub's views. Freight's hot commit at 20M edges then took 147 ms of one thread for 153, with the generator's change too.
 
 ## Fewer units
 
@@ -44,6 +44,8 @@ A box now leaves a crowded cell of a grid without a search, which was quadratic 
 | documents by tag, under a permission down a tree | A descent was guessed to branch at every level, and a scan for a few names ignored the hub that it met | It is guessed by sampled searches, and such a scan heeds surprises | 916 MB for 67 views | 19 MB |
 | people at a company within two steps | Each of thousands of employees was paired with each friend, and only 4,096 edges were a surprise | 256 are, if each causes 16 units of work | 448 MB for 476 views | 68 MB |
 | charts | [a busy sort key](busy-keys.md) | | 38 advances a commit | 3.3 |
+
+With those, one voter served 10,000 of the document store's consoles at 30,000 commits/s, with a `fresh` p99 of 14 ms and no violation, in one run.
 
 `stDev()` sorted its list, which was 60% of its time, and no longer does. It still goes through the whole group. An exact sum of squares would be incremental, but would change the last bits that old logs replay.
 
