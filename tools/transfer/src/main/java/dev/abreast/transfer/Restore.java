@@ -1,5 +1,6 @@
 package dev.abreast.transfer;
 
+import java.util.concurrent.CompletionException;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.Graph;
@@ -96,8 +97,22 @@ public final class Restore {
         .constraints()
         .forEach((name, constraint) -> {
           String statement = new ConstraintStatement(name, constraint, true).text();
-          var _ = client.commit(Commit.of(new Change.Cypher(new Member(statement)))).join();
-        });
+          while (!isAnswered(Commit.of(new Change.Cypher(new Member(statement))))) {
+        report.accept("Still checking the constraint " + TextFile.shown(name));
+      }
+    });
+  }
+
+  private boolean isAnswered(Commit commit) {
+    try {
+      var _ = client.commit(commit).join();
+      return true;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof AbreastException cause && cause.code() == ErrorCode.UNKNOWN_OUTCOME) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** How many things {@link #load} has left out. */
