@@ -59,7 +59,8 @@ final class UpdateCommand implements Callable<Integer> {
     try (Client client = connection.builder(null).connect()) {
       new BulkUpdate(client, statement, values, name, System.err::println)
           .run(matched -> {
-            System.out.printf("Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
+            System.out.printf(
+                "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
             Exit.requireWritten();
           });
     }

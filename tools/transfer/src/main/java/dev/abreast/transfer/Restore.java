@@ -1,6 +1,5 @@
 package dev.abreast.transfer;
 
-import java.util.concurrent.CompletionException;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.Graph;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -98,9 +98,9 @@ public final class Restore {
         .forEach((name, constraint) -> {
           String statement = new ConstraintStatement(name, constraint, true).text();
           while (!isAnswered(Commit.of(new Change.Cypher(new Member(statement))))) {
-        report.accept("Still checking the constraint " + TextFile.shown(name));
-      }
-    });
+            report.accept("Still checking the constraint " + TextFile.shown(name));
+          }
+        });
   }
 
   private boolean isAnswered(Commit commit) {
@@ -108,7 +108,8 @@ public final class Restore {
       var _ = client.commit(commit).join();
       return true;
     } catch (CompletionException e) {
-      if (e.getCause() instanceof AbreastException cause && cause.code() == ErrorCode.UNKNOWN_OUTCOME) {
+      if (e.getCause() instanceof AbreastException cause
+          && cause.code() == ErrorCode.UNKNOWN_OUTCOME) {
         return false;
       }
       throw e;

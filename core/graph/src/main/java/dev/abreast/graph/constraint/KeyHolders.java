@@ -6,6 +6,7 @@ import dev.abreast.graph.Interval;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.constraint.Rule.Home;
 import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.store.StoreSnapshot;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -24,7 +25,7 @@ public final class KeyHolders {
   private final Cursor cursor = new Cursor();
 
   /** It passes over the homes whose index is not one to ask. */
-  public KeyHolders(Snapshot data, Predicate<IndexDefinition> isToAsk) {
+  public KeyHolders(StoreSnapshot data, Predicate<IndexDefinition> isToAsk) {
     this.isToAsk = isToAsk;
     this.data = data;
     candidate = new StoredElement(data);
@@ -41,6 +42,7 @@ public final class KeyHolders {
 
   /** Whether the handle of any of them passes a test. */
   public boolean any(Rule rule, List<Object> key, LongPredicate test) {
+    candidate.forget();
     for (Home home : rule.homes) {
       LongSupplier candidates = candidates(rule, home, key);
       for (long next; (next = candidates.getAsLong()) >= 0; ) {

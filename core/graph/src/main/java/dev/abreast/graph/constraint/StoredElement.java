@@ -3,20 +3,27 @@ package dev.abreast.graph.constraint;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.constraint.Rule.Home;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.EdgeId;
 import org.jspecify.annotations.Nullable;
 
 /** Stands for one vertex or edge of a snapshot after another. For one thread. */
 final class StoredElement implements Element {
-  private final Snapshot data;
+  private final StoreSnapshot data;
+
+  /** A copy of the vertex, which serves all of its rules. */
+  private final Entity record = new Entity();
+
+  private final Properties properties = new Properties();
   private final Cursor edges = new Cursor();
   private boolean isEdge;
   private boolean isKnownToExist;
   long handle;
 
-  StoredElement(Snapshot data) {
+  StoredElement(StoreSnapshot data) {
     this.data = data;
   }
 
@@ -25,12 +32,16 @@ final class StoredElement implements Element {
     isKnownToExist &= handle == next && isEdge == rule.constraint.isOfEdges();
     isEdge = rule.constraint.isOfEdges();
     handle = next;
-    if (home.mark() != null) {
-      return property(home.mark(), false) != null;
+    isKnownToExist = isKnownToExist || (isEdge ? data.hasEdge(handle) : loadVertex());
+    return isKnownToExist && (home.mark() == null || property(home.mark(), false) != null);
+  }
+
+  private boolean loadVertex() {
+    boolean exists = data.read((int) handle, record).isVertex();
+    if (exists) {
+      properties.open(record.body(), data.store.parts, data.position);
     }
-    isKnownToExist =
-        isKnownToExist || (isEdge ? data.hasEdge(handle) : data.hasVertex((int) handle));
-    return isKnownToExist;
+    return exists;
   }
 
   /** For the writer's snapshot, whose data have changed. */
@@ -48,9 +59,8 @@ final class StoredElement implements Element {
     if (isEdge) {
       return isWhole ? data.edgeProperty(handle, name) : data.edgeOutline(handle, name);
     }
-    return isWhole
-        ? data.vertexProperty((int) handle, name)
-        : data.vertexOutline((int) handle, name);
+    int number = data.numberOf(name);
+    return number < 0 ? null : isWhole ? properties.get(number) : properties.outline(number);
   }
 
   @Override

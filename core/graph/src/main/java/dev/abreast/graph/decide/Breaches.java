@@ -3,12 +3,12 @@ package dev.abreast.graph.decide;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.constraint.Element;
 import dev.abreast.graph.constraint.KeyHolders;
 import dev.abreast.graph.constraint.Rule;
 import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.EdgeId;
@@ -116,7 +116,7 @@ final class Breaches {
   }
 
   private static boolean isStored(
-      Rule rule, List<Object> key, Snapshot data, Predicate<@Nullable Object> isRival) {
+      Rule rule, List<Object> key, StoreSnapshot data, Predicate<@Nullable Object> isRival) {
     return new KeyHolders(data, data.indexes()::has)
         .any(
             rule,
