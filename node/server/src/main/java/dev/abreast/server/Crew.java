@@ -120,6 +120,7 @@ final class Crew {
 
     @Override
     public void run() {
+      Priorities.lowerThisThread(Integer.getInteger("crew.nice", 0));
       while (runNext()) {
         while (isAsleep) {
           LockSupport.park(Crew.this);

@@ -51,14 +51,14 @@ final class Priorities {
   static ThreadFactory lowered(ThreadFactory factory) {
     return task ->
         factory.newThread(() -> {
-          lowerThisThread();
+          lowerThisThread(NICE);
           task.run();
         });
   }
 
-  private static void lowerThisThread() {
+  static void lowerThisThread(int nice) {
     try {
-      lower(Path.of("/proc/thread-self").toRealPath(), NICE);
+      lower(Path.of("/proc/thread-self").toRealPath(), nice);
     } catch (IOException notLinux) {
       // It keeps its priority.
     }
