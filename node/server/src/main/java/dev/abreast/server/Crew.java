@@ -120,7 +120,6 @@ final class Crew {
 
     @Override
     public void run() {
-      Priorities.lowerThisThread(Integer.getInteger("crew.nice", 0));
       while (runNext()) {
         while (isAsleep) {
           LockSupport.park(Crew.this);

@@ -51,14 +51,14 @@ final class Priorities {
   static ThreadFactory lowered(ThreadFactory factory) {
     return task ->
         factory.newThread(() -> {
-          lowerThisThread(NICE);
+          lowerThisThread();
           task.run();
         });
   }
 
-  static void lowerThisThread(int nice) {
+  private static void lowerThisThread() {
     try {
-      lower(Path.of("/proc/thread-self").toRealPath(), nice);
+      lower(Path.of("/proc/thread-self").toRealPath(), NICE);
     } catch (IOException notLinux) {
       // It keeps its priority.
     }
