@@ -47,6 +47,28 @@ We now promote at once. On one node with 10,000 consoles and a busy machine, one
 workload, from 32 to 23 on freight, and from 20 to 19 on a network's alarms. The collector's cores stayed about the same, and half of them moved
 to the old generation.
 
+## Room for garbage, by the rate of allocation
+
+A limit that followed only the views still starved the collector. On the help desk a node held 1.26 GiB under a limit of 2.5, and its log showed major collections back to back from the
+first console on. An overloaded node's collections take longer, so ZGC starts them sooner, and each promotes whatever is in flight. The collector thus took the most CPU when there was the least:
+a fifth of the nodes' time in an overload, against a tenth when they kept up. We had missed this because we read profiles and not the collector's log.
+
+The limit now has room for three seconds of what all threads allocate, which replaced a special case for busy leaders. Five seconds took the collector from 0.41 cores to 0.10 on one node, but the node to 6.7 GiB.
+In the same race we tried the engine's threads at nice 5, so that commits would pass them. These are three rounds in turn at full size, from `c3ae91c6`. The host took much of the CPU in the first.
+
+| Workload | Build | `fresh_ms` p99 | `ack_ms` p99 | Untouched p99 | Cores | GiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| help desk | before | half never connected, 97, 179 | 33, 35, 107 | 221, 324, 399 | 14.0, 16.9, 17.5 | 4.0, 5.0, 5.0 |
+| | **by the rate** | 2,769, 56, 88 | 181, 20, 21 | 3,457, 314, 230 | 18.5, 15.8, 16.9 | 5.8, 5.9, 5.7 |
+| | that, at nice 5 | 382, 63, 112 | 37, 12, 16 | 765, 482, 619 | 18.2, 15.6, 16.1 | 5.9, 5.9, 6.1 |
+| retail | before | 5,734, 313, 384 | 5,607, 110, 97 | | 14.3, 14.9, 15.2 | 2.0, 1.9, 1.8 |
+| | **by the rate** | 875, 272, 743 | 813, 77, 98 | | 14.8, 15.0, 15.1 | 3.2, 3.3, 3.3 |
+| | that, at nice 5 | 934, 1,258, 252 | 253, 43, 51 | | 15.0, 14.7, 14.9 | 2.9, 3.3, 3.3 |
+
+The help desk saves about a core for 0.8 GiB a node. Retail fills its cores either way, and shows no gain for 1.4 GiB. The lower priority helps acknowledgements and not pushes, so we took it out.
+
+We also gave the nodes of one run different options: the JVM's usual inlining; trusted final fields with one survival before promotion; and AVX2. The engine took 0.92 to 0.99 cores on each, and 0.93 without them.
+
 ## The heap's growth
 
 Acknowledgements still stopped for 100 to 400 ms a few times a run. We suspected the disk. A flight recording of flushes, locks,
