@@ -127,11 +127,25 @@ export class PageLayout {
     return this.#by.map((name) => {
       const value = row?.[name];
       if (value === undefined) refuse(`the query must return the column "${name}"`);
-      if (value === null || Number.isNaN(value))
-        refuse(`"${name}" must not be ${value} in any row`);
+      if (!isComparable(value)) {
+        refuse(
+          `"${name}" must not hold a null, a NaN, a duration or a point, which > can't compare`,
+        );
+      }
       return value;
     });
   }
+}
+
+/**
+ * `ORDER BY` sorts any values, but a comparison with some of them gives null, and so drops the row.
+ * @param {Value} value
+ * @returns {boolean}
+ */
+function isComparable(value) {
+  if (Array.isArray(value)) return value.every(isComparable);
+  if (typeof value !== "object") return !Number.isNaN(value);
+  return value !== null && !("$duration" in value || "$point" in value);
 }
 
 /**

@@ -118,7 +118,12 @@ export class Pages {
     if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
       const pages = own.map((result) => records(result));
       this.#read = { layout, results: own, ...layout.read(pages) };
-      if (shown === wanted) this.#want(layout.fit(pages), member);
+      const fitted = shown === wanted ? layout.fit(pages) : layout;
+      if (fitted !== layout) {
+        this.#want(fitted, member);
+        // The group may have all its members already, and then has no more news.
+        return this.#resultAt({ state, results, refusals, error });
+      }
     }
     const { rows, hasMore } = this.#read;
     const { revision, time } = state;

@@ -54,6 +54,15 @@ await add(1, 40);
 await shows(13, false);
 list.close();
 
+// Once a pinned page that shows alone is empty, the next one shows, with no further commit.
+const again = client.watchPages({ query }, options, (state) => states.push(state));
+await shows(5, true);
+while (states.at(-1).rows.length === 5) await add(1, 20);
+await add(8, 50);
+await client.commit({ do: [{ cypher: "MATCH (m:Note) WHERE m.at.second < 50 DELETE m" }] });
+await shows(5, true);
+again.close();
+
 for (const { rows, hasMore, revision } of states) {
   const all = { query: `MATCH (m:Note) ${rest}`, params: { limit: rows.length + 1 } };
   const expected = records((await client.query({ all }, { at: revision })).members.all);
@@ -66,5 +75,13 @@ const failure = (member, given) =>
 await assert.rejects(failure({ query: "RETURN 1" }, options), /must use \$after/);
 await assert.rejects(failure({ query }, { by: ["when"] }), /must return the column "when"/);
 await assert.rejects(failure({ query }, { by: ["at"] }), /two rows have the same key/);
+for (const unordered of [
+  "duration({seconds: m.id % 9})",
+  "point({x: m.id % 9, y: 0})",
+  "[m.none, m.id]",
+]) {
+  const member = { query: query.replaceAll("m.at", unordered) };
+  await assert.rejects(failure(member, options), /"at" must not hold/);
+}
 await assert.rejects(failure({ query: `${query} (` }, options), { code: "bad_query" });
 client.close();
