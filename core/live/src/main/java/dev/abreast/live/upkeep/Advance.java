@@ -168,11 +168,6 @@ final class Advance extends Latecomer {
     ReadAhead.keep(read);
   }
 
-  /** How many wait for it, if it is their view's first evaluation, and else 0. */
-  int firstUsers() {
-    return before == null ? shared.firstUsers : 0;
-  }
-
   int touchCount() {
     return touchCount;
   }

@@ -134,7 +134,6 @@ final class Group {
     for (int slot = 0; slot < positions.length; slot++) {
       positions[slot] = views[slot].groups.size();
       views[slot].groups.add(this);
-      views[slot].noteUsers();
     }
   }
 

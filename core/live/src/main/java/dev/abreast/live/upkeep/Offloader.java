@@ -144,13 +144,6 @@ final class Offloader {
 
   private boolean slice(Advance advance) {
     boolean done = advance.run(pacing.sliceWork());
-    long endMillis = context.nowMillis() + SlowLane.SLICE_MILLIS;
-    // In a crowd, each group's own views take a turn, so one that they share must not get just one.
-    for (int user = 1;
-        !done && user < advance.firstUsers() && context.nowMillis() < endMillis;
-        user++) {
-      done = advance.run(pacing.sliceWork());
-    }
     if (done) {
       overlap.end(advance);
       finishWithIndexes(advance);

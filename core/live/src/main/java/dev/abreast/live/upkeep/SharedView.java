@@ -126,9 +126,6 @@ final class SharedView extends Standing {
   /** The only field that other threads read: it stops an advance that nobody needs. */
   volatile boolean dropped;
 
-  /** How many users have waited for its first result. */
-  volatile int firstUsers;
-
   SharedView(Context context, int id, ViewKey key, Member member, Account client) {
     this.id = id;
     this.key = key;
@@ -278,13 +275,6 @@ final class SharedView extends Standing {
         advances,
         wastedAdvances,
         memoryBytes);
-  }
-
-  /** Must follow each new user, since other threads can't count them. */
-  void noteUsers() {
-    if (version == null) {
-      firstUsers = users();
-    }
   }
 
   /** How many groups and views wait while it is behind. */

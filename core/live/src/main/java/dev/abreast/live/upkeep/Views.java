@@ -27,14 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Views {
   public static final long LINGER_MILLIS = 30_000;
 
-  /**
-   * Past this share of all views, unused ones stay only briefly, since their changes are routed.
-   */
-  private static final int UNUSED_SHARE = 16;
-
-  private static final int FEW_UNUSED = 1000;
-  private static final long BRIEF_MILLIS = 3_000;
-
   private final Context context;
   private final Map<ViewKey, SharedView> byKey = new HashMap<>();
 
@@ -104,9 +96,7 @@ public final class Views {
       return null;
     }
     SharedView oldest = unused.first();
-    boolean areMany = unused.size() > Math.max(FEW_UNUSED, byKey.size() / UNUSED_SHARE);
-    boolean old =
-        context.nowMillis() - oldest.unusedSinceMillis >= (areMany ? BRIEF_MILLIS : LINGER_MILLIS);
+    boolean old = context.nowMillis() - oldest.unusedSinceMillis >= LINGER_MILLIS;
     return needRoom || old ? oldest : null;
   }
 
