@@ -37,6 +37,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Setting an entry aside](set-aside.md): getting past an entry that halts every voter.
 - [A slow leader](slow-leader.md): yielding when its link is bad.
 - [Failover](failover.md): when consoles move, and what they pay.
+- [Handing consoles over](handover.md): keeping them live while their node stops.
 - [A failure at peak](failure-at-peak.md): kills, freezes and restarts at full size.
 
 ## The graph
@@ -101,6 +102,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The expensive member](expensive-member.md): keeping one costly query from delaying others.
 - [Slow consoles](slow-consoles.md): stalled readers and reconnect storms.
 - [Room](room.md): refusing groups, and placing consoles.
+- [Opening a group](opening-a-group.md): what it costs, and why it is only a little cheaper.
 - [From a cut to the wire](cut-to-wire.md): sockets, TLS and heartbeats.
 - [One core](one-core.md): putting pushes first on a small replica.
 - [The collector and the compiler](collector.md): how the JVM is set up.

@@ -31,8 +31,28 @@ first 80 among them. All 1,200 were live within 6 s of the load dropping. **So a
 Three rules keep moves from feeding an overload. A node that is short of cores tells a tenth of its clients a second that it lags. A scout doesn't follow to a full node. A client
 that no node has room for asks again on the connection that it has.
 
-## Placement
+## A sudden crowd
 
+One cold node on two cores served 120 JavaScript consoles, each with its own sum over 20,000 vertices, under 5,000 changes a second. Then 1,080 more came, which is four to six times what it can serve.
+Each row is one run, on a busy machine.
+
+| | The first consoles were stale for, s | All were live after the load dropped, s |
+| --- | --- | ---: |
+| 0.8.0 | all 38 that the load lasted | 11.2 |
+| 0.8.0 | all 20 that it lasted | 8.6 |
+| ending newcomers quickly | 8 | 18.7 |
+| the same, and counting only lasting work | 9 | 7.1 |
+| that again, beside a run of the fault suite | 10 | 12.8 |
+
+The node now remembers how many groups it had when it was last well. Ending those beyond that is no worse than having refused them, so it starts as soon as it would refuse, cold or not, and halves its groups each second.
+It ends older groups gently, though up to three times as fast when they are very late. We did not measure that last rule by itself.
+
+The third row showed a second fault. The limit rises as cores fall idle, but each batch of returning groups filled them with its first evaluations, so the limit rose in steps 5 s apart.
+The rise now leaves out first evaluations, and half of the compiler's time. **The target of 5 s is still missed.** Refused clients ask every 2 s, and their 900 evaluations then share one thread.
+
+Where the load rose under 1,200 settled consoles, the lag fell from 5 s to under 2 by itself, as code was compiled. So a cold node keeps its patience there.
+
+## Placement
 A client drew among eight hints and the node that it had reached, so that node kept a ninth of any crowd. Ranking in the client would need every node's URL in every greeting.
 So the node ranks, and the summary names up to 1,024 nodes instead of 16. At 1,000 nodes that is about 50 KB twice a second for each, by estimate.
 

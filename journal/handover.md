@@ -1,0 +1,35 @@
+# Handing consoles over
+
+A rolling restart left consoles [stale for 3 to 4.5 s](failure-at-peak.md), against a target of 1. A stopping node closed a connection, and only then did another start to evaluate the group.
+That other node had often just started. Each resume also read its old rows again, to be sent a delta, with up to a million units of work for each member.
+
+| Option | Verdict |
+| --- | --- |
+| the stopping node sends its groups to a peer | Not built. Nodes talk only along the feed's tree, and the client chooses where it goes. |
+| a node notes its shared views, and evaluates them when it restarts | Not built. It would put users' parameters on disk, and helps neither a private view nor a new node. |
+| the client keeps the second connection as its own | Not built. It would save a handshake, but tokens, modifies and resumes would all need a second way in. |
+| **a forerunner opens the groups, and the client then resumes as usual** | Chosen. Its rows are thrown away, so no promise rests on it. |
+
+The client asks the old node to close, and doesn't hang up, so that its open commits are answered first. It asks for a handover in its URL, so a node never waits for an old client.
+Two changes came with it. Reading old rows now has one budget for the whole node, of 200,000 units a second. A small node sends consoles away at 500 a second, in place of 2,000.
+
+These are single runs of `ROLL=1 bench/run` on freight at 20M edges. The figure is the longest that a console was stale, as the first node stops and as the second does.
+
+| Set-up | Build | First, s | Second, s |
+| --- | --- | ---: | ---: |
+| 5,000 consoles, 6,000 commits/s, three voters and the generator on four to five cores | 0.8.0 | 1.67 | 4.07 |
+| | all three changes | **0.74** | **0.47** |
+| the same with 10,000 consoles | 0.8.0 | 1.42 | 3.93 |
+| | still at 2,000 a second | 4.08, and 1.51 with a core more | 2.35 |
+| full size, on the 9 to 13 cores that other work left of 32 | all three changes | 3.54 | 7.82 |
+
+**So the target is met only where the other nodes have time to spare.** Where they have none, a second connection and snapshot for each console add to their load, and the 4 s of a handover run out.
+Full size has not run on a quiet machine, and the three changes were not timed apart. The bench's `fresh` percentiles mislead here: a snapshot's `first` follows the console's last push, which may be 4 s old.
+
+A kill gets no warning, so none of this helps it. With 10,000 consoles on those cores, all were fresh 1.6 s after the leader was killed. A freeze was not timed again.
+
+## Restarts that lose nothing
+
+We also read the early readiness, the noted indexes and the later checkpoints of 0.8.0 for faults. The likeliest was an index that a restart and a query build at once, while the log is replayed.
+Three voters with 260,000 vertices and two indexes were killed or stopped six times under writes, alone, in a pair and all together. None of 15,410 commits was lost.
+All 631 reads by index equalled a scan at the same revision, and 211 of them were asked of a node that was not yet ready.
