@@ -51,6 +51,7 @@ and [the manual](../README.md#manual) describes today's.
 ## Cypher in commits
 
 - [The leader decides](deciding-on-the-leader.md): why the log holds only a statement's effects.
+- [Constraints](constraints.md): why voters check them, and how one is added while commits go on.
 - [Where queries ran before](transactions.md): the design of feature levels 2 to 6.
 - [Cypher at the full rate](cypher-at-the-full-rate.md): what limited the leader.
 - [Settling on slices](settling-on-slices.md): conflicts without an overlay of all pending commits, and long statements that let others pass.
@@ -123,6 +124,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Long lists](long-lists.md): pages with two ends, cursors, and the first of all edges.
 - [The node's page](node-page.md): the schema, and notices of unknown names.
 - [Import and export](import-and-export.md): going on after an interruption.
+- [Bulk updates](bulk-updates.md): each vertex once, in small commits.
 - [Following PostgreSQL](following-postgres.md): showing only states that the database had.
 
 ## Testing

@@ -30,9 +30,7 @@ public final class BulkUpdate {
   private static final int BATCH = 50;
 
   private static final int BATCH_ONE_BY_ONE = 4;
-  
-/** More would only queue in front of other writers' commits. */
-private static final int IN_FLIGHT = 12;
+  private static final int IN_FLIGHT = 32;
 
   /** A batch that gets one of these is sent again in halves. */
   private static final Set<ErrorCode> OF_THE_DATA =
@@ -109,9 +107,7 @@ private static final int IN_FLIGHT = 12;
   /** Goes on until the end, or until a batch is refused. */
   private void sendFrom(UpdateBookmark start, UpdatePages pages, Progress progress) {
     UpdateBookmark at = start;
-    var ahead = readAhead(pages, at.place());
-for (var page = ahead.join(); !page.isEmpty(); page = ahead.join()) {
-ahead = readAhead(pages, page.getLast().place());
+    for (var page = pages.after(at.place()); !page.isEmpty(); page = pages.after(at.place())) {
       for (int next = 0; next < page.size(); ) {
         int first = next;
         List<Object> ids = new ArrayList<>();
@@ -136,11 +132,7 @@ ahead = readAhead(pages, page.getLast().place());
     }
   }
 
-  private static CompletableFuture<List<UpdatePages.Entry>> readAhead(UpdatePages pages, List<?> place) {
-return CompletableFuture.supplyAsync(() -> pages.after(place), Thread::startVirtualThread);
-}
-
-private boolean awaitAllBut(int count, Progress progress) {
+  private boolean awaitAllBut(int count, Progress progress) {
     while (inFlight.size() > count) {
       Sent sent = inFlight.remove();
       try {
