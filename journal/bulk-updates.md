@@ -31,9 +31,10 @@ Beside 30,000 Cypher commits a second and 10,000 consoles, on a node of six core
 | Run | Vertices a second | p99 to console | Cores |
 | --- | ---: | ---: | ---: |
 | no update | | 14 ms | 4.3 |
+| no update, at a later time | | 53 ms | 4.8 |
 | 32 commits in flight, and each page read in turn | 62,000 to 93,000 | 43 ms | 5.2 |
 
-That misses both aims, of 100,000 a second and at most twice the p99. The first 8 s made only 3,000 a second, probably while the node scanned for each page and built its index of ids.
+That misses the aim of 100,000 a second. Against the quieter run it also misses that of at most twice the p99, though the host alone moved the p99 by more. The first 8 s made only 3,000 a second, probably while the node scanned for each page and built its index of ids.
 
 Reading the next page meanwhile, with 12 commits in flight, showed no gain, and was taken out. One run reached 75,000 to 85,000 a second after a slow start, with a p99 of 1,861 ms.
 Another, while the host's load was above 100, made 23,000 to 57,000 with a p99 of 320 ms. Those runs can't tell the change from the host.

@@ -45,7 +45,7 @@ The four rules are a unique plate, which no commit writes, a typed weight, a req
 | it also copies the vertex once for all rules | 1 to 4% | 1 to 10% |
 
 On an idle node, `abreast commit` took 2.0 s to require a property of 7.6M vertices, and 8.5 s to make one of 2.3M unique. Beside 30,000 commits a second and 10,000 consoles on six cores,
-four rules took 4 to 9.5 s each, one after the other. The p99 from commit to console was 61 ms meanwhile, against 14 in a run without them.
+four rules took 4 to 9.5 s each, one after the other. The p99 from commit to console was 61 ms meanwhile, against 14 and 53 in two runs without them.
 
 ## What the tests found
 
