@@ -10,6 +10,7 @@ import dev.abreast.live.console.Outlet;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.ViewCost;
+import dev.abreast.live.upkeep.Views;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
@@ -98,6 +99,31 @@ class NamesTest {
     }
   }
 
+  @Test
+  void aNameKeepsTheTimeOfItsViewsThatHaveEnded() {
+    try (Graph graph = new Graph()) {
+      var run = new Run(new Random(1), graph);
+      run.count();
+      run.define();
+      run.renew();
+      run.console.handle(new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
+      run.threads.runUntilIdle();
+      run.console.close();
+      run.threads.runUntilIdle();
+      run.millis += Views.LINGER_MILLIS;
+      run.engine.onTimer();
+      run.threads.runUntilIdle();
+
+      List<ViewCost> names = new ArrayList<>();
+      run.engine.mostExpensive(1, ranking -> names.addAll(ranking.names()));
+      run.threads.runUntilIdle();
+
+      assertThat(names).extracting(ViewCost::name).containsExactly("q");
+      assertThat(names.getFirst().views()).isZero();
+      assertThat(names.getFirst().cpuNanos()).isPositive();
+    }
+  }
+
   /** The query gives its definition's mark, the console's claim and a counter in the graph. */
   private static final class Run implements Outlet {
     private final Random random;
@@ -111,6 +137,7 @@ class NamesTest {
     private final Map<String, MemberResult> shown = new HashMap<>();
     private final List<Long> versions = new ArrayList<>();
     private long cpuNanos;
+    private long millis;
     private long claim;
     private long revision;
     private long modifies;
@@ -130,7 +157,7 @@ class NamesTest {
               threads.pool(1),
               threads.pool(2),
               2,
-              () -> 0,
+              () -> millis,
               () -> TestNode.START_MILLIS,
               () -> cpuNanos += NANOS_A_READING);
       engine = new LiveEngine(graph, TestNode.OPTIONS, host, cluster);

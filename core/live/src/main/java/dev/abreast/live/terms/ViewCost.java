@@ -34,6 +34,11 @@ public record ViewCost(
    */
   public record Ranking(List<ViewCost> views, List<ViewCost> shapes, List<ViewCost> names) {}
 
+  /** What is left of it when its views have ended. It keeps no parameters, which may be large. */
+  public ViewCost onceGone() {
+    return new ViewCost(new Member(member.query()), name, isPart, 0, 0, cpuNanos, work, advances, wastedAdvances, 0);
+  }
+
   public ViewCost plus(ViewCost other) {
     return new ViewCost(
         member,

@@ -1,5 +1,6 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.graph.Definitions;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.terms.ViewCost;
@@ -44,6 +45,9 @@ public final class Views {
 
   /** Views with no user, the longest unused first. */
   private final ObjectLinkedOpenHashSet<SharedView> unused = new ObjectLinkedOpenHashSet<>();
+
+  /** What the views that are gone have cost, for each name that is still defined. */
+  private final Map<String, ViewCost> goneByName = new HashMap<>();
 
   Views(Context context) {
     this.context = context;
@@ -112,12 +116,24 @@ public final class Views {
     for (SharedView part : view.parts) {
       part.removeDependent(view);
     }
+    if (view.name != null) {
+      if (!goneByName.containsKey(view.name)) {
+        forgetUndefinedNames();
+      }
+      goneByName.merge(view.name, view.cost().onceGone(), ViewCost::plus);
+    }
+  }
+
+  private void forgetUndefinedNames() {
+    Definitions defined = context.graph.definitions();
+    goneByName.keySet().removeIf(name -> defined.find(name) == null);
   }
 
   ViewCost.Ranking mostExpensive(int count) {
     Map<Object, ViewCost> byShape = new HashMap<>();
     all().forEach(view -> byShape.merge(view.key.shape(), view.cost(), ViewCost::plus));
-    Map<String, ViewCost> byName = new TreeMap<>();
+    forgetUndefinedNames();
+    Map<String, ViewCost> byName = new TreeMap<>(goneByName);
     for (SharedView view : byKey.values()) {
       if (view.name != null) {
         byName.merge(view.name, view.cost(), ViewCost::plus);
