@@ -97,6 +97,7 @@ and [the manual](../README.md#manual) describes today's.
 ## From a commit to its consoles
 
 - [Routing](routing.md): waking a view only when it will change.
+- [The slowest pushes](slowest-pushes.md): where they wait in a hot commit, and what priorities can and cannot do.
 - [The crew](crew.md): routing beside the coordinator, on one pool of threads.
 - [The hot commit](hot-commit.md): one commit that changes most groups.
 - [Bursts](bursts.md): taking such a commit in slices, without shards.

@@ -106,7 +106,8 @@ class NamesTest {
       run.count();
       run.define();
       run.renew();
-      run.console.handle(new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
+      run.console.handle(
+          new Request.Subscribe(1, Map.of("a", Member.named("q"), "b", Member.named("q"))));
       run.threads.runUntilIdle();
       run.console.close();
       run.threads.runUntilIdle();

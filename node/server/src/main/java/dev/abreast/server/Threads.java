@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 /** A node's own threads, sized from its cores. Most start on first use. */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
-  private static final int FEW_BULK_THREADS = 8;
+  private static final int FEW_BULK_THREADS = 3;
   private static final int FEW_SLOW_LANE_THREADS = 8;
 
   /** No account counts the values of the row that a thread is at, and those may be large. */
@@ -121,9 +121,9 @@ final class Threads {
     return (int) Math.min(forCores, forHeap);
   }
 
-  /** A hot commit's sockets need the other cores, and are the slower half of it. */
+  /** Even at a low priority, more would leave no core idle for the threads that pushes wait for. */
   private int bulkThreads() {
-    return Math.min(workers(), Math.max(FEW_BULK_THREADS, cores / 3));
+    return Math.min(workers(), Math.max(FEW_BULK_THREADS, cores / 6));
   }
 
   private int workers() {

@@ -36,7 +36,17 @@ public record ViewCost(
 
   /** What is left of it when its views have ended. It keeps no parameters, which may be large. */
   public ViewCost onceGone() {
-    return new ViewCost(new Member(member.query()), name, isPart, 0, 0, cpuNanos, work, advances, wastedAdvances, 0);
+    return new ViewCost(
+        new Member(member.query()),
+        name,
+        isPart,
+        0,
+        0,
+        cpuNanos,
+        work,
+        advances,
+        wastedAdvances,
+        0);
   }
 
   public ViewCost plus(ViewCost other) {
