@@ -76,6 +76,23 @@ class InstalledTest extends InShell {
   }
 
   @Test
+  void twoOfTheManualsWorkersRaiseOneAlertForEachLateLoad() throws Exception {
+    installPackage();
+    run("abreast cluster --dir data --voters 1").awaitOutput("ready");
+    Document.read("docs/workers.md", port, pagePort).saveFiles(shell.folder);
+    shell.start("node", "worker.mjs");
+    shell.start("node", "worker.mjs");
+
+    run("abreast commit --cypher 'UNWIND range(1, 250) AS n CREATE (:Load {id: n, due: timestamp() + 2000})'")
+        .result();
+    run("until abreast query 'MATCH (l:Load) WHERE (l)<--() RETURN count(l) = 250' | grep -q true; do sleep 0.2; done")
+        .result();
+
+    assertThat(run("abreast query 'MATCH (a:Alert) RETURN count(a) = 250'").result())
+        .contains("true");
+  }
+
+  @Test
   void theReadmeLeadsToALiveGroup() throws Exception {
     follow(Document.read("README.md", port, pagePort));
   }
