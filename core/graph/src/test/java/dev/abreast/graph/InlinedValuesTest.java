@@ -45,6 +45,19 @@ final class InlinedValuesTest {
   }
 
   @Test
+  void equalLiteralsNameOneSubjectThoughEarlierTextsNamedTwo() {
+    String form =
+        "MATCH (n:N) WITH collect(n) AS all SET all[2 - %1$d].a = all[2 - %1$d].b, all[2 - %2$d].b = all[2 - %2$d].a";
+    store.run("UNWIND [0, 1, 2] AS i CREATE (:N {id: i, a: 1, b: 2})");
+    store.run(form.formatted(1, 2));
+    store.run(form.formatted(2, 1));
+
+    store.run(form.formatted(0, 0));
+
+    assertThat(store.run("MATCH (n:N {id: 2}) RETURN [n.a, n.b]")).containsExactly(List.of(2L, 1L));
+  }
+
+  @Test
   void anErrorPointsIntoTheTextThatWasSent() {
     Program.check(new Member("CREATE (:N {id: 2, x: $x})", Map.of("x", 1L)), true);
     Program.check(new Member("CREATE (:N {id: 1, x: $x})", Map.of("x", 1L)), true);

@@ -5,6 +5,9 @@ import dev.abreast.cypher.Objection;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.syntax.Template;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
@@ -71,6 +74,7 @@ final class Programs {
       boolean isAlike =
           one.shape().equals(other.shape())
               && checked.writes().equals(example.writes())
+              && checked.writes().stream().noneMatch(step -> picksSubjectByValue(step.write()))
               && one.columns().equals(other.columns())
               && one.ordersElements() == other.ordersElements()
               // A permission trusts a literal further than a parameter.
@@ -81,6 +85,23 @@ final class Programs {
     } catch (AbreastException _) {
       return Optional.empty();
     }
+  }
+
+  /**
+   * The items of a SET are made as one where their subjects are spelled alike. A template doesn't
+   * tell which of its literals are equal.
+   */
+  private static boolean picksSubjectByValue(Write write) {
+    return switch (write) {
+      case Write.Assign(var items) ->
+          items.stream()
+              .flatMap(item -> Parts.of(item.subject()))
+              .anyMatch(Expr.Parameter.class::isInstance);
+      case Write.Merge merge ->
+          picksSubjectByValue(merge.onCreate()) || picksSubjectByValue(merge.onMatch());
+      case Write.ForEach loop -> loop.body().stream().anyMatch(Programs::picksSubjectByValue);
+      case Write.Create _, Write.Delete _ -> false;
+    };
   }
 
   /** A checked template, with the literals of one source. */
