@@ -135,6 +135,31 @@ final class BurstTest {
   }
 
   @Test
+  void aDearViewThatManyGroupsSharePassesThoseThatWaitForTheWorkers() {
+    try (var node = new TestNode(SMALL_SLICES)) {
+      node.commit(hub(0), each(CROWD, i -> set("Driver", i, "x", 0)));
+      crowd(node, "MATCH (d:Driver {id: $i}) RETURN d.x");
+      Screen sharers = node.connect();
+      var dear = new Member("MATCH (h:Hub {id: 0}) UNWIND range(1, 2000) AS i RETURN sum(i * h.n)");
+      IntStream.rangeClosed(1, DRIVERS).forEach(i -> sharers.subscribe(i, Map.of("m", dear)));
+      node.settle();
+      sharers.read();
+      node.workers.paused = true;
+      IntStream.rangeClosed(1, DRIVERS).forEach(i -> node.apply(set("Driver", i, "x", 1)));
+      node.settle();
+      IntStream.rangeClosed(1, TRUCKS).forEach(i -> node.apply(set("Driver", DRIVERS + i, "x", 1)));
+      node.commit(hub(1));
+
+      node.threads.pools().forEach(pool -> pool.paused = pool != node.workers);
+      node.threads.run(1);
+      node.threads.pools().forEach(pool -> pool.paused = pool == node.workers);
+      node.settle();
+
+      assertThat(sharers.read()).hasSize(DRIVERS);
+    }
+  }
+
+  @Test
   void aBurstEndsThoughEveryTurnHasANewCommit() {
     try (var node = new TestNode(SMALL_SLICES)) {
       node.commit(hub(0));

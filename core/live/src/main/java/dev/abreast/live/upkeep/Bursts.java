@@ -86,6 +86,13 @@ final class Bursts {
     return burst.kind() == Urgency.Kind.BULK ? rankHeavy(size) : rankBurst(size);
   }
 
+  /** For a view that so many groups and views wait for. It passes a few others for each of them. */
+  Urgency rankShared(Urgency job, int users) {
+    return users <= few
+        ? job
+        : new Urgency(Math.min(job.rank(), ranked) - (long) MOST_PASSING * users, job.kind());
+  }
+
   private Urgency rank(int size, int weight, Urgency.Kind kind) {
     var urgency = new Urgency(ranked + (long) MOST_PASSING * weight * size, kind);
     ranked += size;

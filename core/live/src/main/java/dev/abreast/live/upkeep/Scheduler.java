@@ -378,7 +378,7 @@ final class Scheduler {
     if (advance.from == null) {
       sendAway(advance, toSlowLane, firstEvaluations);
     } else if (view.lastWork > budget || advance.touchCount() > budget) {
-      sendAway(advance, poolFor(urgency), urgency);
+      sendToWorkers(advance, urgency);
     } else if (hasTimeFor(view, urgency, lends)) {
       runHere(advance, budget, urgency);
     } else {
@@ -484,13 +484,17 @@ final class Scheduler {
     boolean done = advance.run(budget);
     workInTurn += advance.work + WORK_TO_START;
     if (!done) {
-      sendAway(advance, poolFor(urgency), urgency);
+      sendToWorkers(advance, urgency);
     } else if (reconciler.reconcile(advance)) {
       publisher.settle(advance);
     } else {
       markAway(advance);
       publisher.leaveFastPath(advance.shared);
     }
+  }
+
+  private void sendToWorkers(Advance advance, Urgency job) {
+    sendAway(advance, poolFor(job), bursts.rankShared(job, advance.shared.users()));
   }
 
   /** For an advance that may take long. */
