@@ -30,6 +30,9 @@ several times a second, beside switches that did nothing. Those still showed dif
 | A view that many share passes others in the workers' queue | switched each second on retail with one worker, p90 fell from 3.2 s to 1.2. The machine had a load of 130, and switches that did nothing differed as much |
 | Views start over where that is cheaper than the part of a scan that only they need | **not shown on a real node.** We could not overload two builds alike. A test shows the choice |
 
+One run of the help desk on `6752503c` had a p99 of 21 ms, a hot commit of 601, and 37 for untouched groups. That build also has other gains.
+Four runs before these changes, most under a profiler, had 34 to 351, 281 to 938, and 64 to 573. **No target is met, and the hot commit is no shorter.**
+
 ## What failed, and wrong guesses
 
 - **A low priority does not free a core.** It seems that the kernel sees no idle core while such threads run, and wakes an urgent thread beside another. With `SCHED_IDLE` for all background threads, the median during a hot commit was 2.8 ms, against 8.5.
