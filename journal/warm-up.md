@@ -53,3 +53,6 @@ Busy vertices alone made no conflicts, which we had expected them to.
 The two flags make C2 compile the branches that it has not seen taken. That nearly ends the storm, but deciding then takes 30 µs in place of 22, and applying 13.5 in place of 11.7, for the life of the process. We left them out.
 
 What is still cold is Raft, the feed, a socket under back pressure, and the operators that a workload uses in its own way. The heap also grows in those seconds, which takes a third of a core.
+
+**The backlog is smaller, and not gone.** We timed that voter from its second 2 to its second 16, on a host whose load average passed 100. The `fresh` median was 25 ms and the p99 644, in one run.
+Release 0.8.0, before and after it, had medians of 4,252 and 2,226, and p99s of 5,792 and 2,605. That compares all of this release's changes so far, and not the rehearsal alone.
