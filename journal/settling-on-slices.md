@@ -50,6 +50,17 @@ So one chain through all commits is about a fifth slower than it was. The first 
 Eight lanes sent 10,000 short commits a second. Five statements a second summed 20,000 vertices, which one of those lanes wrote. All of them got through.
 The other lanes' p99 was 2.4 ms without them. With them it was 9.9 in 0.8.0, and is 4.0.
 
+Three voters and a replica then ran at their peak on a quiet machine, with names, TLS and at most two consoles. The builds took turns. `e0eb2aba` also has compiled statements and other work.
+
+| | Build | Commits/s | Cores |
+| --- | --- | --- | --- |
+| the control room | 0.8.0 | 48,857, 53,010, 50,482 | 15.4, 14.2, 14.3 |
+| | `e0eb2aba` | 61,340, 61,053, 54,584 | 13.4, 13.4, 12.2 |
+| bookings | 0.8.0 | 94,112, 95,258, 93,073 | 13.5, 13.4, 13.0 |
+| | `e0eb2aba` | 103,295, 105,230, 102,046 | 12.6, 11.9, 11.8 |
+
+At like rates on a busy host, the leader's apply thread took over 0.8 of a core in both.
+
 ## What failed, or was left
 
 - The forecast at first kept the changes of its last 32,768 commits. They all outlived a young collection, and large ones could have filled a heap.

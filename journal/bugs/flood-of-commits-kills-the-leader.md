@@ -53,6 +53,7 @@ In 0.9.0, their number no longer grows with the nodes or the writers.
 - The log and a checkpoint write a long value without copying it whole, and the entry that was last read is held softly.
 
 With 20 writers of 10.5 MB and 256 MiB, this build held in 4 of 4 runs. Release 0.8.0 took turns with three of them, and held in 1.
+It also held once more, and once each with 60 writers, with 60 of 3.9 MB, and with six cores.
 
 ## Test
 
