@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,22 @@ final class TextSearchTest {
                 + "') RETURN p.id ORDER BY p.name LIMIT 2");
     assertThat(watched.view.result().rows()).containsExactly(List.of(first), List.of(first + 1));
     assertThat(watched.view.work()).isLessThan(PEOPLE / 4);
+  }
+
+  /** Some matches are taken out of order before the walk comes to any, and the first has no key. */
+  @Test
+  void matchesThatLieFarIntoTheOrderAreAllRankedAlike() {
+    town.commit(
+        IntStream.range(1, PEOPLE)
+            .mapToObj(i ->
+                put(
+                    new VertexId("Person", i),
+                    Map.of("street", i < 20_000 ? "zone " + (100_000 + i) : "alley")))
+            .toArray(Change[]::new));
+    Watched watched =
+        town.watch(
+            "MATCH (p:Person) WHERE search(p.name, 'zoe0') RETURN p.id ORDER BY p.street LIMIT 2");
+    assertThat(watched.view.result().rows()).containsExactly(List.of(1L), List.of(2L));
   }
 
   private static Change person(int id, String name) {

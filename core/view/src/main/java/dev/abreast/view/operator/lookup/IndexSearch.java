@@ -137,7 +137,7 @@ final class IndexSearch {
   }
 
   /**
-   * Tells whether a walk's vertex ranks well enough. The first that it is asked about sets the
+   * Tells whether a walk's vertex ranks well enough. The first whose key is a string sets the
    * origin.
    */
   private Predicate<Walk> withinBound(Index order, Screen screen, Shortlist best) {
@@ -219,7 +219,6 @@ final class IndexSearch {
     private final Predicate<Walk> isWithin;
     private final Walk.Listed unordered;
     private int patience;
-    private boolean hasOrigin;
 
     Among(VertexSet wanted, Predicate<Walk> isWithin) {
       this.left = wanted;
@@ -239,14 +238,13 @@ final class IndexSearch {
         }
         own.vertex = own.cursor.vertex();
         if (left.remove(own.vertex)) {
-          hasOrigin = true;
           return isWithin.test(own);
         }
         own.passed += patience % COUNTED_A_UNIT == 0 ? 1 : 0;
       }
       boolean hasNext = unordered.advance(own);
-      if (hasNext && !hasOrigin) {
-        hasOrigin = true;
+      if (hasNext) {
+        // Any of these may be the first whose key is a string.
         var _ = isWithin.test(own);
       }
       return hasNext;
