@@ -59,7 +59,9 @@ public final class Cypher {
 
     /** What its query weighs in a cache, in characters. */
     public int weight(Query checked) {
-      return text.length() + (policies == null ? 0 : CHARS_PER_SLOT * checked.slots());
+      return text.length()
+          + checked.repeatedChars()
+          + (policies == null ? 0 : CHARS_PER_SLOT * checked.slots());
     }
 
     @Override

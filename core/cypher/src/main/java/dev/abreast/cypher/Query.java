@@ -28,6 +28,12 @@ public interface Query {
   int slots();
 
   /**
+   * How much longer the text would be if it spelled out each operand that the tree holds several
+   * times, as it does {@code b} of {@code a < b < c}. Nested, those double at each level.
+   */
+  int repeatedChars();
+
+  /**
    * Whether the text shows that it compares vertices, edges, paths or maps with {@code <} or its
    * kin, which the first edition takes to be null.
    */

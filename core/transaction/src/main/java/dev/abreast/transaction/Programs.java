@@ -61,7 +61,7 @@ final class Programs {
     if (shared == null && seen.get(general) == null) {
       seen.put(general, true, general.text().length());
     } else if (shared == null) {
-      byTemplate.put(general, ifAlike(general, checked), general.text().length());
+      byTemplate.put(general, ifAlike(general, checked), general.weight(checked.reads()));
     }
     return own;
   }
@@ -120,6 +120,11 @@ final class Programs {
     @Override
     public int slots() {
       return template.slots();
+    }
+
+    @Override
+    public int repeatedChars() {
+      return template.repeatedChars();
     }
 
     @Override

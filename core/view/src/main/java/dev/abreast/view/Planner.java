@@ -77,8 +77,8 @@ public final class Planner {
         arguments[i] = collections.intern(value);
       }
     }
-    return new ShapeKey(
-        shapes.of(query.shape(), member.query().length(), arguments), query.columns(), arguments);
+    int chars = member.query().length() + query.repeatedChars();
+    return new ShapeKey(shapes.of(query.shape(), chars, arguments), query.columns(), arguments);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */

@@ -13,6 +13,7 @@ record CheckedQuery(
     Block shape,
     List<String> columns,
     int slots,
+    int repeatedChars,
     List<Parameters.Source> sources,
     Edition edition,
     boolean ordersElements,

@@ -145,6 +145,7 @@ public final class Checker {
         shape,
         body.names(),
         slots,
+        expressions.repeatedChars(),
         parameters.sources(),
         edition,
         typing.ordersElements,

@@ -383,6 +383,10 @@ final class Expressions {
     }
   }
 
+  int repeatedChars() {
+    return repeatedChars;
+  }
+
   private Expr deeper(ParserRuleContext syntax, int levels, Supplier<Expr> check) {
     depth += levels;
     if (depth > QueryLimits.EXPRESSION_DEPTH) {
