@@ -163,4 +163,7 @@ public interface Snapshot {
 
   /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
   boolean leadsOnlyTo(Name type, Direction direction, Name label);
+
+  /** Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} has turned false. */
+  long labelsVersion();
 }

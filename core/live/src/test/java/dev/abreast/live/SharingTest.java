@@ -49,6 +49,18 @@ final class SharingTest {
   }
 
   @Test
+  void aChainThatSkipsLeavesHearsOfTheFirstLeafWithAChild() {
+    try (var node = twoTrucks()) {
+      Screen screen = node.connect();
+      screen.subscribe(1, Map.of("m", new Member("MATCH (:Truck {id: 1})<-[:ON*]-(l:Load) RETURN count(l) AS n")));
+
+      node.commit("{'put':['Load',-1]}", "{'link':[['Load',-1],'ON',['Load',0]]}");
+
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(501L));
+    }
+  }
+
+  @Test
   void aDriverWhoChangesTrucksSeesTheOtherTotalAtThatRevision() {
     try (var node = twoTrucks()) {
       Screen screen = watch(node, 0);

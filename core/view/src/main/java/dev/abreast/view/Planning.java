@@ -74,12 +74,12 @@ final class Planning {
   @SuppressWarnings("ReferenceEquality") // Each graph has one instance.
   boolean isRightFor(Snapshot graph) {
     OtherLabels inUse = graph.otherLabelsInUse();
-    long version = inUse.version();
+    long version = graph.labelsVersion();
     Checked last = checked;
-    if (version == 0 || (last != null && last.inUse == inUse && last.version == version)) {
+    if (last != null && last.inUse == inUse && last.version == version) {
       return true;
     }
-    boolean holds = labels.holds(inUse);
+    boolean holds = labels.holds(graph);
     checked = holds ? new Checked(inUse, version) : null;
     return holds;
   }
@@ -88,7 +88,7 @@ final class Planning {
   long hiddenKeyMask(Snapshot graph) {
     List<Name> names = hiddenKeys;
     if (names == null) {
-      names = HiddenKeys.of(query.tree()).values().stream().map(Name::of).toList();
+      names = HiddenKeys.of(query.tree(), shape.orderingColumns).values().stream().map(Name::of).toList();
       hiddenKeys = names;
     }
     long mask = 0;
@@ -113,7 +113,7 @@ final class Planning {
             : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
     return whole
         + heading
-        + (rewriting(part) + Plans.ofPart(part, statistics).explanation()).indent(2)
+        + (rewriting(part) + Plans.ofPart(part, cut.orderingColumns(), statistics).explanation()).indent(2)
         + sharing.explanation();
   }
 

@@ -68,7 +68,7 @@ final class CalmPartsTest {
     Watched other = watch(new Member(query, Map.of("me", 1L)));
     assertThat(view.view.parts()).hasSize(1).isEqualTo(other.view.parts());
     int advances = view.advances;
-    for (long plays = 98_001; plays < 98_010; plays++) {
+    for (long plays = 98_001; plays < 98_200; plays++) {
       setPlays(98, plays);
       check(member, view);
     }

@@ -1,5 +1,7 @@
 package dev.abreast.graph.layout;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import java.util.Arrays;
 
 /**
@@ -14,6 +16,8 @@ public final class ListOwners {
   /** By code: a label's number plus one, or one of the above. A reader may see a later note. */
   private volatile int[] owners = {};
 
+ private final AtomicInteger mixedKinds = new AtomicInteger();
+
   /** Notes that the vertex with this record has a list. */
   public void note(int code, Entity vertex) {
     int owner = vertex.identity().readVarint();
@@ -22,6 +26,7 @@ public final class ListOwners {
       int[] next = code < owners.length ? owners : Arrays.copyOf(owners, 2 * code + 2);
       next[code] = known == NONE ? owner : SEVERAL;
       owners = next;
+ if (known != NONE) { mixedKinds.incrementAndGet(); }
     }
   }
 
@@ -32,6 +37,11 @@ public final class ListOwners {
         note(lists.code, record);
       }
     }
+  }
+
+  /** How many kinds of list have had owners of several labels. */
+  public int mixedKinds() {
+    return mixedKinds.get();
   }
 
   public boolean areAll(int code, int label) {

@@ -469,6 +469,11 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
+  public long labelsVersion() {
+    return otherLabelsInUse().version() + store.owners.mixedKinds();
+  }
+
+  @Override
   public boolean leadsOnlyTo(Name type, Direction direction, Name label) {
     int knownType = numberOfType(type);
     int knownLabel = numberOfLabel(label);

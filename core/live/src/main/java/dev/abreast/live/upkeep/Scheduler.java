@@ -141,13 +141,13 @@ final class Scheduler {
   void startOver() {
     earliestStart = frontier.revision();
     reconciler.recent.skipTo(frontier.revision());
-    labelsVersion = frontier.newest.otherLabelsInUse().version();
+    labelsVersion = frontier.newest.labelsVersion();
     views.all().forEach(touches::startOver);
   }
 
-  /** The same for the views that would miss a label which this batch may have given a vertex. */
+  /** The same for the views that would miss a label which this batch may have brought to a new place. */
   void followLabels() {
-    long version = frontier.newest.otherLabelsInUse().version();
+    long version = frontier.newest.labelsVersion();
     if (version != labelsVersion) {
       labelsVersion = version;
       earliestStart = frontier.revision();

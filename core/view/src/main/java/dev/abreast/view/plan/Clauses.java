@@ -290,7 +290,7 @@ final class Clauses {
     int row = flow.newSlot();
     Listing listing = layout.listing(clause.firstOrder().getFirst().variable());
     aggregators.add(
-        new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, row));
+        new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, null, row));
     List<Assignment> assignments = new ArrayList<>();
     for (Aggregation each : clause.aggregations()) {
       if (each.kind() == Aggregation.Kind.FIRST) {
@@ -332,7 +332,8 @@ final class Clauses {
     flow.draft.showAs(aggregation.result(), Text.of(aggregation));
     int result = flow.newSlot();
     flow.bind(aggregation.result(), new Binding.Stored(result, resultKind));
-    return new Aggregator(kind, slot, aggregation.distinct(), listing, result);
+    Expr front = flow.draft.listFronts.get(aggregation.result());
+    return new Aggregator(kind, slot, aggregation.distinct(), listing, front == null ? null : argument(front, 0), result);
   }
 
   /** The cheapest slot that count() can take in place of a variable's. */

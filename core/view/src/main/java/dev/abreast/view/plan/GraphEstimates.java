@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import java.util.function.Predicate;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.view.rewrite.Estimates;
@@ -35,6 +36,11 @@ public final class GraphEstimates implements Estimates {
   @Override
   public double degree(@Nullable String label, Hop hop, boolean fromLeft) {
     return statistics.degree(label, hop.types(), Move.directions(hop, fromLeft));
+  }
+
+  @Override
+  public @Nullable String onlyLabelBefore(Hop hop, boolean fromLeft, Predicate<String> isOfUse) {
+    return statistics.onlyLabelBefore(hop.types(), Move.directions(hop, fromLeft), isOfUse);
   }
 
   @Override

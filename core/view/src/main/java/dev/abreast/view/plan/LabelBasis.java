@@ -1,5 +1,11 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.function.Predicate;
 import dev.abreast.graph.OtherLabels;
 import java.util.HashMap;
 import java.util.List;
@@ -7,14 +13,21 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What a plan has assumed about the labels that vertices have besides their first. So a graph with
- * none pays nothing for them. Unlike statistics, it decides whether the plan is right. It changes
+ * What a plan has assumed about the labels that vertices have besides their first, so that a graph with none pays nothing for them, and about those at the ends of some edges. Unlike statistics, it decides whether the plan is right. It changes
  * only while the plan is made.
  */
 public final class LabelBasis {
   private final Map<String, List<String>> carriers = new HashMap<>();
   private final OtherLabels inUse;
   private boolean assumesNone;
+  private final Set<OnlyEnd> ends = new HashSet<>();
+
+  /** All edges of a type lead to this first label. */
+  private record OnlyEnd(Name type, Direction direction, Name label) {
+    boolean holds(Snapshot graph) {
+      return graph.leadsOnlyTo(type, direction, label);
+    }
+  }
 
   LabelBasis(OtherLabels inUse) {
     this.inUse = inUse;
@@ -31,8 +44,24 @@ public final class LabelBasis {
     return !assumesNone;
   }
 
-  /** Whether the plan gives right answers on the graph that has these labels in use. */
-  public boolean holds(OtherLabels now) {
+  /** The first label that all these edges lead to, if there is one and the plan will rest on it. */
+  @Nullable String onlyEnd(Name type, Direction direction, Snapshot graph, Predicate<String> isOfUse) {
+    for (Name label : graph.labels()) {
+      var end = new OnlyEnd(type, direction, label);
+      if (end.holds(graph) && isOfUse.test(label.text())) {
+        ends.add(end);
+        return label.text();
+      }
+    }
+    return null;
+  }
+
+  /** Whether the plan gives right answers on a graph. */
+  public boolean holds(Snapshot graph) {
+    return holds(graph.otherLabelsInUse()) && ends.stream().allMatch(end -> end.holds(graph));
+  }
+
+  private boolean holds(OtherLabels now) {
     return now.isEmpty()
         || (!assumesNone
             && carriers.entrySet().stream()

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.graph.Name;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -352,6 +353,11 @@ final class MoveOrder {
         double walked = paths(degree, 1, length.max());
         visits = Math.min(walked, mostPaths(follow, degree)) * (isRuled ? CONDITION_SHARE : 1);
         share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
+      }
+      if (length != null && !closes && far.label() instanceof String label
+          && statistics.hasLeavesBesides(Name.of(label), hop.types(), follow.directions())) {
+        // Such a chain passes no leaf.
+        visits = Math.max(2, visits / statistics.meanDegree(label, hop.types(), follow.directions()));
       }
       options.add(new Option(follow, visits, visits * share));
     }

@@ -1,5 +1,7 @@
 package dev.abreast.view.plan;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -412,7 +414,7 @@ final class Patterns {
 
   /** A lookup of one edge of a chain. It leads to the node, if one is given. */
   HopStep expand(Code near, Move.Follow move, @Nullable PatternVertex node) {
-    Name label = node == null ? null : label(node);
+    Name label = node == null ? onlyLabelOn(move) : label(node);
     HopStep step = HopStep.from(near, edges(move), label);
     List<Relay> relays = edges(move).relays(label);
     if (flow.draft.canRelay && flow.draft.statistics.areWorthRunning(relays)) {
@@ -421,12 +423,37 @@ final class Patterns {
     return step;
   }
 
+  /**
+   * The far node's label, if a chain can go on from no other, and so has no use for the other
+   * vertices that it would come to.
+   */
+  private @Nullable Name onlyLabelOn(Move.Follow move) {
+    Name label = move.closes() || match.barrier().hidesAny() ? null : label(move.far());
+    return label != null && flow.draft.statistics.hasLeavesBesides(label, move.hop().types(), move.directions())
+        ? label
+        : null;
+  }
+
+  /** The same search, kept off those vertices. A cost counts on any step that the tests allow. */
+  private Search pruned(Move.Follow move, Search search) {
+    Name label = search.cost() == null ? onlyLabelOn(move) : null;
+    if (label == null) {
+      return search;
+    }
+    Variable next = flow.draft.newVariable();
+    Map<Variable, Search.Role> roles = new LinkedHashMap<>(search.roles());
+    roles.put(next, move.fromLeft() ? Search.Role.RIGHT : Search.Role.LEFT);
+    List<Expr> tests = new ArrayList<>(search.tests());
+    tests.add(new Expr.HasLabel(next, label.text()));
+    return new Search(search.goal(), search.count(), roles, tests, null);
+  }
+
   /** A hop of which only the best chains match. */
   private void search(Move.Follow move, Search search) {
     leadOn(move.near());
     SearchStep step =
         SearchRules.step(
-            move, search, match.barrier().sealed().contains(move.hop().edge()), edges(move), flow);
+            move, pruned(move, search), match.barrier().sealed().contains(move.hop().edge()), edges(move), flow);
     flow.append(step, Text.of(search) + " " + describe(move) + Text.ofSteps(search));
     filters.bind(move.hop().edge(), new Binding.Stored(step.slots.path(), Kind.ANY));
     if (step.canFail()) {

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.view.rewrite.ListFronts;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -28,23 +29,27 @@ public final class Plans {
 
   private final Flow flow;
 
-  private Plans(Statistics statistics, Facts facts, Block query) {
+  private Plans(Statistics statistics, Facts facts, Block query, int orderingColumns) {
     this.flow = new Flow(new Draft(statistics, facts));
     if (statistics.hasBusyKeys()) {
-      flow.draft.coarseKeys = HiddenKeys.of(query).keySet();
+      flow.draft.coarseKeys = HiddenKeys.of(query, orderingColumns).keySet();
     }
+  }
+
+  private Plans(Statistics statistics, Rewritten query, int orderingColumns) { this(statistics, query.facts(), query.tree(), orderingColumns);
+    flow.draft.listFronts = ListFronts.of(query);
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
   public static Planned ofQuery(Rewritten query, int rowLimit, Statistics statistics) {
-    Plans plans = new Plans(statistics, query.facts(), query.tree());
+    Plans plans = new Plans(statistics, query, 0);
     return plans.finish(query.tree(), rowLimit, FirstEdges.of(query.tree(), plans.flow));
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
-  public static Planned ofPart(Rewritten query, Statistics statistics) {
+  public static Planned ofPart(Rewritten query, int orderingColumns, Statistics statistics) {
     Block part = query.tree();
-    Plans plans = new Plans(statistics, query.facts(), part);
+    Plans plans = new Plans(statistics, query, orderingColumns);
     plans.flow.draft.lateReads = new LateReads(part.clauses());
     new Clauses(plans.flow).plan(part.clauses());
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
@@ -53,7 +58,7 @@ public final class Plans {
   /** As {@link #ofQuery}, but taking the rows of shared parts. */
   public static Planned ofSharing(
       Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
-    Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses());
+    Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses(), 0);
     new Clauses(plans.flow).plan(sharing.before());
     plans.takePart(sharing, keys);
     return plans.finish(sharing.rest(), rowLimit, null);

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import java.util.function.Predicate;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -113,6 +114,20 @@ public final class Statistics {
 
   public LabelBasis labels() {
     return labels;
+  }
+
+  /** As {@link dev.abreast.view.rewrite.Estimates#onlyLabelBefore}. This is no guess. */
+  @Nullable String onlyLabelBefore(List<String> types, List<Direction> directions, Predicate<String> isOfUse) {
+    return types.size() == 1 && directions.size() == 1
+        ? labels.onlyEnd(Name.of(types.getFirst()), directions.getFirst().reverse(), graph, isOfUse)
+        : null;
+  }
+
+  /** Whether some edges start only from one first label, and also lead to others. */
+  boolean hasLeavesBesides(Name label, List<String> types, List<Direction> directions) {
+    return types.size() == 1
+        && !graph.leadsOnlyTo(Name.of(types.getFirst()), directions.getFirst(), label)
+        && onlyLabelBefore(types, directions, label.text()::equals) != null;
   }
 
   /** What has been asked so far. */

@@ -1,10 +1,11 @@
 package dev.abreast.view.rewrite;
 
+import java.util.function.Predicate;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
 import org.jspecify.annotations.Nullable;
 
-/** What the planner knows of the graph. All but {@link #isOnlyFirst} are guesses. */
+/** What the planner knows of the graph. All but the last two are guesses. */
 public interface Estimates {
   /** How many vertices and edges the plan of a match visits for each row. */
   double visits(Clause.Match match);
@@ -25,4 +26,10 @@ public interface Estimates {
    * The plan is given up when that stops being true.
    */
   boolean isOnlyFirst(String label);
+
+  /**
+   * The first label of all the vertices from which a hop of one type and direction finds an edge,
+   * if they have the same and the caller can use it. The plan is then given up when that changes.
+   */
+  @Nullable String onlyLabelBefore(Hop hop, boolean fromLeft, Predicate<String> isOfUse);
 }

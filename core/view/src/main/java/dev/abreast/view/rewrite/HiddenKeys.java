@@ -37,6 +37,12 @@ public final class HiddenKeys {
     return keys.properties;
   }
 
+  /** The same for a shared part, whose views only sort by so many of its last columns. */
+  public static Map<Variable, String> of(Block part, int orderingColumns) {
+    List<Variable> shown = part.columns().subList(0, part.columns().size() - orderingColumns);
+    return of(new Block(part.imports(), part.clauses(), shown, part.order()));
+  }
+
   /** The same for variables of any kind, which the block may be given. */
   public static Set<Variable> onlySortedIn(Block block) {
     return read(block).sorted;

@@ -64,7 +64,7 @@ public final class Rewriter {
         query,
         new Context(
             query.tree(),
-            question -> query.answers().getOrDefault(question, Answer.UNKNOWN),
+            query::answerTo,
             estimates));
   }
 

@@ -22,7 +22,11 @@ public record Rewritten(Block tree, Map<Expr, Answer> answers, List<Rule> rules)
 
   /** What is certain of it, for all the arguments that it serves. */
   public Facts facts() {
-    return new Facts(tree, question -> answers.getOrDefault(question, Answer.UNKNOWN));
+    return new Facts(tree, this::answerTo);
+  }
+
+  Answer answerTo(Expr question) {
+    return answers.getOrDefault(question, Answer.UNKNOWN);
   }
 
   /** A piece of this query as one of its own, which shares the arguments at these indexes. */

@@ -12,7 +12,8 @@ public enum Rule {
   CALLS(false),
   EARLY_CONDITIONS(false),
   UNUSED(false),
-  MERGING(true),
+  LEAVES(true),
+MERGING(true),
   ALTERNATIVES(true),
   RANKINGS(true),
   EARLY_RANKING(true),
@@ -45,7 +46,8 @@ public enum Rule {
       case CALLS -> Calls.apply(block, context);
       case EARLY_CONDITIONS -> EarlyConditions.apply(block, context);
       case UNUSED -> Unused.apply(block, context);
-      case MERGING -> Merging.apply(block, context);
+      case LEAVES -> Leaves.apply(block, context);
+case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);
       case EARLY_RANKING -> EarlyRanking.apply(block, context);

@@ -1,5 +1,7 @@
 package dev.abreast.view.operator.reduce;
 
+import dev.abreast.view.eval.Frame;
+import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -39,7 +41,7 @@ abstract sealed class Accumulator
           case SUM, AVG, PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS ->
               new Sum(aggregator, index, word);
           case MIN, MAX, FIRST -> new Best(aggregator, index, word);
-          case COLLECT -> new Collect(aggregator, index, word);
+          case COLLECT -> aggregator.front() == null ? new Collect(aggregator, index, word) : new Front(aggregator, index, word);
         };
     return aggregator.distinct() && !(plain instanceof Sorted)
         ? new Distinct(aggregator, plain)
@@ -136,14 +138,18 @@ abstract sealed class Accumulator
   }
 
   /** An aggregate that has a {@link Ranking} in each group with any value. */
-  abstract static sealed class Sorted extends Accumulator permits Best, Collect {
+  abstract static sealed class Sorted extends Accumulator permits Best, Front, Collect {
     Sorted(Aggregator aggregator, int index, int word) {
       super(aggregator, index, word);
     }
 
-    abstract Ranking.Rule rule();
+    abstract Ranking.Rule rule(Run run);
 
-    abstract Ranking open(Run run, @Nullable Object stored);
+    Ranking open(Run run, @Nullable Object stored) {
+      var ranking = new Ranking();
+      ranking.open(run, stored);
+      return ranking;
+    }
 
     @Override
     final int words() {
@@ -152,7 +158,7 @@ abstract sealed class Accumulator
 
     @Override
     final void add(Run run, Groups group, int slot, long weight) {
-      rankingOf(run, group).add(run, rule(), weight);
+      rankingOf(run, group).add(run, rule(run), weight);
     }
 
     @Override
@@ -171,44 +177,11 @@ abstract sealed class Accumulator
   }
 
   /**
-   * min(), max(), or the sort keys of a group's first row as a list. Once any has run out of
-   * spares, as the oldest of a queue does, the view keeps all values. So that happens only once.
+   * Wants the first few rows of each group. Once any has run out of spares, as the oldest of a queue
+   * does, the view keeps all values. So that happens only once.
    */
-  static final class Best extends Sorted implements Ranking.Rule {
-    private static final RowOrder ASCENDING =
-        new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
-
-    private final RowOrder order;
-    private final int[] slots;
-    private final boolean isRow;
-
-    Best(Aggregator aggregator, int index, int word) {
-      super(aggregator, index, word);
-      Listing listing = aggregator.listing();
-      isRow = listing != null;
-      slots = listing != null ? listing.slots() : new int[] {argument};
-      if (listing != null) {
-        order = listing.order();
-      } else {
-        order = aggregator.kind() == Aggregation.Kind.MAX ? ASCENDING.reversed() : ASCENDING;
-      }
-    }
-
-    @Override
-    public RowOrder order() {
-      return order;
-    }
-
-    @Override
-    public int[] slots() {
-      return slots;
-    }
-
-    @Override
-    public long end() {
-      return 1;
-    }
-
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  private record FirstRows(RowOrder order, int[] slots, long end) implements Ranking.Rule {
     @Override
     public long spares(Run run) {
       return run.state.keepsAllValues
@@ -220,23 +193,32 @@ abstract sealed class Accumulator
     public void runOut(Run run) {
       run.state.keepsAllValues = true;
     }
+  }
 
-    @Override
-    Ranking.Rule rule() {
-      return this;
+  /** min(), max(), or the sort keys of a group's first row as a list. */
+  static final class Best extends Sorted {
+    private static final RowOrder ASCENDING =
+        new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
+
+    private final FirstRows rule; private final boolean isRow;
+
+    Best(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+      Listing listing = aggregator.listing();
+      isRow = listing != null;
+      RowOrder ofValues = aggregator.kind() == Aggregation.Kind.MAX ? ASCENDING.reversed() : ASCENDING;
+      rule = listing != null ? new FirstRows(listing.order(), listing.slots(), 1) : new FirstRows(ofValues, new int[] {argument}, 1);
     }
 
     @Override
-    Ranking open(Run run, @Nullable Object stored) {
-      var ranking = new Ranking();
-      ranking.open(run, stored);
-      return ranking;
+    Ranking.Rule rule(Run run) {
+      return rule;
     }
 
     @Override
     void read(Run run, Groups group, Registers target, int slot) {
       Ranking ranking = rankingOf(run, group);
-      ranking.settle(run, this);
+      ranking.settle(run, rule);
       RowTree rows = ranking.peek();
       if (rows.isEmpty()) {
         target.setNull(slot);
@@ -245,6 +227,33 @@ abstract sealed class Accumulator
       } else {
         rows.first().load(0, target, slot);
       }
+    }
+  }
+
+  /** The first few elements of a collect(). */
+  static final class Front extends Sorted {
+    private final Listing listing;
+    private final ToLongFunction<Frame> length;
+
+    Front(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+      listing = requireNonNull(aggregator.listing());
+      length = requireNonNull(aggregator.front());
+    }
+
+    @Override
+    Ranking.Rule rule(Run run) {
+      return new FirstRows(listing.order(), listing.slots(), Math.min(length.applyAsLong(run), Ranking.NO_END));
+    }
+
+    @Override
+    void read(Run run, Groups group, Registers target, int slot) {
+      Ranking ranking = rankingOf(run, group);
+      Ranking.Rule rule = rule(run);
+      ranking.settle(run, rule);
+      RowTree rows = ranking.freeze(0, rule.end());
+      run.charge(rows.entries());
+      target.setObject(slot, Listing.of(rows, listing.position(), false));
     }
   }
 
@@ -260,8 +269,7 @@ abstract sealed class Accumulator
     }
 
     @Override
-    Ranking.Rule rule() {
-      return listing;
+    Ranking.Rule rule(Run run) { return listing;
     }
 
     @Override

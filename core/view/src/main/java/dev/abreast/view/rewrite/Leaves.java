@@ -1,0 +1,80 @@
+package dev.abreast.view.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Search;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a hop of its own of the edge that leads to a leaf, where a chain's edges only ever go on
+ * from vertices of another label. The chain then passes only those, and the leaves, which are most
+ * of a tree, are ranked and watched as any hop's are.
+ *
+ * <pre>{@code
+ * (top)<-[:IN*1..6]-(d:Doc)        (top)<-[:IN*0..5]-(:Folder)<-[:IN]-(d:Doc)
+ * }</pre>
+ */
+final class Leaves {
+  private Leaves() {}
+
+  static Block apply(Block block, Context context) {
+    for (int i = 0; i < block.clauses().size(); i++) {
+      if (block.clauses().get(i) instanceof Clause.Match match) {
+        for (Hop hop : match.hops()) {
+          for (Variable end : isPlainChain(hop, match, block) ? List.of(hop.left(), hop.right()) : List.<Variable>of()) {
+            Clause.Match cut = cut(match, hop, end, context);
+            if (cut != null) {
+              return Trees.replace(block, i, i + 1, List.of(cut));
+            }
+          }
+        }
+      }
+    }
+    return block;
+  }
+
+  /** Whether it follows one type one way, and nothing reads, tests or chooses its edges. */
+  private static boolean isPlainChain(Hop hop, Clause.Match match, Block block) {
+    Search search = hop.search();
+    return hop.length() instanceof Hop.Length(int min, int max)
+        && min >= 1
+        && max >= Math.max(2, min)
+        && hop.types().size() == 1
+        && hop.direction() != Hop.Direction.EITHER
+        && (search == null || (!search.goal().chooses() && search.expressions().isEmpty()))
+        && !Trees.isGuarded(match)
+        && !Trees.mayShareEdge(List.of(hop), Trees.without(match.hops(), List.of(hop)))
+        && Parts.of(block).filter(hop.edge()::equals).count() == 1;
+  }
+
+  /** No other edge of the chain has an end with the leaf's label, so none is the last one. */
+  private static Clause.@Nullable Match cut(Clause.Match match, Hop hop, Variable leaf, Context context) {
+    boolean isRight = leaf.equals(hop.right());
+    String label = Trees.binds(match).contains(leaf) ? new Sizes(context).label(leaf) : null;
+    Estimates estimates = context.estimates();
+    String inner = label == null ? null : estimates.onlyLabelBefore(hop, isRight, each -> !each.equals(label));
+    if (label == null || inner == null || !estimates.isOnlyFirst(label)) {
+      return null;
+    }
+    Variable parent = context.newVariable();
+    Hop.Length length = requireNonNull(hop.length());
+    var shorter = new Hop.Length(length.min() - 1, length.max() - (length.isUnbounded() ? 0 : 1));
+    var chain =
+        new Hop(isRight ? hop.left() : parent, hop.edge(), isRight ? parent : hop.right(),
+            false, hop.types(), hop.direction(), shorter, hop.search());
+    var last =
+        new Hop(isRight ? parent : leaf, context.newVariable(), isRight ? leaf : parent,
+            false, hop.types(), hop.direction(), null, null);
+    return match.with(
+        Trees.concat(match.nodes(), List.of(new PatternVertex(parent, false, inner, true))),
+        Trees.concat(Trees.map(match.hops(), each -> each.equals(hop) ? chain : each), List.of(last)),
+        match.conditions());
+  }
+}
