@@ -164,6 +164,9 @@ public interface Snapshot {
   /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
   boolean leadsOnlyTo(Name type, Direction direction, Name label);
 
-  /** Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} has turned false. */
-  long labelsVersion();
+  /** Whether it is known that no vertex has anything but a boolean in this property. */
+  boolean isFlag(Name property);
+
+  /** Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} or an {@link #isFlag} has turned false. */
+  long schemaVersion();
 }

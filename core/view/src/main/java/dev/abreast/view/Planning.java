@@ -4,7 +4,7 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.GraphEstimates;
-import dev.abreast.view.plan.LabelBasis;
+import dev.abreast.view.plan.SchemaBasis;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.QueryText;
@@ -37,7 +37,7 @@ final class Planning {
 
   volatile Statistics.Basis basis;
 
-  private final LabelBasis labels;
+  private final SchemaBasis labels;
 
   /** The last state of a graph's labels that {@link #labels} was found to hold for. */
   private volatile @Nullable Checked checked;
@@ -74,7 +74,7 @@ final class Planning {
   @SuppressWarnings("ReferenceEquality") // Each graph has one instance.
   boolean isRightFor(Snapshot graph) {
     OtherLabels inUse = graph.otherLabelsInUse();
-    long version = graph.labelsVersion();
+    long version = graph.schemaVersion();
     Checked last = checked;
     if (last != null && last.inUse == inUse && last.version == version) {
       return true;

@@ -59,7 +59,7 @@ final class Constraints {
 
   private @Nullable StepCheck check;
   private boolean isPrepared;
-  private long labelsVersion;
+  private long schemaVersion;
 
   private List<Rule> refusing = List.of();
   private long refusedMillis;
@@ -126,11 +126,11 @@ final class Constraints {
 
   /** Gets ready to check a commit, which takes complete indexes. No step may be open. */
   void prepare(long revision) {
-    if (isPrepared && (check == null || labelsVersion == store.otherLabels.version())) {
+    if (isPrepared && (check == null || schemaVersion == store.otherLabels.version())) {
       return;
     }
     isPrepared = true;
-    labelsVersion = store.otherLabels.version();
+    schemaVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
     refusing = refusing.stream().filter(rule -> checked.contains(rule.constraint)).toList();
     checked.addAll(trials.keySet());

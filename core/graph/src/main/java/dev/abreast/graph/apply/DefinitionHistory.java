@@ -46,7 +46,7 @@ public final class DefinitionHistory {
   private volatile List<Version> versions;
 
   /** The last answer of {@link #forLabelsInUse}, and what it was made from. */
-  private record Narrowed(Definitions general, long labelsVersion, Definitions answer) {}
+  private record Narrowed(Definitions general, long schemaVersion, Definitions answer) {}
 
   private volatile @Nullable Narrowed narrowed;
 
@@ -77,7 +77,7 @@ public final class DefinitionHistory {
     OtherLabels others = store.otherLabelsInHistory;
     long version = others.version();
     Narrowed known = narrowed;
-    if (known == null || known.general != general || known.labelsVersion != version) {
+    if (known == null || known.general != general || known.schemaVersion != version) {
       Set<String> mixed = new HashSet<>(others.all().toList());
       List.copyOf(mixed).forEach(label -> mixed.addAll(others.carriersOf(label)));
       known = new Narrowed(general, version, general.with(general.policies().whereMixed(mixed)));

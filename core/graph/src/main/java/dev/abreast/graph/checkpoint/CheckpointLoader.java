@@ -1,5 +1,6 @@
 package dev.abreast.graph.checkpoint;
 
+import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
@@ -28,7 +29,8 @@ public final class CheckpointLoader {
   private final ReadableByteChannel channel;
   private final LongConsumer watch;
   private final Entity entity = new Entity();
-  private final EdgeLists lists = new EdgeLists(entity);
+  private final Properties properties = new Properties();
+private final EdgeLists lists = new EdgeLists(entity);
   private final Bytes names = new Bytes();
   private final Bytes registers = new Bytes();
 
@@ -142,6 +144,14 @@ public final class CheckpointLoader {
     }
   }
 
+  /** Notes what the graph knows of the entity that was just read, and doesn't store. */
+  private void noteSchema() {
+    store.owners.noteAll(entity, lists);
+    if (entity.isVertex()) {
+      properties.open(entity.body(), store.parts, Cells.NEWEST).noteIn(store.flags);
+    }
+  }
+
   private void index(Entities entities) {
     CacheWarmer warmer = new CacheWarmer();
     int[] cells = new int[BATCH];
@@ -152,7 +162,7 @@ public final class CheckpointLoader {
       for (; count < BATCH && cell < entities.cells.limit(); cell++) {
         if (entities.read(cell, Cells.NEWEST, entity).isAlive()) {
           if (entities == store.entities) {
-            store.owners.noteAll(entity, lists);
+            noteSchema();
           }
           cells[count] = cell;
           hashes[count] = entity.identityHash();

@@ -299,6 +299,21 @@ public final class Properties {
     }
   }
 
+  /** Notes the kind of each value. */
+  public void noteIn(FlagNames flags) {
+    if (root != 0) {
+      for (PropertyTree all = inTree(0, Names.PERMANENT); all.next(); ) {
+        int header = all.readStart(MOST_ELEMENT_BYTES).first().readVarint();
+        flags.note(all.number(), header & Values.TAG_MASK);
+      }
+    }
+    for (Bytes in = first(); in.at < end; ) {
+      int header = in.readVarint();
+      flags.note(header >>> Values.TAG_BITS, header & Values.TAG_MASK);
+      Values.skip(header & Values.TAG_MASK, in);
+    }
+  }
+
   /** The labels that some of them stand for, sorted. {@link #toMap} leaves those out. */
   public List<String> otherLabels(Names names, long revision) {
     IntArrayList numbers = new IntArrayList();

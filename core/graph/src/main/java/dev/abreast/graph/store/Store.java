@@ -1,5 +1,6 @@
 package dev.abreast.graph.store;
 
+import dev.abreast.graph.layout.FlagNames;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -63,6 +64,7 @@ public final class Store {
   public final Indexes indexes = new Indexes(this);
   public final EdgesByKey edgesByKey = new EdgesByKey(this);
   public final ListOwners owners = new ListOwners();
+ public final FlagNames flags = new FlagNames();
   public final Registers registers = new Registers();
   public final History history;
   public final GraphOptions options;

@@ -469,8 +469,13 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   @Override
-  public long labelsVersion() {
-    return otherLabelsInUse().version() + store.owners.mixedKinds();
+  public long schemaVersion() {
+    return otherLabelsInUse().version() + store.owners.mixedKinds() + store.flags.spoiled();
+  }
+
+  @Override
+  public boolean isFlag(Name property) {
+    return store.flags.isFlag(numberOf(property));
   }
 
   @Override

@@ -201,7 +201,7 @@ public final class Coordinator {
       scheduler.startOver();
       scheduler.reopenCuts();
     }
-    scheduler.followLabels();
+    scheduler.followSchema();
     return true;
   }
 

@@ -87,7 +87,7 @@ final class Scheduler {
   /** How many views and groups it has handled besides. */
   private long handledInTurn;
 
-  private long labelsVersion;
+  private long schemaVersion;
 
   /** No view starts over before this revision, where the graph, its labels or a plan changed. */
   private long earliestStart;
@@ -141,15 +141,15 @@ final class Scheduler {
   void startOver() {
     earliestStart = frontier.revision();
     reconciler.recent.skipTo(frontier.revision());
-    labelsVersion = frontier.newest.labelsVersion();
+    schemaVersion = frontier.newest.schemaVersion();
     views.all().forEach(touches::startOver);
   }
 
   /** The same for the views that would miss a label which this batch may have brought to a new place. */
-  void followLabels() {
-    long version = frontier.newest.labelsVersion();
-    if (version != labelsVersion) {
-      labelsVersion = version;
+  void followSchema() {
+    long version = frontier.newest.schemaVersion();
+    if (version != schemaVersion) {
+      schemaVersion = version;
       earliestStart = frontier.revision();
       views
           .all()

@@ -44,6 +44,11 @@ public final class GraphEstimates implements Estimates {
   }
 
   @Override
+  public boolean isFlag(String property) {
+    return statistics.isFlag(property);
+  }
+
+  @Override
   public int manyRows() {
     return statistics.tuning.sharedEdges();
   }

@@ -46,7 +46,7 @@ public final class Statistics {
   final Censuses censuses;
   private final Map<Counted, Long> counts = new HashMap<>();
   private final Set<Relay> relays = new HashSet<>();
-  private final LabelBasis labels;
+  private final SchemaBasis labels;
   private Map<Object, Long> fanOuts = Map.of();
 
   private record Counted(@Nullable Name name, boolean isLabel) {
@@ -83,7 +83,7 @@ public final class Statistics {
     this.samples = samples;
     this.interest = interest;
     this.tuning = tuning;
-    this.labels = new LabelBasis(graph.otherLabelsInUse());
+    this.labels = new SchemaBasis(graph.otherLabelsInUse());
   }
 
   /** Takes what one view has met at some {@linkplain Move#site sites}, and returns this. */
@@ -112,7 +112,7 @@ public final class Statistics {
     return fanOuts.containsKey(site);
   }
 
-  public LabelBasis labels() {
+  public SchemaBasis labels() {
     return labels;
   }
 
@@ -128,6 +128,10 @@ public final class Statistics {
     return types.size() == 1
         && !graph.leadsOnlyTo(Name.of(types.getFirst()), directions.getFirst(), label)
         && onlyLabelBefore(types, directions, label.text()::equals) != null;
+  }
+
+  boolean isFlag(String property) {
+    return labels.isFlag(Name.of(property), graph);
   }
 
   /** What has been asked so far. */

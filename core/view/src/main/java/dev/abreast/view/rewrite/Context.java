@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 final class Context {
   private final Function<Expr, Answer> arguments;
   private final @Nullable Estimates estimates;
-  private Facts facts;
+  private final boolean isGuarded;
+private Facts facts;
   private int nextSlot;
 
   Context(Block query, Function<Expr, Answer> arguments, @Nullable Estimates estimates) {
     this.arguments = arguments;
     this.estimates = estimates;
+ isGuarded = estimates != null && Trees.isGuarded(query.clauses());
     facts = new Facts(query, this::ask);
     // The variable of a loop may have a slot that nothing mentions.
     nextSlot =
@@ -55,6 +57,11 @@ final class Context {
 
   boolean isTuning() {
     return estimates != null;
+  }
+
+  /** While it is tuning: whether any part of the query may come to hidden elements. */
+  boolean isGuarded() {
+    return isGuarded;
   }
 
   Estimates estimates() {

@@ -5,7 +5,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
 import org.jspecify.annotations.Nullable;
 
-/** What the planner knows of the graph. All but the last two are guesses. */
+/** What the planner knows of the graph. All but the last three are guesses. */
 public interface Estimates {
   /** How many vertices and edges the plan of a match visits for each row. */
   double visits(Clause.Match match);
@@ -32,4 +32,7 @@ public interface Estimates {
    * if they have the same and the caller can use it. The plan is then given up when that changes.
    */
   @Nullable String onlyLabelBefore(Hop hop, boolean fromLeft, Predicate<String> isOfUse);
+
+  /** Whether vertices have only booleans in a property. The plan is given up when that changes. */
+  boolean isFlag(String property);
 }

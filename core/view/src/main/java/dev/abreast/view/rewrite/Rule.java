@@ -12,7 +12,8 @@ public enum Rule {
   CALLS(false),
   EARLY_CONDITIONS(false),
   UNUSED(false),
-  LEAVES(true),
+  FLAGS(true),
+LEAVES(true),
 MERGING(true),
   ALTERNATIVES(true),
   RANKINGS(true),
@@ -46,7 +47,8 @@ MERGING(true),
       case CALLS -> Calls.apply(block, context);
       case EARLY_CONDITIONS -> EarlyConditions.apply(block, context);
       case UNUSED -> Unused.apply(block, context);
-      case LEAVES -> Leaves.apply(block, context);
+      case FLAGS -> Flags.apply(block, context);
+case LEAVES -> Leaves.apply(block, context);
 case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);

@@ -13,14 +13,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * What a plan has assumed about the labels that vertices have besides their first, so that a graph with none pays nothing for them, and about those at the ends of some edges. Unlike statistics, it decides whether the plan is right. It changes
+ * What a plan has assumed about the labels that vertices have besides their first, so that a graph with none pays nothing for them, about those at the ends of some edges, and about which properties are flags. Unlike statistics, it decides whether the plan is right. It changes
  * only while the plan is made.
  */
-public final class LabelBasis {
+public final class SchemaBasis {
   private final Map<String, List<String>> carriers = new HashMap<>();
   private final OtherLabels inUse;
   private boolean assumesNone;
   private final Set<OnlyEnd> ends = new HashSet<>();
+ private final Set<Name> flags = new HashSet<>();
 
   /** All edges of a type lead to this first label. */
   private record OnlyEnd(Name type, Direction direction, Name label) {
@@ -29,7 +30,7 @@ public final class LabelBasis {
     }
   }
 
-  LabelBasis(OtherLabels inUse) {
+  SchemaBasis(OtherLabels inUse) {
     this.inUse = inUse;
   }
 
@@ -56,9 +57,17 @@ public final class LabelBasis {
     return null;
   }
 
+  /** As {@link Snapshot#isFlag}. If so, the plan rests on that. */
+  boolean isFlag(Name property, Snapshot graph) {
+    if (graph.isFlag(property)) {
+      flags.add(property);
+    }
+    return flags.contains(property);
+  }
+
   /** Whether the plan gives right answers on a graph. */
   public boolean holds(Snapshot graph) {
-    return holds(graph.otherLabelsInUse()) && ends.stream().allMatch(end -> end.holds(graph));
+    return holds(graph.otherLabelsInUse()) && ends.stream().allMatch(end -> end.holds(graph)) && flags.stream().allMatch(graph::isFlag);
   }
 
   private boolean holds(OtherLabels now) {

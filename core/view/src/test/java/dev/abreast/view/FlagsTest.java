@@ -1,0 +1,93 @@
+package dev.abreast.view;
+
+import static dev.abreast.view.Warehouse.link;
+import static dev.abreast.view.Warehouse.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Checkpoint;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.Name;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
+import dev.abreast.view.terms.ViewLimits;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A test of a property can't fail for as long as that has only held booleans. */
+final class FlagsTest {
+  private static final int POSTS = 300;
+  private static final VertexId BOARD = new VertexId("Board", 0);
+  private static final VertexId LAST_AUTHOR = new VertexId("User", POSTS - 1);
+
+  @AutoClose private final Graph graph = new Graph();
+  private final NaiveStore naive = new NaiveStore();
+
+  @BeforeEach
+  void populate() {
+    for (int i = 0; i < POSTS; i++) {
+      var user = new VertexId("User", i);
+      var post = new VertexId("Post", i);
+      apply(
+          Commit.of(
+              put(user, i % 5 == 4 ? Map.of() : Map.of("active", i % 2 == 0)),
+              put(post, Map.of("at", (long) i)),
+              put(BOARD, Map.of()),
+              link(post, "ON", BOARD),
+              link(post, "BY", user)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u.active", "NOT u.active", "u.active OR p.at = 1", "NOT (u.active AND p.at > 1)"})
+  void aRankingSkipsTheTestUntilARowBeyondItFails(String test) {
+    var planner = new Planner(ViewLimits.DEFAULT);
+    var member =
+        new Member("MATCH (:Board {id: 0})<-[:ON]-(p)-[:BY]->(u) WHERE " + test + " RETURN p.id ORDER BY p.at LIMIT 3");
+    var view = new Watched(planner, planner.key(member), graph);
+    assertThat(view.view.plan().hasScreen()).isTrue();
+    for (Object value : List.of(true, false, "yes", true)) {
+      apply(Commit.of(put(LAST_AUTHOR, Map.of("active", value))));
+      assertThat(view.catchUp().toMemberResult()).isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
+    }
+  }
+
+  /** By their length, the properties are in the vertex's record, in a cell or in a tree. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000, 10_000})
+  void aLoadedGraphKnowsItsFlags(int length, @TempDir Path folder) throws IOException {
+    assertThat(isFlagOnceLoaded(folder)).isTrue();
+    apply(Commit.of(put(LAST_AUTHOR, Map.of("active", "y".repeat(length)))));
+    assertThat(isFlagOnceLoaded(folder)).isFalse();
+  }
+
+  private boolean isFlagOnceLoaded(Path folder) throws IOException {
+    Path file = Files.createTempFile(folder, "graph", "");
+    try (var out = FileChannel.open(file, StandardOpenOption.WRITE);
+        Checkpoint checkpoint = graph.checkpoint(false)) {
+      checkpoint.writeTo(out);
+    }
+    try (var in = FileChannel.open(file);
+        Graph loaded = Graph.read(in, GraphOptions.DEFAULT)) {
+      return loaded.pinNewest().isFlag(Name.of("active"));
+    }
+  }
+
+  private void apply(Commit commit) {
+    graph.apply(0, commit);
+    naive.apply(0, commit);
+  }
+}
