@@ -167,6 +167,9 @@ public interface Snapshot {
   /** Whether it is known that no vertex has anything but a boolean in this property. */
   boolean isFlag(Name property);
 
-  /** Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} or an {@link #isFlag} has turned false. */
+  /**
+   * Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} or an {@link
+   * #isFlag} has turned false.
+   */
   long schemaVersion();
 }

@@ -52,7 +52,9 @@ final class SharingTest {
   void aChainThatSkipsLeavesHearsOfTheFirstLeafWithAChild() {
     try (var node = twoTrucks()) {
       Screen screen = node.connect();
-      screen.subscribe(1, Map.of("m", new Member("MATCH (:Truck {id: 1})<-[:ON*]-(l:Load) RETURN count(l) AS n")));
+      screen.subscribe(
+          1,
+          Map.of("m", new Member("MATCH (:Truck {id: 1})<-[:ON*]-(l:Load) RETURN count(l) AS n")));
 
       node.commit("{'put':['Load',-1]}", "{'link':[['Load',-1],'ON',['Load',0]]}");
 

@@ -4,10 +4,10 @@ import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.plan.GraphEstimates;
-import dev.abreast.view.plan.SchemaBasis;
 import dev.abreast.view.plan.Plans;
 import dev.abreast.view.plan.Plans.Planned;
 import dev.abreast.view.plan.QueryText;
+import dev.abreast.view.plan.SchemaBasis;
 import dev.abreast.view.plan.Sharing;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rewrite.HiddenKeys;
@@ -88,7 +88,10 @@ final class Planning {
   long hiddenKeyMask(Snapshot graph) {
     List<Name> names = hiddenKeys;
     if (names == null) {
-      names = HiddenKeys.of(query.tree(), shape.orderingColumns).values().stream().map(Name::of).toList();
+      names =
+          HiddenKeys.of(query.tree(), shape.orderingColumns).values().stream()
+              .map(Name::of)
+              .toList();
       hiddenKeys = names;
     }
     long mask = 0;
@@ -113,7 +116,8 @@ final class Planning {
             : "shared by every view that comes to the same " + cut.vertex().name() + ":\n";
     return whole
         + heading
-        + (rewriting(part) + Plans.ofPart(part, cut.orderingColumns(), statistics).explanation()).indent(2)
+        + (rewriting(part) + Plans.ofPart(part, cut.orderingColumns(), statistics).explanation())
+            .indent(2)
         + sharing.explanation();
   }
 

@@ -118,7 +118,9 @@ final class Shape {
   }
 
   private Planned planAlone(Rewritten tuned, Statistics statistics, int rowLimit) {
-    return isPart ? Plans.ofPart(tuned, orderingColumns, statistics) : Plans.ofQuery(tuned, rowLimit, statistics);
+    return isPart
+        ? Plans.ofPart(tuned, orderingColumns, statistics)
+        : Plans.ofQuery(tuned, rowLimit, statistics);
   }
 
   /** Drops these plans, unless they have been replaced. A race costs only planning again. */

@@ -68,7 +68,8 @@ final class CalmPartsTest {
     Watched other = watch(new Member(query, Map.of("me", 1L)));
     assertThat(view.view.parts()).hasSize(1).isEqualTo(other.view.parts());
     int advances = view.advances;
-    for (long write = 0; write < 200; write++) { setPlays(98, 98_001 + write % 9);
+    for (long write = 0; write < 200; write++) {
+      setPlays(98, 98_001 + write % 9);
       check(member, view);
     }
     assertThat(view.advances).isEqualTo(advances);

@@ -52,16 +52,21 @@ final class FlagsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"u.active", "NOT u.active", "u.active OR p.at = 1", "NOT (u.active AND p.at > 1)"})
+  @ValueSource(
+      strings = {"u.active", "NOT u.active", "u.active OR p.at = 1", "NOT (u.active AND p.at > 1)"})
   void aRankingSkipsTheTestUntilARowBeyondItFails(String test) {
     var planner = new Planner(ViewLimits.DEFAULT);
     var member =
-        new Member("MATCH (:Board {id: 0})<-[:ON]-(p)-[:BY]->(u) WHERE " + test + " RETURN p.id ORDER BY p.at LIMIT 3");
+        new Member(
+            "MATCH (:Board {id: 0})<-[:ON]-(p)-[:BY]->(u) WHERE "
+                + test
+                + " RETURN p.id ORDER BY p.at LIMIT 3");
     var view = new Watched(planner, planner.key(member), graph);
     assertThat(view.view.plan().hasScreen()).isTrue();
     for (Object value : List.of(true, false, "yes", true)) {
       apply(Commit.of(put(LAST_AUTHOR, Map.of("active", value))));
-      assertThat(view.catchUp().toMemberResult()).isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
+      assertThat(view.catchUp().toMemberResult())
+          .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
     }
   }
 

@@ -1,15 +1,15 @@
 package dev.abreast.view;
 
-import dev.abreast.model.Update;
-import dev.abreast.model.Change;
 import static dev.abreast.view.Warehouse.link;
 import static dev.abreast.view.Warehouse.put;
 import static dev.abreast.view.Warehouse.unlink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
@@ -51,23 +51,29 @@ final class LeavesTest {
   @MethodSource("seeds")
   void theRowsAreTheOracles(int seed) {
     var random = new Random(seed * 7919L);
-    var planner = new Planner(ViewLimits.DEFAULT, seed % 2 == 0 ? Tuning.DEFAULT : Tuning.small(seed / 2), new Interest());
+    var planner =
+        new Planner(
+            ViewLimits.DEFAULT,
+            seed % 2 == 0 ? Tuning.DEFAULT : Tuning.small(seed / 2),
+            new Interest());
     for (int i = 1; i < 6; i++) {
       file(folder(i), folder(random.nextInt(i)), 1);
       file(doc(i), folder(random.nextInt(i)), 1);
     }
     Map<Member, Watched> views = new LinkedHashMap<>();
     for (int i = 0; i < QUERIES.size(); i++) {
-      var member = new Member(QUERIES.get(i).formatted(LENGTHS.get((i + seed / 4) % LENGTHS.size())));
+      var member =
+          new Member(QUERIES.get(i).formatted(LENGTHS.get((i + seed / 4) % LENGTHS.size())));
       views.put(member, new Watched(planner, planner.key(member), graph));
     }
     assertThat(views.keySet())
-        .anyMatch(each -> planner.plans(planner.key(each), graph.pinNewest()).rules().contains(Rule.LEAVES));
+        .anyMatch(each ->
+            planner.plans(planner.key(each), graph.pinNewest()).rules().contains(Rule.LEAVES));
     for (int step = 0; step < 30; step++) {
       VertexId child = random.nextInt(3) == 0 ? folder(random.nextInt(6)) : doc(random.nextInt(6));
       if (step > 15 && random.nextInt(12) == 0) {
         var both = new Update(Map.of(), Map.of(), false, false, Map.of("Doc", true));
-apply(Commit.of(new Change.Put(folder(random.nextInt(6)), both)));
+        apply(Commit.of(new Change.Put(folder(random.nextInt(6)), both)));
       } else if (random.nextInt(3) == 0) {
         apply(Commit.of(unlink(child, "IN", folder(random.nextInt(3)))));
       } else {
@@ -89,13 +95,15 @@ apply(Commit.of(new Change.Put(folder(random.nextInt(6)), both)));
       file(i < 10 ? folder(i) : doc(i), folder(i < 10 ? i / 4 : i % 10), i);
     }
     var planner = new Planner(ViewLimits.DEFAULT);
-    var view = new Watched(planner, planner.key(new Member(QUERIES.getFirst().formatted(length))), graph);
+    var view =
+        new Watched(planner, planner.key(new Member(QUERIES.getFirst().formatted(length))), graph);
     assertThat(view.catchUp().rows()).containsExactly(List.of(10L, 10L), List.of(11L, 11L));
     assertThat(view.watchCount()).isLessThan(50);
   }
 
   private void file(VertexId child, VertexId parent, long at) {
-    apply(Commit.of(put(child, Map.of("at", at)), put(parent, Map.of()), link(child, "IN", parent)));
+    apply(
+        Commit.of(put(child, Map.of("at", at)), put(parent, Map.of()), link(child, "IN", parent)));
   }
 
   private void apply(Commit commit) {

@@ -1,6 +1,5 @@
 package dev.abreast.graph.checkpoint;
 
-import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
@@ -9,6 +8,7 @@ import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.store.Store;
@@ -30,7 +30,7 @@ public final class CheckpointLoader {
   private final LongConsumer watch;
   private final Entity entity = new Entity();
   private final Properties properties = new Properties();
-private final EdgeLists lists = new EdgeLists(entity);
+  private final EdgeLists lists = new EdgeLists(entity);
   private final Bytes names = new Bytes();
   private final Bytes registers = new Bytes();
 

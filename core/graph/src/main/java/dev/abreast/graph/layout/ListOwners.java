@@ -1,8 +1,7 @@
 package dev.abreast.graph.layout;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Knows for each {@linkplain EdgeLists#code kind of edge list} whether all the vertices that have
@@ -16,7 +15,7 @@ public final class ListOwners {
   /** By code: a label's number plus one, or one of the above. A reader may see a later note. */
   private volatile int[] owners = {};
 
- private final AtomicInteger mixedKinds = new AtomicInteger();
+  private final AtomicInteger mixedKinds = new AtomicInteger();
 
   /** Notes that the vertex with this record has a list. */
   public void note(int code, Entity vertex) {
@@ -26,7 +25,9 @@ public final class ListOwners {
       int[] next = code < owners.length ? owners : Arrays.copyOf(owners, 2 * code + 2);
       next[code] = known == NONE ? owner : SEVERAL;
       owners = next;
- if (known != NONE) { mixedKinds.incrementAndGet(); }
+      if (known != NONE) {
+        mixedKinds.incrementAndGet();
+      }
     }
   }
 

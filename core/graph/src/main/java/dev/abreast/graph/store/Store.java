@@ -1,6 +1,5 @@
 package dev.abreast.graph.store;
 
-import dev.abreast.graph.layout.FlagNames;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
@@ -10,6 +9,7 @@ import dev.abreast.graph.index.EdgesByKey;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entities;
+import dev.abreast.graph.layout.FlagNames;
 import dev.abreast.graph.layout.ListOwners;
 import dev.abreast.graph.layout.NameRoom;
 import dev.abreast.graph.layout.Names;
@@ -64,7 +64,7 @@ public final class Store {
   public final Indexes indexes = new Indexes(this);
   public final EdgesByKey edgesByKey = new EdgesByKey(this);
   public final ListOwners owners = new ListOwners();
- public final FlagNames flags = new FlagNames();
+  public final FlagNames flags = new FlagNames();
   public final Registers registers = new Registers();
   public final History history;
   public final GraphOptions options;

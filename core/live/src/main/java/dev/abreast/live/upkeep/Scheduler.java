@@ -145,7 +145,10 @@ final class Scheduler {
     views.all().forEach(touches::startOver);
   }
 
-  /** The same for the views that would miss a label which this batch may have brought to a new place. */
+  /**
+   * The same for the views that would miss a label which this batch may have brought to a new
+   * place.
+   */
   void followSchema() {
     long version = frontier.newest.schemaVersion();
     if (version != schemaVersion) {

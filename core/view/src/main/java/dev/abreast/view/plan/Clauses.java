@@ -290,7 +290,7 @@ final class Clauses {
     int row = flow.newSlot();
     Listing listing = layout.listing(clause.firstOrder().getFirst().variable());
     aggregators.add(
-        new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, null, row));
+        new Aggregator(Aggregation.Kind.FIRST, Aggregator.EVERY_ROW, false, listing, row));
     List<Assignment> assignments = new ArrayList<>();
     for (Aggregation each : clause.aggregations()) {
       if (each.kind() == Aggregation.Kind.FIRST) {
@@ -332,8 +332,7 @@ final class Clauses {
     flow.draft.showAs(aggregation.result(), Text.of(aggregation));
     int result = flow.newSlot();
     flow.bind(aggregation.result(), new Binding.Stored(result, resultKind));
-    Expr front = flow.draft.listFronts.get(aggregation.result());
-    return new Aggregator(kind, slot, aggregation.distinct(), listing, front == null ? null : argument(front, 0), result);
+    return new Aggregator(kind, slot, aggregation.distinct(), listing, result);
   }
 
   /** The cheapest slot that count() can take in place of a variable's. */

@@ -52,9 +52,6 @@ final class Draft {
 
   LateReads lateReads = LateReads.NONE;
 
- /** How many elements are read of some collected lists. */
- Map<Variable, Expr> listFronts = Map.of();
-
   /** The sort keys that a {@code CoarseKeyStep} is to give. */
   Set<Variable> coarseKeys = Set.of();
 

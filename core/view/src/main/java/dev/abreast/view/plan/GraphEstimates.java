@@ -1,9 +1,9 @@
 package dev.abreast.view.plan;
 
-import java.util.function.Predicate;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.view.rewrite.Estimates;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the rewriter what the planner would guess, which a plan then rests on. */

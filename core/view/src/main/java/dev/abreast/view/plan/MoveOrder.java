@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.graph.Name;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -9,6 +8,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -354,10 +354,13 @@ final class MoveOrder {
         visits = Math.min(walked, mostPaths(follow, degree)) * (isRuled ? CONDITION_SHARE : 1);
         share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
       }
-      if (length != null && !closes && far.label() instanceof String label
+      if (length != null
+          && !closes
+          && far.label() instanceof String label
           && statistics.hasLeavesBesides(Name.of(label), hop.types(), follow.directions())) {
         // Such a chain passes no leaf.
-        visits = Math.max(2, visits / statistics.meanDegree(label, hop.types(), follow.directions()));
+        visits =
+            Math.max(2, visits / statistics.meanDegree(label, hop.types(), follow.directions()));
       }
       options.add(new Option(follow, visits, visits * share));
     }

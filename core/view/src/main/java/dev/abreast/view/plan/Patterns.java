@@ -1,7 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -31,7 +29,9 @@ import dev.abreast.view.watch.Relay;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -429,7 +429,8 @@ final class Patterns {
    */
   private @Nullable Name onlyLabelOn(Move.Follow move) {
     Name label = move.closes() || match.barrier().hidesAny() ? null : label(move.far());
-    return label != null && flow.draft.statistics.hasLeavesBesides(label, move.hop().types(), move.directions())
+    return label != null
+            && flow.draft.statistics.hasLeavesBesides(label, move.hop().types(), move.directions())
         ? label
         : null;
   }
@@ -453,7 +454,11 @@ final class Patterns {
     leadOn(move.near());
     SearchStep step =
         SearchRules.step(
-            move, pruned(move, search), match.barrier().sealed().contains(move.hop().edge()), edges(move), flow);
+            move,
+            pruned(move, search),
+            match.barrier().sealed().contains(move.hop().edge()),
+            edges(move),
+            flow);
     flow.append(step, Text.of(search) + " " + describe(move) + Text.ofSteps(search));
     filters.bind(move.hop().edge(), new Binding.Stored(step.slots.path(), Kind.ANY));
     if (step.canFail()) {

@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.view.rewrite.ListFronts;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -36,8 +35,8 @@ public final class Plans {
     }
   }
 
-  private Plans(Statistics statistics, Rewritten query, int orderingColumns) { this(statistics, query.facts(), query.tree(), orderingColumns);
-    flow.draft.listFronts = ListFronts.of(query);
+  private Plans(Statistics statistics, Rewritten query, int orderingColumns) {
+    this(statistics, query.facts(), query.tree(), orderingColumns);
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */

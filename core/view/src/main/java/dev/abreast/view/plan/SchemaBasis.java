@@ -1,27 +1,29 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.function.Predicate;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.Snapshot;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan has assumed about the labels that vertices have besides their first, so that a graph with none pays nothing for them, about those at the ends of some edges, and about which properties are flags. Unlike statistics, it decides whether the plan is right. It changes
- * only while the plan is made.
+ * What a plan has assumed about the labels that vertices have besides their first, so that a graph
+ * with none pays nothing for them, about those at the ends of some edges, and about which
+ * properties are flags. Unlike statistics, it decides whether the plan is right. It changes only
+ * while the plan is made.
  */
 public final class SchemaBasis {
   private final Map<String, List<String>> carriers = new HashMap<>();
   private final OtherLabels inUse;
   private boolean assumesNone;
   private final Set<OnlyEnd> ends = new HashSet<>();
- private final Set<Name> flags = new HashSet<>();
+  private final Set<Name> flags = new HashSet<>();
 
   /** All edges of a type lead to this first label. */
   private record OnlyEnd(Name type, Direction direction, Name label) {
@@ -46,7 +48,8 @@ public final class SchemaBasis {
   }
 
   /** The first label that all these edges lead to, if there is one and the plan will rest on it. */
-  @Nullable String onlyEnd(Name type, Direction direction, Snapshot graph, Predicate<String> isOfUse) {
+  @Nullable String onlyEnd(
+      Name type, Direction direction, Snapshot graph, Predicate<String> isOfUse) {
     for (Name label : graph.labels()) {
       var end = new OnlyEnd(type, direction, label);
       if (end.holds(graph) && isOfUse.test(label.text())) {
@@ -67,7 +70,9 @@ public final class SchemaBasis {
 
   /** Whether the plan gives right answers on a graph. */
   public boolean holds(Snapshot graph) {
-    return holds(graph.otherLabelsInUse()) && ends.stream().allMatch(end -> end.holds(graph)) && flags.stream().allMatch(graph::isFlag);
+    return holds(graph.otherLabelsInUse())
+        && ends.stream().allMatch(end -> end.holds(graph))
+        && flags.stream().allMatch(graph::isFlag);
   }
 
   private boolean holds(OtherLabels now) {

@@ -161,7 +161,8 @@ final class Starts {
   /**
    * A ranking takes its vertices best first, and stops once enough have passed. The more that a
    * condition accepts, the sooner that is. A hop keeps nothing for the others, while each candidate
-   * is kept and watched. A permission has to see them all. A view that has met a long walk may have a condition that accepts little.
+   * is kept and watched. A permission has to see them all. A view that has met a long walk may have
+   * a condition that accepts little.
    */
   private boolean beatsRanking(Candidates found) {
     Variable vertex = found.node().variable();

@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import java.util.function.Predicate;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +117,8 @@ public final class Statistics {
   }
 
   /** As {@link dev.abreast.view.rewrite.Estimates#onlyLabelBefore}. This is no guess. */
-  @Nullable String onlyLabelBefore(List<String> types, List<Direction> directions, Predicate<String> isOfUse) {
+  @Nullable String onlyLabelBefore(
+      List<String> types, List<Direction> directions, Predicate<String> isOfUse) {
     return types.size() == 1 && directions.size() == 1
         ? labels.onlyEnd(Name.of(types.getFirst()), directions.getFirst().reverse(), graph, isOfUse)
         : null;

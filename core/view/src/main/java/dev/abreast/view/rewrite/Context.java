@@ -17,13 +17,13 @@ final class Context {
   private final Function<Expr, Answer> arguments;
   private final @Nullable Estimates estimates;
   private final boolean isGuarded;
-private Facts facts;
+  private Facts facts;
   private int nextSlot;
 
   Context(Block query, Function<Expr, Answer> arguments, @Nullable Estimates estimates) {
     this.arguments = arguments;
     this.estimates = estimates;
- isGuarded = estimates != null && Trees.isGuarded(query.clauses());
+    isGuarded = estimates != null && Trees.isGuarded(query.clauses());
     facts = new Facts(query, this::ask);
     // The variable of a loop may have a slot that nothing mentions.
     nextSlot =

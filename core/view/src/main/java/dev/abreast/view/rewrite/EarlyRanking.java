@@ -76,7 +76,7 @@ final class EarlyRanking {
         && !Trees.binds(clause).contains(vertex)
         && switch (clause) {
           case Clause.Aggregate _, Clause.Let _, Clause.Apply _ -> true;
- case Clause.Match _, Clause.Filter _ -> !Trees.isGuarded(clause);
+          case Clause.Match _, Clause.Filter _ -> !Trees.isGuarded(clause);
           default -> false;
         };
   }

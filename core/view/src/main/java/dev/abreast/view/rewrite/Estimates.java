@@ -1,8 +1,8 @@
 package dev.abreast.view.rewrite;
 
-import java.util.function.Predicate;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the planner knows of the graph. All but the last three are guesses. */

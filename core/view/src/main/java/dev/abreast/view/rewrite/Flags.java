@@ -26,7 +26,9 @@ final class Flags {
 
   /** Under a permission, the work would tell what kinds of value hidden vertices have. */
   static Block apply(Block block, Context context) {
-    return context.isGuarded() ? block : Trees.with(block, Trees.map(block.clauses(), new Flags(context)::clause));
+    return context.isGuarded()
+        ? block
+        : Trees.with(block, Trees.map(block.clauses(), new Flags(context)::clause));
   }
 
   private Clause clause(Clause clause) {
@@ -36,7 +38,8 @@ final class Flags {
 
   private Expr operands(Expr expr) {
     return switch (expr) {
-      case Expr.Unary(var operator, var operand) when operator == UnaryOperator.NOT && isFlag(operand) ->
+      case Expr.Unary(var operator, var operand)
+          when operator == UnaryOperator.NOT && isFlag(operand) ->
           differs(operand, true);
       case Expr.And _, Expr.Or _ -> expr.mapOperands(this::test);
       default -> expr;

@@ -28,7 +28,10 @@ final class Leaves {
     for (int i = 0; i < block.clauses().size(); i++) {
       if (block.clauses().get(i) instanceof Clause.Match match) {
         for (Hop hop : match.hops()) {
-          for (Variable end : isPlainChain(hop, match, block) ? List.of(hop.left(), hop.right()) : List.<Variable>of()) {
+          for (Variable end :
+              isPlainChain(hop, match, block)
+                  ? List.of(hop.left(), hop.right())
+                  : List.<Variable>of()) {
             Clause.Match cut = cut(match, hop, end, context);
             if (cut != null) {
               return Trees.replace(block, i, i + 1, List.of(cut));
@@ -55,11 +58,13 @@ final class Leaves {
   }
 
   /** No other edge of the chain has an end with the leaf's label, so none is the last one. */
-  private static Clause.@Nullable Match cut(Clause.Match match, Hop hop, Variable leaf, Context context) {
+  private static Clause.@Nullable Match cut(
+      Clause.Match match, Hop hop, Variable leaf, Context context) {
     boolean isRight = leaf.equals(hop.right());
     String label = Trees.binds(match).contains(leaf) ? new Sizes(context).label(leaf) : null;
     Estimates estimates = context.estimates();
-    String inner = label == null ? null : estimates.onlyLabelBefore(hop, isRight, each -> !each.equals(label));
+    String inner =
+        label == null ? null : estimates.onlyLabelBefore(hop, isRight, each -> !each.equals(label));
     if (label == null || inner == null || !estimates.isOnlyFirst(label)) {
       return null;
     }
@@ -67,14 +72,29 @@ final class Leaves {
     Hop.Length length = requireNonNull(hop.length());
     var shorter = new Hop.Length(length.min() - 1, length.max() - (length.isUnbounded() ? 0 : 1));
     var chain =
-        new Hop(isRight ? hop.left() : parent, hop.edge(), isRight ? parent : hop.right(),
-            false, hop.types(), hop.direction(), shorter, hop.search());
+        new Hop(
+            isRight ? hop.left() : parent,
+            hop.edge(),
+            isRight ? parent : hop.right(),
+            false,
+            hop.types(),
+            hop.direction(),
+            shorter,
+            hop.search());
     var last =
-        new Hop(isRight ? parent : leaf, context.newVariable(), isRight ? leaf : parent,
-            false, hop.types(), hop.direction(), null, null);
+        new Hop(
+            isRight ? parent : leaf,
+            context.newVariable(),
+            isRight ? leaf : parent,
+            false,
+            hop.types(),
+            hop.direction(),
+            null,
+            null);
     return match.with(
         Trees.concat(match.nodes(), List.of(new PatternVertex(parent, false, inner, true))),
-        Trees.concat(Trees.map(match.hops(), each -> each.equals(hop) ? chain : each), List.of(last)),
+        Trees.concat(
+            Trees.map(match.hops(), each -> each.equals(hop) ? chain : each), List.of(last)),
         match.conditions());
   }
 }

@@ -60,12 +60,7 @@ public final class Rewriter {
     if (sizeOf(query.tree()) > MOST_PARTS) {
       return query;
     }
-    return run(
-        query,
-        new Context(
-            query.tree(),
-            query::answerTo,
-            estimates));
+    return run(query, new Context(query.tree(), query::answerTo, estimates));
   }
 
   /** A plan serves many views, so tuning knows only what was asked of their arguments before. */

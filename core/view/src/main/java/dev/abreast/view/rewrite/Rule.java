@@ -13,8 +13,8 @@ public enum Rule {
   EARLY_CONDITIONS(false),
   UNUSED(false),
   FLAGS(true),
-LEAVES(true),
-MERGING(true),
+  LEAVES(true),
+  MERGING(true),
   ALTERNATIVES(true),
   RANKINGS(true),
   EARLY_RANKING(true),
@@ -48,8 +48,8 @@ MERGING(true),
       case EARLY_CONDITIONS -> EarlyConditions.apply(block, context);
       case UNUSED -> Unused.apply(block, context);
       case FLAGS -> Flags.apply(block, context);
-case LEAVES -> Leaves.apply(block, context);
-case MERGING -> Merging.apply(block, context);
+      case LEAVES -> Leaves.apply(block, context);
+      case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);
       case EARLY_RANKING -> EarlyRanking.apply(block, context);

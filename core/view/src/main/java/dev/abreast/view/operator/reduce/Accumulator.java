@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.reduce;
 
-import dev.abreast.view.eval.Frame;
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -41,7 +39,7 @@ abstract sealed class Accumulator
           case SUM, AVG, PART_OF_SUM, SUM_OF_PARTS, AVG_OF_PARTS ->
               new Sum(aggregator, index, word);
           case MIN, MAX, FIRST -> new Best(aggregator, index, word);
-          case COLLECT -> aggregator.front() == null ? new Collect(aggregator, index, word) : new Front(aggregator, index, word);
+          case COLLECT -> new Collect(aggregator, index, word);
         };
     return aggregator.distinct() && !(plain instanceof Sorted)
         ? new Distinct(aggregator, plain)
@@ -138,18 +136,14 @@ abstract sealed class Accumulator
   }
 
   /** An aggregate that has a {@link Ranking} in each group with any value. */
-  abstract static sealed class Sorted extends Accumulator permits Best, Front, Collect {
+  abstract static sealed class Sorted extends Accumulator permits Best, Collect {
     Sorted(Aggregator aggregator, int index, int word) {
       super(aggregator, index, word);
     }
 
-    abstract Ranking.Rule rule(Run run);
+    abstract Ranking.Rule rule();
 
-    Ranking open(Run run, @Nullable Object stored) {
-      var ranking = new Ranking();
-      ranking.open(run, stored);
-      return ranking;
-    }
+    abstract Ranking open(Run run, @Nullable Object stored);
 
     @Override
     final int words() {
@@ -158,7 +152,7 @@ abstract sealed class Accumulator
 
     @Override
     final void add(Run run, Groups group, int slot, long weight) {
-      rankingOf(run, group).add(run, rule(run), weight);
+      rankingOf(run, group).add(run, rule(), weight);
     }
 
     @Override
@@ -177,11 +171,44 @@ abstract sealed class Accumulator
   }
 
   /**
-   * Wants the first few rows of each group. Once any has run out of spares, as the oldest of a queue
-   * does, the view keeps all values. So that happens only once.
+   * min(), max(), or the sort keys of a group's first row as a list. Once any has run out of
+   * spares, as the oldest of a queue does, the view keeps all values. So that happens only once.
    */
-  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-  private record FirstRows(RowOrder order, int[] slots, long end) implements Ranking.Rule {
+  static final class Best extends Sorted implements Ranking.Rule {
+    private static final RowOrder ASCENDING =
+        new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
+
+    private final RowOrder order;
+    private final int[] slots;
+    private final boolean isRow;
+
+    Best(Aggregator aggregator, int index, int word) {
+      super(aggregator, index, word);
+      Listing listing = aggregator.listing();
+      isRow = listing != null;
+      slots = listing != null ? listing.slots() : new int[] {argument};
+      if (listing != null) {
+        order = listing.order();
+      } else {
+        order = aggregator.kind() == Aggregation.Kind.MAX ? ASCENDING.reversed() : ASCENDING;
+      }
+    }
+
+    @Override
+    public RowOrder order() {
+      return order;
+    }
+
+    @Override
+    public int[] slots() {
+      return slots;
+    }
+
+    @Override
+    public long end() {
+      return 1;
+    }
+
     @Override
     public long spares(Run run) {
       return run.state.keepsAllValues
@@ -193,32 +220,23 @@ abstract sealed class Accumulator
     public void runOut(Run run) {
       run.state.keepsAllValues = true;
     }
-  }
 
-  /** min(), max(), or the sort keys of a group's first row as a list. */
-  static final class Best extends Sorted {
-    private static final RowOrder ASCENDING =
-        new RowOrder(new int[] {0}, new Order[] {Order.TOTAL});
-
-    private final FirstRows rule; private final boolean isRow;
-
-    Best(Aggregator aggregator, int index, int word) {
-      super(aggregator, index, word);
-      Listing listing = aggregator.listing();
-      isRow = listing != null;
-      RowOrder ofValues = aggregator.kind() == Aggregation.Kind.MAX ? ASCENDING.reversed() : ASCENDING;
-      rule = listing != null ? new FirstRows(listing.order(), listing.slots(), 1) : new FirstRows(ofValues, new int[] {argument}, 1);
+    @Override
+    Ranking.Rule rule() {
+      return this;
     }
 
     @Override
-    Ranking.Rule rule(Run run) {
-      return rule;
+    Ranking open(Run run, @Nullable Object stored) {
+      var ranking = new Ranking();
+      ranking.open(run, stored);
+      return ranking;
     }
 
     @Override
     void read(Run run, Groups group, Registers target, int slot) {
       Ranking ranking = rankingOf(run, group);
-      ranking.settle(run, rule);
+      ranking.settle(run, this);
       RowTree rows = ranking.peek();
       if (rows.isEmpty()) {
         target.setNull(slot);
@@ -227,33 +245,6 @@ abstract sealed class Accumulator
       } else {
         rows.first().load(0, target, slot);
       }
-    }
-  }
-
-  /** The first few elements of a collect(). */
-  static final class Front extends Sorted {
-    private final Listing listing;
-    private final ToLongFunction<Frame> length;
-
-    Front(Aggregator aggregator, int index, int word) {
-      super(aggregator, index, word);
-      listing = requireNonNull(aggregator.listing());
-      length = requireNonNull(aggregator.front());
-    }
-
-    @Override
-    Ranking.Rule rule(Run run) {
-      return new FirstRows(listing.order(), listing.slots(), Math.min(length.applyAsLong(run), Ranking.NO_END));
-    }
-
-    @Override
-    void read(Run run, Groups group, Registers target, int slot) {
-      Ranking ranking = rankingOf(run, group);
-      Ranking.Rule rule = rule(run);
-      ranking.settle(run, rule);
-      RowTree rows = ranking.freeze(0, rule.end());
-      run.charge(rows.entries());
-      target.setObject(slot, Listing.of(rows, listing.position(), false));
     }
   }
 
@@ -269,7 +260,8 @@ abstract sealed class Accumulator
     }
 
     @Override
-    Ranking.Rule rule(Run run) { return listing;
+    Ranking.Rule rule() {
+      return listing;
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.abreast.view.operator.reduce;
 
-import dev.abreast.view.eval.Frame;
-import java.util.function.ToLongFunction;
 import dev.abreast.cypher.ast.Aggregation.Kind;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param argument its slot, or {@link #EVERY_ROW}
  * @param listing the order for COLLECT and FIRST, else null. One FIRST gives the whole first row
- * @param front how many elements of a COLLECT are wanted, or null for all
  */
 public record Aggregator(
-    Kind kind, int argument, boolean distinct, @Nullable Listing listing, @Nullable ToLongFunction<Frame> front, int result) {
+    Kind kind, int argument, boolean distinct, @Nullable Listing listing, int result) {
   /** The argument of {@code count(*)}. */
   public static final int EVERY_ROW = -1;
 }
