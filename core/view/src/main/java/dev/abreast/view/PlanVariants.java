@@ -25,6 +25,11 @@ final class PlanVariants {
   /** How many views have started over for busy sort keys. A race costs only a count. */
   private int busyViews;
 
+  /** If all views waited to find their keys busy, they would overload the node together. */
+  void expectBusyKeys() {
+    busyViews = MANY_BUSY_VIEWS;
+  }
+
   void noteBusyKeys() {
     busyViews = Math.min(MANY_BUSY_VIEWS, busyViews + 1);
   }

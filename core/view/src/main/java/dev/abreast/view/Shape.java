@@ -1,6 +1,7 @@
 package dev.abreast.view;
 
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.view.plan.Counters;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.plan.GraphEstimates;
 import dev.abreast.view.plan.KeyedSplit;
@@ -98,6 +99,12 @@ final class Shape {
         && !Collections.disjoint(cut.part().columns(), HiddenKeys.of(shown.tree()).keySet())) {
       cut = null;
       shown = tuned;
+    }
+    if (cut == null
+        && alone.plan().hasScreen()
+        && Counters.rankMany(
+            HiddenKeys.of(tuned.tree(), orderingColumns).values(), tuned.tree(), statistics)) {
+      family.expectBusyKeys();
     }
     Planned sharing =
         cut == null

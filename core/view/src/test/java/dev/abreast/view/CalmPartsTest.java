@@ -80,6 +80,23 @@ final class CalmPartsTest {
   }
 
   @Test
+  void aUsersOwnRankingOfAHubByACounterIsCalmFromTheStart() {
+    List<Change> more = new ArrayList<>();
+    for (int i = SONGS; i < 3000; i++) {
+      more.addAll(List.of(put(song(i), Map.of("plays", 100_000L / i)), link(song(i), "BY", BAND)));
+    }
+    apply(new Commit(List.of(), more));
+    var member =
+        new Member(
+            "MATCH (:Band {id: 0})<-[:BY]-(s:Song) WHERE NOT (s)<--(:Fan {id: 0}) RETURN s.id ORDER BY s.plays DESC LIMIT 3");
+    Watched view = watch(member);
+    int advances = view.advances;
+    setPlays(98, 98_001L);
+    check(member, view);
+    assertThat(view.advances).isEqualTo(advances);
+  }
+
+  @Test
   void aValueThatFailsInThePartHidesNoLesserErrorOfTheView() {
     var member =
         new Member(

@@ -354,9 +354,10 @@ final class MoveOrder {
         visits = Math.min(walked, mostPaths(follow, degree)) * (isRuled ? CONDITION_SHARE : 1);
         share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
       }
+      String label = far.label();
       if (length != null
           && !closes
-          && far.label() instanceof String label
+          && label != null
           && statistics.hasLeavesBesides(Name.of(label), hop.types(), follow.directions())) {
         // Such a chain passes no leaf.
         visits =

@@ -54,6 +54,11 @@ public final class Samples {
    */
   record Degree(double typical, double mean) {}
 
+  /** The greatest of some counters is this many times their median, and less than any Unix time. */
+  private static final int COUNTER_SKEW = 4;
+
+  private static final long LEAST_TIME = 1_000_000_000;
+
   private record Kept(long count, Object value) {}
 
   private final Cache<List<Object>, Kept> kept = new Cache<>(MOST_KEPT);
@@ -120,6 +125,27 @@ public final class Samples {
         .filter(at -> Integer.bitCount(at + 1) == 1 || Integer.bitCount(ends.size() - at) == 1)
         .mapToObj(ends::get)
         .toList();
+  }
+
+  /** Whether the values are integers of many sizes, all too small to be times. */
+  boolean looksLikeCounter(Snapshot graph, Name label, Name property) {
+    return (Boolean)
+        get(
+            graph,
+            List.of("counter", label, property),
+            graph.estimates().vertices(label),
+            () -> {
+              long[] counts =
+                  Arrays.stream(vertices(graph, label))
+                      .mapToLong(vertex ->
+                          graph.vertexProperty(vertex, property) instanceof Long count ? count : 0)
+                      .sorted()
+                      .toArray();
+              long most = counts.length == 0 ? 0 : counts[counts.length - 1];
+              return most > 0
+                  && most < LEAST_TIME
+                  && most / COUNTER_SKEW > counts[counts.length / 2];
+            });
   }
 
   /** The chance that two of a sample have the same value. */

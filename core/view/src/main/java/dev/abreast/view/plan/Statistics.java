@@ -154,6 +154,10 @@ public final class Statistics {
     return Math.max(LEAST_PER_VALUE, vertices(label) * share);
   }
 
+  boolean looksLikeCounter(String label, String property) {
+    return samples.looksLikeCounter(graph, Name.of(label), Name.of(property));
+  }
+
   boolean isMostlyUnique(String label, String property) {
     return verticesPerValue(label, property) <= LEAST_PER_VALUE;
   }
