@@ -50,3 +50,11 @@ A change wakes about one view in a hundred, and 99% of those wakes alter nothing
 
 A lower bound of `n` first took a search from each prefix of `n` edges, and a random query with `*3..` ran into the limit of
 work on a dozen vertices. Prefixes of `n - 1` edges are enough, since a search adds at least one.
+
+## A search whose ends are the same
+
+"How do I know this person?", as `shortestPath((me)-[:KNOWS*..4]-(other))`, took 9 ms a commit for 1,695 views on one thread. We suspected the repairs of the two balls.
+Nearly all of it was 18 views of people who looked at themselves. Such a search is for a cycle, so it sweeps from each neighbour, and runs again at any change to what it read.
+
+A sweep for one target now looks its last edge up directly, and watches only that pair. It also goes no further than the best path so far. That gave 77 µs a commit, in one run on a busy machine.
+A search of its own for cycles would read less still, but only where the steps' tests are the same in both directions, so we didn't build one.

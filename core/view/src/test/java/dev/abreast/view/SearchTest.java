@@ -27,6 +27,8 @@ class SearchTest {
         ENDS + "MATCH p = shortestPath((a)-[r:ROAD*..14 WHERE r.km > 0]->(b)) RETURN p",
         ENDS + "MATCH allShortestPaths((a)-[r:ROAD* WHERE r.km > 0]->(b)) RETURN count(*)",
         ENDS + "RETURN EXISTS { (a)-[r:ROAD* WHERE r.km > 1]->(b) }",
+        ENDS + "MATCH p = shortestPath((a)-[r:ROAD*..6 WHERE r.km > 1]->(a)) RETURN p",
+        ENDS + "MATCH p = allShortestPaths((b)-[r:ROAD* WHERE r.km > 1]->(b)) RETURN p",
         "MATCH p = ANY CHEAPEST (a)-[r:ROAD COST r.km]->+(:Depot {id: $to}) RETURN a.id, p",
         "MATCH (:Depot {id: $from})-[r:ROAD* WHERE r.km > 1]->(b) RETURN DISTINCT b.id",
         "MATCH (:Depot {id: $from})-[r:ROAD*..6 WHERE r.km > 2]-(b) RETURN DISTINCT b.id",
@@ -84,6 +86,19 @@ class SearchTest {
         assertThat(watched.catchUp().rows()).containsExactly(List.of(3601L + i));
       }
       assertThat((watched.view.work() - search) / watched.advances).isLessThan(search / 20);
+    }
+  }
+
+  @Test
+  void aCycleHearsNothingOfEdgesThatItHasNoRoomFor() {
+    try (Roads roads = new Roads(9, 3)) {
+      Watched watched =
+          roads.watch(between(ENDS + "MATCH p = shortestPath((a)-[:ROAD*..2]->(b)) RETURN length(p)", 40, 40));
+      watched.catchUp();
+      roads.commit(road(39, 0, 1L));
+
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(2L));
+      assertThat(watched.advances).as("with the first evaluation").isOne();
     }
   }
 

@@ -54,16 +54,18 @@ final class Explorer {
   /** The edges that lead on from a trail, one at a time. */
   final class Onward {
     private final Trail from;
+    private final int to;
     private final Walk walk = Walk.take();
 
-    Onward(Trail from) {
+    Onward(Trail from, int to) {
       this.from = from;
-      noteEdges(from.vertex);
+      this.to = to;
+      noteEdges(from.vertex, to);
     }
 
     /** Moves to the next edge. Once it has returned false, it must not be used again. */
     boolean advance(Run run) {
-      boolean found = step.rules.edges().advance(walk, from.vertex, Snapshot.NONE, run.graph());
+      boolean found = step.rules.edges().advance(walk, from.vertex, to, run.graph());
       run.charge(1L + walk.passed);
       walk.passed = 0;
       if (!found) {
@@ -84,7 +86,12 @@ final class Explorer {
   }
 
   Onward from(Trail trail) {
-    return new Onward(trail);
+    return from(trail, Snapshot.NONE);
+  }
+
+  /** Only the edges to one vertex, unless that is {@link Snapshot#NONE}. */
+  Onward from(Trail trail, int to) {
+    return new Onward(trail, to);
   }
 
   /** The trail with one more edge, or null if a test rejects that step. */
@@ -203,11 +210,13 @@ final class Explorer {
   }
 
   void noteEdges(int vertex) {
+    noteEdges(vertex, Snapshot.NONE);
+  }
+
+  private void noteEdges(int vertex, int to) {
     Reads log = reads;
-    if (log != null && within == null && passed.add(vertex)) {
-      step.rules
-          .edges()
-          .keys(vertex, Snapshot.NONE, key -> log.add(key, edgeMask, Reads.ANY_DETAIL));
+    if (log != null && within == null && (to == Snapshot.NONE ? passed.add(vertex) : !passed.contains(vertex))) {
+      step.rules.edges().keys(vertex, to, key -> log.add(key, edgeMask, Reads.ANY_DETAIL));
     }
   }
 

@@ -127,8 +127,15 @@ final class Sweep {
     return true;
   }
 
+  /** The last edge that a trail has room for is of use only if it leads to the target. */
   private void leave(Trail trail) {
-    onward = trail.hops < step.wanted.length().max() ? explorer.from(trail) : null;
+    int room = mostHops() - trail.hops;
+    onward = room > 0 ? explorer.from(trail, room == 1 ? target : Snapshot.NONE) : null;
+  }
+
+  private int mostHops() {
+    Trail known = best.getOrDefault(target, limit);
+    return known == null || step.rules.cost() != null ? step.wanted.length().max() : known.hops;
   }
 
   /** A trail is longer than the one before it, so all that tie have come before any is settled. */
