@@ -93,7 +93,9 @@ class SearchTest {
   void aCycleHearsNothingOfEdgesThatItHasNoRoomFor() {
     try (Roads roads = new Roads(9, 3)) {
       Watched watched =
-          roads.watch(between(ENDS + "MATCH p = shortestPath((a)-[:ROAD*..2]->(b)) RETURN length(p)", 40, 40));
+          roads.watch(
+              between(
+                  ENDS + "MATCH p = shortestPath((a)-[:ROAD*..2]->(b)) RETURN length(p)", 40, 40));
       watched.catchUp();
       roads.commit(road(39, 0, 1L));
 

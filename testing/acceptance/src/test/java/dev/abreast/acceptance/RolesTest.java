@@ -60,6 +60,7 @@ class RolesTest extends WithTenants {
       rwa  modify 'set':{'n':{'query':'RETURN 1'}}
       crwa sync 'min':0
       crwa unsubscribe 'cluster':'CLUSTER'
+      crwa leave 'cluster':'CLUSTER'
       rwa  changes 'after':0
       rwa  explain 'members':{'m':{'name':'mine'}}\
       """;
@@ -131,6 +132,10 @@ class RolesTest extends WithTenants {
       send(wire, "{'op':'" + op + "','id':1," + fields.replace("CLUSTER", cluster) + "}");
       if (token != null && op.equals("sync")) {
         send(wire, "{'op':'unsubscribe','id':1}");
+      }
+      if (token != null && op.equals("leave")) {
+        JsonNode end = wire.next(message -> message.has("id") || message.has("status"));
+        return end.path("status").asInt(0) == 1001 ? "allowed" : code(end);
       }
       String code = code(wire.next(message -> message.has("id")));
       return code.matches("ok|guard_failed") ? "allowed" : code;

@@ -215,7 +215,9 @@ final class Explorer {
 
   private void noteEdges(int vertex, int to) {
     Reads log = reads;
-    if (log != null && within == null && (to == Snapshot.NONE ? passed.add(vertex) : !passed.contains(vertex))) {
+    if (log != null
+        && within == null
+        && (to == Snapshot.NONE ? passed.add(vertex) : !passed.contains(vertex))) {
       step.rules.edges().keys(vertex, to, key -> log.add(key, edgeMask, Reads.ANY_DETAIL));
     }
   }
