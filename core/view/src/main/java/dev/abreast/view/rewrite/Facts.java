@@ -122,6 +122,16 @@ public final class Facts {
     return of(value).isPresent;
   }
 
+      /** Whether it is a map projection of what is never null. */
+    boolean projectsPresent(Expr expr) {
+      return expr instanceof Expr.Case(var subject, var branches, _)
+          && subject == null
+          && branches.size() == 1
+          && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
+          && test.equals(Trees.isNotNull(test.operand()))
+          && isPresent(test.operand());
+    }
+
   /** Whether two such values that tie or fall in one group are the same, as 1 and 1.0 are not. */
   boolean isExact(Expr value) {
     return is(value, Types.ENTITY.or(ID).or(Types.BOOLEAN));
@@ -230,10 +240,10 @@ public final class Facts {
       case Expr.Collect(Block body) -> of(body.columns().getFirst()).collected();
       case Expr.HasLabel(var subject, _) -> new Known(Types.BOOLEAN, Types.ANY, isPresent(subject));
       case Expr.And _, Expr.Or _, Expr.Quantified _ -> Known.orNull(Types.BOOLEAN);
-      case Expr.Unary(var operator, _) ->
+      case Expr.Unary(var operator, var operand) ->
           switch (operator) {
             case IS_NULL, IS_NOT_NULL -> Known.present(Types.BOOLEAN);
-            case NOT -> Known.orNull(Types.BOOLEAN);
+            case NOT -> new Known(Types.BOOLEAN, Types.ANY, operand instanceof Expr.Exists);
             case NEGATE, PLUS -> Known.NOTHING;
           };
       case Expr.Binary binary when binary.operator().compareTo(BinaryOperator.XOR) <= 0 ->
@@ -245,6 +255,7 @@ public final class Facts {
       case Expr.Parameter _, Expr.Property _ -> ofAnswer(arguments.apply(expr));
       case Expr.Call call -> ofCall(call);
       case Expr.Coalesce(var operands) -> ofAny(operands);
+      case Expr.Case choice when projectsPresent(choice) -> of(choice.branches().getFirst().result());
       case Expr.Case(_, var branches, var otherwise) ->
           ofAny(branches.stream().map(Expr.When::result).toList()).or(of(otherwise));
       case Expr.ListOf _ -> Known.present(Types.LIST);

@@ -53,21 +53,12 @@ public record Hoisting(Clause.Let ahead, Clause rest) {
       boolean computesAll =
           switch (expr) {
             case Expr.MapOf _, Expr.ListOf _, Expr.Unary _, Expr.Binary _, Expr.Call _ -> true;
-            default -> projectsPresent(expr);
+            default -> context.facts().projectsPresent(expr);
           };
       return computesAll
           && expr.children().stream()
               .allMatch(each -> each.equals(operand) || !context.facts().canFail(each));
     }
 
-    /** Whether it is a map projection of what is never null. */
-    private boolean projectsPresent(Expr expr) {
-      return expr instanceof Expr.Case(var subject, var branches, _)
-          && subject == null
-          && branches.size() == 1
-          && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
-          && test.equals(Trees.isNotNull(test.operand()))
-          && context.facts().isPresent(test.operand());
-    }
   }
 }

@@ -212,18 +212,6 @@ final class Idioms {
               && !facts.canFail(loop)
               && context.ask(Trees.equal(number, new Expr.Literal(0L))).isTrue() ->
           new Expr.Quantified(Quantifier.ANY, loop.element(), loop.list(), loop.filter());
-      case Expr.Quantified(var quantifier, var element, Expr.Collect(Block rows), var each)
-          when quantifier == Quantifier.ANY
-              && !facts.canFailAsTest(each)
-              && !Trees.isGuarded(rows.clauses())
-              && !Trees.hasSubquery(each) -> {
-        int stage = rows.clauses().isEmpty() ? 0 : rows.clauses().getLast().stage();
-        List<Clause> tested =
-            List.of(
-                Trees.let(stage, element, rows.columns().getFirst()),
-                Trees.filter(stage, List.of(each)));
-        yield new Expr.Exists(Trees.block(Trees.concat(rows.clauses(), tested), List.of()));
-      }
       default -> test;
     };
   }

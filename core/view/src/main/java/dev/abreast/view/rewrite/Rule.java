@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Block;
 public enum Rule {
   FOLDING(false),
   IDIOMS(false),
+  QUANTIFIERS(false),
   UNWINDING(false),
   LIST_USES(false),
   ANCHORING(false),
@@ -41,6 +42,7 @@ public enum Rule {
     return switch (this) {
       case FOLDING -> Folding.apply(block, context);
       case IDIOMS -> Idioms.apply(block, context);
+      case QUANTIFIERS -> Quantifiers.apply(block, context);
       case UNWINDING -> Unwinding.apply(block, context);
       case LIST_USES -> ListUses.apply(block, context);
       case ANCHORING -> Anchoring.apply(block, context);
