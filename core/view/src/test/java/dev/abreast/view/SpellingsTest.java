@@ -33,6 +33,8 @@ final class SpellingsTest {
           FOLDING :: MATCH (p:Post) WHERE $topic IS NULL OR p.topic = $topic RETURN p.id
           IDIOMS :: MATCH (p:Post) WHERE any(x IN $ids WHERE p['topic'] = x) RETURN p.id
           QUANTIFIERS :: MATCH (p:Post) WHERE any(x IN $ids WHERE (p)<-[:WROTE]-(:User {id: x})) RETURN p.id
+          JOINING :: MATCH (me:User {id: $me})-[:READS]->()<-[:ON]-(p:Post) WHERE (p)<-[:WROTE]-()<-[:FOLLOWS]-(me) \
+          RETURN p.id ORDER BY p.at DESC LIMIT 20
           ANCHORING :: MATCH (p) WHERE p:Post AND p.topic = $topic RETURN p.id
           CALLS :: MATCH (p:Post) OPTIONAL MATCH (p)<-[:WROTE]-(u:User) WITH p, u WHERE u.id = $me RETURN p.id
           EARLY_CONDITIONS :: MATCH (p:Post) WITH p, p.topic AS topic WHERE topic = $topic RETURN p.id

@@ -18,6 +18,7 @@ public enum Rule {
   MERGING(true),
   ALTERNATIVES(true),
   RANKINGS(true),
+  JOINING(true),
   EARLY_RANKING(true),
   SEPARATE_COUNTS(true),
   LATE_TOTALS(true),
@@ -54,6 +55,7 @@ public enum Rule {
       case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);
+      case JOINING -> Joining.apply(block, context);
       case EARLY_RANKING -> EarlyRanking.apply(block, context);
       case SEPARATE_COUNTS -> SeparateCounts.apply(block, context);
       case LATE_TOTALS -> LateTotals.apply(block, context);
