@@ -35,6 +35,9 @@ final class SpellingsTest {
           QUANTIFIERS :: MATCH (p:Post) WHERE any(x IN $ids WHERE (p)<-[:WROTE]-(:User {id: x})) RETURN p.id
           JOINING :: MATCH (me:User {id: $me})-[:READS]->()<-[:ON]-(p:Post) WHERE (p)<-[:WROTE]-()<-[:FOLLOWS]-(me) \
           RETURN p.id ORDER BY p.at DESC LIMIT 20
+          PAGES :: MATCH (p:Post) WITH p ORDER BY p.at DESC WITH collect(p {.id, .score}) AS all \
+          RETURN size(all), all[$topic * 7..$topic * 7 + 7]
+          PAGES :: MATCH (p:Post) WITH count(p) AS n MATCH (p:Post) RETURN n, p.id ORDER BY p.at % 97 LIMIT 5
           ANCHORING :: MATCH (p) WHERE p:Post AND p.topic = $topic RETURN p.id
           CALLS :: MATCH (p:Post) OPTIONAL MATCH (p)<-[:WROTE]-(u:User) WITH p, u WHERE u.id = $me RETURN p.id
           EARLY_CONDITIONS :: MATCH (p:Post) WITH p, p.topic AS topic WHERE topic = $topic RETURN p.id

@@ -120,7 +120,7 @@ public sealed interface Clause {
   /**
    * Sorts the rows and keeps a range of them. Rows that tie are alike in all that is read later.
    * Both {@code skip} and {@code limit} are parameters or literals, and {@code Long}s that are not
-   * negative.
+   * negative. A rewritten query may compute its limit from those.
    */
   record Slice(int stage, List<SortKey> order, @Nullable Expr skip, @Nullable Expr limit)
       implements Clause {}

@@ -23,6 +23,7 @@ import dev.abreast.view.operator.reduce.Listing;
 import dev.abreast.view.operator.reduce.ReduceStep;
 import dev.abreast.view.operator.sort.CoarseKeyStep;
 import dev.abreast.view.operator.sort.SortStep;
+import dev.abreast.view.rewrite.Answer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,13 +115,9 @@ final class Clauses {
     return frame -> count(count, frame.arguments(), absent);
   }
 
-  /** The value of a parameter or a literal that counts rows. */
+  /** The value of an expression of the arguments that counts rows. */
   static long count(@Nullable Expr count, @Nullable Object[] arguments, long absent) {
-    return switch (count) {
-      case Expr.Parameter(int index) -> (Long) requireNonNull(arguments[index]);
-      case Expr.Literal(Long value) -> value;
-      case null, default -> absent;
-    };
+    return count == null ? absent : (Long) requireNonNull(Answer.valueOf(count, arguments));
   }
 
   private void filter(Clause.Filter filter) {

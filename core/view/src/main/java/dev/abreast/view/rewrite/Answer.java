@@ -37,6 +37,10 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
           ScalarFunction.TO_LOWER,
           ScalarFunction.TO_UPPER);
 
+  /** Those with which queries work out where a page begins and ends. They take only integers. */
+  private static final Set<BinaryOperator> ARITHMETIC =
+      Set.of(BinaryOperator.ADD, BinaryOperator.SUBTRACT, BinaryOperator.MULTIPLY);
+
   /** Those with which queries scale and round their totals. */
   private static final Expr ROUND_NUMBERS =
       new Expr.Literal(
@@ -98,14 +102,15 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
           case Expr.Literal _, Expr.Parameter _, Expr.Property _, Expr.Unary _ -> true;
           case Expr.ListOf _, Expr.Coalesce _ -> true;
           case Expr.Binary(var operator, _, _) ->
-              !operator.canFail() || operator == BinaryOperator.IN;
+              !operator.canFail() || operator == BinaryOperator.IN || ARITHMETIC.contains(operator);
           case Expr.Call call -> FUNCTIONS.contains(call.function());
           default -> false;
         };
     return isCheap && expr.children().stream().allMatch(Answer::isOfArguments);
   }
 
-  private static @Nullable Object valueOf(Expr expr, @Nullable Object[] arguments) {
+  /** The value of a question whose answer is known. */
+  public static @Nullable Object valueOf(Expr expr, @Nullable Object[] arguments) {
     List<@Nullable Object> operands =
         expr.children().stream().<@Nullable Object>map(each -> valueOf(each, arguments)).toList();
     return switch (expr) {
@@ -128,6 +133,9 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
   }
 
   private static boolean isQuick(BinaryOperator operator, List<@Nullable Object> operands) {
+    if (ARITHMETIC.contains(operator)) {
+      return operands.stream().allMatch(Long.class::isInstance);
+    }
     return (operator == BinaryOperator.EQUAL || operator == BinaryOperator.NOT_EQUAL)
         ? operands.stream().anyMatch(Answer::isShort)
         : operands.stream().allMatch(Answer::isShort);

@@ -122,15 +122,15 @@ public final class Facts {
     return of(value).isPresent;
   }
 
-      /** Whether it is a map projection of what is never null. */
-    boolean projectsPresent(Expr expr) {
-      return expr instanceof Expr.Case(var subject, var branches, _)
-          && subject == null
-          && branches.size() == 1
-          && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
-          && test.equals(Trees.isNotNull(test.operand()))
-          && isPresent(test.operand());
-    }
+  /** Whether it is a map projection of what is never null. */
+  boolean projectsPresent(Expr expr) {
+    return expr instanceof Expr.Case(var subject, var branches, _)
+        && subject == null
+        && branches.size() == 1
+        && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
+        && test.equals(Trees.isNotNull(test.operand()))
+        && isPresent(test.operand());
+  }
 
   /** Whether two such values that tie or fall in one group are the same, as 1 and 1.0 are not. */
   boolean isExact(Expr value) {
@@ -255,7 +255,8 @@ public final class Facts {
       case Expr.Parameter _, Expr.Property _ -> ofAnswer(arguments.apply(expr));
       case Expr.Call call -> ofCall(call);
       case Expr.Coalesce(var operands) -> ofAny(operands);
-      case Expr.Case choice when projectsPresent(choice) -> of(choice.branches().getFirst().result());
+      case Expr.Case choice when projectsPresent(choice) ->
+          of(choice.branches().getFirst().result());
       case Expr.Case(_, var branches, var otherwise) ->
           ofAny(branches.stream().map(Expr.When::result).toList()).or(of(otherwise));
       case Expr.ListOf _ -> Known.present(Types.LIST);

@@ -59,6 +59,5 @@ public record Hoisting(Clause.Let ahead, Clause rest) {
           && expr.children().stream()
               .allMatch(each -> each.equals(operand) || !context.facts().canFail(each));
     }
-
   }
 }

@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts a ranking from the pattern of an EXISTS that accepts few of its vertices. Taken best first,
- * each rejected vertex would keep a subquery. As a match, the pattern keeps only its best rows.
+ * Starts a ranking from the pattern of an EXISTS that accepts few of its vertices. Taken best
+ * first, each rejected vertex would keep a subquery. As a match, the pattern keeps only its best
+ * rows.
  *
  * <pre>{@code
  * MATCH (d:Doc) WHERE EXISTS { (me)-->()<--(d) } RETURN d ORDER BY d.at LIMIT 9
@@ -34,7 +35,9 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
   /** The guesses are rough, so the pattern has to look this many times cheaper as a start. */
   private static final double LEAST_GAIN = 1.5;
 
-  /** Guesses: the rows that a ranking keeps, and how much dearer a visit is that has to be watched. */
+  /**
+   * Guesses: the rows that a ranking keeps, and how much dearer a visit is that has to be watched.
+   */
   private static final double PAGE = 50;
 
   private static final double WATCHED = 8;
@@ -54,7 +57,8 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
             && earlier.stream().allMatch(each -> context.facts().is(each, Types.ENTITY))
             && Dependence.before(block, i, context).hasOneRowFor(earlier)) {
           Clause distinct =
-              new Clause.Aggregate(match.stage(), Trees.concat(earlier, best.common), List.of(), List.of());
+              new Clause.Aggregate(
+                  match.stage(), Trees.concat(earlier, best.common), List.of(), List.of());
           return Trees.replace(block, i, i + 1, List.of(best.start, distinct, best.rest));
         }
       }
@@ -82,17 +86,20 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
     Estimates estimates = context.estimates();
     return match.conditions().stream()
         .flatMap(each -> {
-          Clause.Match others = Trees.withConditions(match, Trees.without(match.conditions(), List.of(each)));
+          Clause.Match others =
+              Trees.withConditions(match, Trees.without(match.conditions(), List.of(each)));
           return Stream.ofNullable(of(each, others, context.facts()))
-              .filter(way -> way.common.contains(ranked) && way.pays(others, (Expr.Exists) each, ranked, context));
+              .filter(way ->
+                  way.common.contains(ranked)
+                      && way.pays(others, (Expr.Exists) each, ranked, context));
         })
         .min(Comparator.comparingDouble(way -> estimates.visits(way.start)))
         .orElse(null);
   }
 
   /**
-   * Whichever side is walked, the other tests its rows until a page has passed. A match with no start of its own
-   * may walk an index, and then stops there too.
+   * Whichever side is walked, the other tests its rows until a page has passed. A match with no
+   * start of its own may walk an index, and then stops there too.
    */
   private boolean pays(Clause.Match match, Expr.Exists test, Variable ranked, Context context) {
     Estimates estimates = context.estimates();
@@ -103,9 +110,11 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
     double whole = estimates.visits(match);
     double pages = PAGE * estimates.vertices(new Sizes(context).label(ranked));
     double ofTest = estimates.visits((Clause.Match) test.body().clauses().getFirst());
-    double before = (Anchoring.isAnchored(match) ? whole : 0) + WATCHED * ofTest * Math.min(whole, pages / own);
+    double before =
+        (Anchoring.isAnchored(match) ? whole : 0) + WATCHED * ofTest * Math.min(whole, pages / own);
     double after = own + WATCHED * estimates.visits(rest) * Math.min(own, pages / whole);
-    return estimates.manyRows() == 0 || (whole >= estimates.manyRows() && LEAST_GAIN * after < before);
+    return estimates.manyRows() == 0
+        || (whole >= estimates.manyRows() && LEAST_GAIN * after < before);
   }
 
   /** Takes a condition, and its match without it. */
@@ -123,12 +132,18 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
     for (PatternVertex node : pattern.nodes()) {
       Variable vertex = node.variable();
       PatternVertex outer =
-          match.nodes().stream().filter(n -> n.variable().equals(vertex) && !n.bound()).findAny().orElse(null);
+          match.nodes().stream()
+              .filter(n -> n.variable().equals(vertex) && !n.bound())
+              .findAny()
+              .orElse(null);
       if (outer == null) {
         ofStart.add(node);
         continue;
       }
-      var found = node.label() == null ? outer : new PatternVertex(vertex, false, node.label(), node.isFirstLabel());
+      var found =
+          node.label() == null
+              ? outer
+              : new PatternVertex(vertex, false, node.label(), node.isFirstLabel());
       ofStart.add(found);
       ofRest.set(
           ofRest.indexOf(outer),
@@ -143,10 +158,17 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
     }
     List<Expr> early =
         match.conditions().stream()
-            .filter(each -> !Trees.readsAny(each, later) && !Trees.hasSubquery(each) && !facts.canFailAsTest(each))
+            .filter(each ->
+                !Trees.readsAny(each, later)
+                    && !Trees.hasSubquery(each)
+                    && !facts.canFailAsTest(each))
             .toList();
     return new Joining(
-        new Clause.Match(match.stage(), List.copyOf(ofStart), pattern.hops(), Trees.concat(pattern.conditions(), early)),
+        new Clause.Match(
+            match.stage(),
+            List.copyOf(ofStart),
+            pattern.hops(),
+            Trees.concat(pattern.conditions(), early)),
         common,
         match.with(List.copyOf(ofRest), match.hops(), Trees.without(match.conditions(), early)));
   }

@@ -40,7 +40,6 @@ record Portion(Expr count, boolean isFromEnd, boolean isElement) {
       case SLICE ->
           (given.size() == 3
                   && holds(given.get(1), BinaryOperator.GREATER_OR_EQUAL, 0, context)
-                  && last instanceof Expr.Parameter
                   && holds(last, BinaryOperator.GREATER, 0, context))
               ? new Portion(last, false, false)
               : null;

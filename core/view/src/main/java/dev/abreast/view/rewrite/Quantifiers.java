@@ -1,24 +1,24 @@
 package dev.abreast.view.rewrite;
 
-import dev.abreast.cypher.value.Types;
-import dev.abreast.cypher.ast.Parts;
-import dev.abreast.cypher.value.Order;
-import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes patterns out of any(), all() and none(). A subquery in a loop is run whole for each element,
- * and again after each change to what it has read.
+ * Takes patterns out of any(), all() and none(). A subquery in a loop is run whole for each
+ * element, and again after each change to what it has read.
  *
  * <pre>{@code
  * all(k IN [(j)-->(x) | x] WHERE (me)-->(k))   NOT EXISTS { (j)-->(x) WHERE NOT (me)-->(x) }
@@ -28,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Quantifiers {
   /** A pattern with more matches than this is better left to stop at the first for each element. */
- private static final int FEW_MATCHES = 16;
-
+  private static final int FEW_MATCHES = 16;
 
   private final Context context;
   private final Facts facts;
@@ -40,22 +39,31 @@ final class Quantifiers {
   private Quantifiers(Clause clause, Context context) {
     this.context = context;
     this.facts = context.facts();
-    this.edges = clause instanceof Clause.Match match ? match.hops().stream().map(Hop::edge).toList() : List.of();
+    this.edges =
+        clause instanceof Clause.Match match
+            ? match.hops().stream().map(Hop::edge).toList()
+            : List.of();
   }
 
   static Block apply(Block block, Context context) {
-    return Trees.with(block, Trees.map(block.clauses(), each -> new Quantifiers(each, context).clause(each)));
+    return Trees.with(
+        block, Trees.map(block.clauses(), each -> new Quantifiers(each, context).clause(each)));
   }
 
   private Clause clause(Clause clause) {
     boolean tests = !Trees.conditions(clause).isEmpty();
-    return Trees.barrierOf(clause).hidesAny() ? clause : Trees.mapConditions(clause, each -> expr(each, tests));
+    return Trees.barrierOf(clause).hidesAny()
+        ? clause
+        : Trees.mapConditions(clause, each -> expr(each, tests));
   }
 
   /** Where {@code onlyTrueCounts}, the value is taken as a condition, and false is as null. */
   private Expr expr(Expr expr, boolean onlyTrueCounts) {
-    boolean passesOn = onlyTrueCounts && (expr instanceof Expr.Or || (expr instanceof Expr.And && !facts.canFail(expr)));
-    Expr next = expr instanceof Expr.Quantified loop && isOpen(loop) ? loop(loop, onlyTrueCounts) : null;
+    boolean passesOn =
+        onlyTrueCounts
+            && (expr instanceof Expr.Or || (expr instanceof Expr.And && !facts.canFail(expr)));
+    Expr next =
+        expr instanceof Expr.Quantified loop && isOpen(loop) ? loop(loop, onlyTrueCounts) : null;
     return next != null ? next : expr.mapOperands(each -> expr(each, passesOn));
   }
 
@@ -70,7 +78,9 @@ final class Quantifiers {
   private @Nullable Expr loop(Expr.Quantified loop, boolean onlyTrueCounts) {
     Quantifier quantifier = loop.quantifier();
     if (loop.list() instanceof Expr.Collect(Block rows)) {
-      return quantifier != Quantifier.SINGLE && (onlyTrueCounts || facts.isPresent(loop.test())) && !comparesLists(loop)
+      return quantifier != Quantifier.SINGLE
+              && (onlyTrueCounts || facts.isPresent(loop.test()))
+              && !comparesLists(loop)
           ? verdict(loop, deciding(loop, rows))
           : null;
     }
@@ -79,17 +89,20 @@ final class Quantifiers {
       return null;
     }
     boolean oneDecides = quantifier == Quantifier.ANY || quantifier == Quantifier.NONE;
-    if (oneDecides && (facts.isPresent(loop.list()) || (onlyTrueCounts && quantifier == Quantifier.ANY))) {
+    if (oneDecides
+        && (facts.isPresent(loop.list()) || (onlyTrueCounts && quantifier == Quantifier.ANY))) {
       return verdict(loop, List.of(among.match));
     }
-    
+
     return context.isTuning()
             && new Sizes(context).rows(List.of(among.match), List.of()) <= FEW_MATCHES
         ? againstFound(loop, among)
         : null;
   }
 
-  /** Each row's subquery would keep the other list. An any() pays, since a plan may start from it. */
+  /**
+   * Each row's subquery would keep the other list. An any() pays, since a plan may start from it.
+   */
   private boolean comparesLists(Expr.Quantified loop) {
     return loop.quantifier() != Quantifier.ANY
         && !Trees.hasSubquery(loop.test())
@@ -124,7 +137,9 @@ final class Quantifiers {
   }
 
   private Expr orElse(Expr test, boolean ifNull) {
-    return facts.isPresent(test) ? test : new Expr.Coalesce(List.of(test, new Expr.Literal(ifNull)));
+    return facts.isPresent(test)
+        ? test
+        : new Expr.Coalesce(List.of(test, new Expr.Literal(ifNull)));
   }
 
   /** The loop looks each element up in a list that is found once. */
@@ -136,7 +151,9 @@ final class Quantifiers {
             among.match,
             Trees.let(stage, value, among.value),
             new Clause.Aggregate(stage, List.of(value), List.of(), List.of()));
-    Expr found = new Expr.Collect(Trees.block(clauses, List.of(value), List.of(new SortKey(value, Order.TOTAL))));
+    Expr found =
+        new Expr.Collect(
+            Trees.block(clauses, List.of(value), List.of(new SortKey(value, Order.TOTAL))));
     Expr test = orElse(new Expr.Binary(BinaryOperator.IN, loop.element(), found), false);
     return new Expr.Quantified(loop.quantifier(), loop.element(), loop.list(), test);
   }
@@ -160,7 +177,8 @@ final class Quantifiers {
             && condition.children().contains(loop.element())) {
           Expr value = left.equals(loop.element()) ? right : left;
           Expr isAmong = new Expr.Binary(BinaryOperator.IN, value, loop.list());
-          Clause.Match forAll = match.mapConditions(each -> each.equals(condition) ? isAmong : each);
+          Clause.Match forAll =
+              match.mapConditions(each -> each.equals(condition) ? isAmong : each);
           return Trees.reads(forAll).contains(loop.element()) ? null : new Among(forAll, value);
         }
       }

@@ -71,7 +71,13 @@ final class Rankings {
                         clause, expr -> Trees.mapParts(expr, part -> ofSubquery(part, context)))));
   }
 
-  /** The same for the list of a subquery. */
+  /** Whether this rule would change the aggregation at an index, which collects a list. */
+  static boolean shortensLists(Block block, int index, Context context) {
+    var total = (Clause.Aggregate) block.clauses().get(index);
+    return new Rankings(block, index, total, context).ranked() != null;
+  }
+
+  /** Does the same as the rule for the list of a subquery. */
   private static Expr ofSubquery(Expr expr, Context context) {
     Portion portion = Portion.of(expr, context);
     if (portion == null

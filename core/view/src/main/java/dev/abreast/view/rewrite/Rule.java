@@ -17,6 +17,7 @@ public enum Rule {
   LEAVES(true),
   MERGING(true),
   ALTERNATIVES(true),
+  PAGES(true),
   RANKINGS(true),
   JOINING(true),
   EARLY_RANKING(true),
@@ -54,6 +55,7 @@ public enum Rule {
       case LEAVES -> Leaves.apply(block, context);
       case MERGING -> Merging.apply(block, context);
       case ALTERNATIVES -> Alternatives.apply(block, context);
+      case PAGES -> Pages.apply(block, context);
       case RANKINGS -> Rankings.apply(block, context);
       case JOINING -> Joining.apply(block, context);
       case EARLY_RANKING -> EarlyRanking.apply(block, context);
