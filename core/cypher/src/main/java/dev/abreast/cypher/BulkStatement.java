@@ -105,13 +105,13 @@ public record BulkStatement(
     }
     String variable = Literals.backquote(leader.name == null ? GIVEN_NAME : leader.name);
     match = leader.name == null ? inserted(variable, match, leader.place) : match;
+    String rest = join(parts.subList(matches, parts.size()));
+    if (BatchOverlap.isIn(match, variable, rest)) {
+      throw refusal(
+          "one batch could change what its MATCH finds in a later one. If labels, types and directions can't rule that out, mark what it finds with a new property, and match that in a second update");
+    }
     return new BulkStatement(
-        match + "\n" + join(parts.subList(matches, parts.size())),
-        match,
-        variable,
-        leader.label,
-        mostRows,
-        isOneByOne);
+        match + "\n" + rest, match, variable, leader.label, mostRows, isOneByOne);
   }
 
   private static void requireRowByRow(WritingQuery query) {
@@ -135,7 +135,10 @@ public record BulkStatement(
         throw words.unexpected("a clause, such as MATCH or SET");
       }
       words.expect(keyword);
-      while (!words.isAtEnd() && keywordAt(words) == null) {
+      // A variable, such as call, may be spelled like a keyword.
+      boolean needsOperand = true;
+      while (!words.isAtEnd() && (needsOperand || keywordAt(words) == null)) {
+        needsOperand = words.sees(",");
         if (words.sees("ORDER BY")) {
           throw refusal("batches go by id, and can follow no ORDER BY");
         }
@@ -155,7 +158,7 @@ public record BulkStatement(
 
   private static @Nullable String keywordAt(Words words) {
     return Stream.concat(READS.stream(), WRITES.stream())
-        .filter(words::sees)
+        .filter(keyword -> words.sees(keyword) && !words.sees(keyword + " ."))
         .findFirst()
         .orElse(null);
   }

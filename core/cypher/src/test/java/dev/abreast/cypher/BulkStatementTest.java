@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.abreast.model.AbreastException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BulkStatementTest {
   @ParameterizedTest
@@ -55,5 +56,46 @@ final class BulkStatementTest {
     assertThatThrownBy(() -> BulkStatement.parse(text))
         .isInstanceOf(AbreastException.class)
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (o:Order)-[:HAS]->(i:Item) DETACH DELETE i, o",
+        "MATCH (t:Truck), (d:Depot {id: t.depot}) SET t.city = d.city DELETE d",
+        "MATCH (a:P)-[r:F]->(b:P) CALL (a, r, b) { CREATE (b)-[:F]->(a) DELETE r } IN TRANSACTIONS",
+        "MATCH (a:P)-[:F]->()-[:F]->(c:P) MERGE (a)-[:F]->(c)",
+        "MATCH (a:P)-[r:F]-(:P) SET a.n = a.n + 1 DELETE r",
+        "MATCH (a:P)-[:AFTER]->(:P) DETACH DELETE a",
+        "MATCH (:Drive {id: 1})<-[:IN*]-(f:Folder) DETACH DELETE f",
+        "MATCH (f:Folder) WHERE NOT (f)<-[:IN]-() DETACH DELETE f",
+        "MATCH (a:P)-[:MET]->(:P {ill: true}) SET a.ill = true, a.since = 1",
+        "MATCH (a:P)-[:MET]->(:Ill) SET a:Ill",
+        "MATCH (a:P {ill: true}) OPTIONAL MATCH (a)-->(b:P) WITH b AS c SET c += $all",
+        "MATCH (a:P) WHERE a[$key] FOREACH (b IN [(a)-->(x:P) | x] | SET b.ill = true)",
+        "MATCH p = (:A)-->(:B) DETACH DELETE p"
+      })
+  void writesThatAnotherBatchWouldMatchAreRefused(String text) {
+    whatBatchesWouldChangeIsRefused(text, "what its MATCH finds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (x:Order) OPTIONAL MATCH (x)-[:HAS]->(i:Item) DETACH DELETE i, x",
+        "MATCH (:Order {old: true})-[:HAS]->(x:Item) DETACH DELETE x",
+        "MATCH (x)-[r:OLD]->(b) CALL (*) { CREATE (x)-[n:NEW]->(b) SET n = r DELETE r } IN TRANSACTIONS",
+        "MATCH (x:Load)-[r:AT]->(:Depot {id: 1}), (d:Depot {id: 2}) CREATE (x)-[:AT]->(d) DELETE r",
+        "MATCH (a:Load)-[r:ON]->(x:Truck) CREATE (x)-[:ON]->(a) DELETE r",
+        "MATCH (x:Load) WHERE NOT (x)-[:BY]->() MERGE (c:Carrier {id: x.by}) CREATE (x)-[:BY]->(c)",
+        "MATCH (x) WHERE NOT (x)--() DELETE x",
+        "MATCH (x)-[r:F]-() DELETE r",
+        "MATCH (x)-[r:F]->() WHERE r.n IS NULL SET r.n = 0",
+        "MATCH (x:Load)-->(d:Depot {name: 'a'}) WHERE x.at.year < $in.year SET x.name = d.name",
+        "MATCH (x:P)-->(:P {id: 1}) WITH x AS y SET y = $all",
+        "MATCH (x:P)-->(call:Call) WHERE call.long WITH x, call SET x.last = call.at"
+      })
+  void writesThatNoOtherBatchMatchesAreTaken(String text) {
+    assertThat(BulkStatement.parse(text).variable()).isEqualTo("`x`");
   }
 }
