@@ -18,6 +18,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +131,26 @@ final class ConstraintsTest {
   }
 
   @Test
+  void noCommitTakesTheIndexesPastTheirLimit() {
+    adopt(ADD);
+    for (int kind = 1; kind < 128; kind++) {
+      assertThat(commit(truckOfKind(kind))).isInstanceOf(Committed.class);
+    }
+    assertThat(messageOf(commit(truckOfKind(128)))).contains("at most 128 indexes");
+    assertThat(commit(truckOfKind(127), put(truck(1)))).isInstanceOf(Committed.class);
+    assertThat(indexesAfterIdling()).isEqualTo(128);
+  }
+
+  @Test
+  void aTrialThatComesToNeedTooManyIndexesRefusesNothingAndFails() {
+    long since = startTrial();
+    for (int kind = 1; kind <= 128; kind++) {
+      assertThat(commit(truckOfKind(kind))).isInstanceOf(Committed.class);
+    }
+    assertThat(messageOf(send(ADD.after(since, "")))).contains("at most 128 indexes");
+  }
+
+  @Test
   void theyWaitForTheirFeatureLevel() {
     graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN);
     assertThat(send(ADD)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
@@ -155,6 +177,11 @@ final class ConstraintsTest {
       assertThat(outcomes.toString()).contains("the constraint \"one\"");
       assertThat(leader.sequencer.counts.voids.sum()).isLessThan(30);
     }
+  }
+
+  private static Change truckOfKind(int kind) {
+    return new Change.Put(
+        new VertexId("Kind" + kind, 1L), Update.NONE.addingLabels(List.of("Truck")));
   }
 
   private long indexesAfterIdling() {

@@ -59,7 +59,7 @@ final class Constraints {
 
   private @Nullable StepCheck check;
   private boolean isPrepared;
-  private long schemaVersion;
+  private long labelsVersion;
 
   private List<Rule> refusing = List.of();
   private long refusedMillis;
@@ -126,11 +126,11 @@ final class Constraints {
 
   /** Gets ready to check a commit, which takes complete indexes. No step may be open. */
   void prepare(long revision) {
-    if (isPrepared && (check == null || schemaVersion == store.otherLabels.version())) {
+    if (isPrepared && (check == null || labelsVersion == store.otherLabels.version())) {
       return;
     }
     isPrepared = true;
-    schemaVersion = store.otherLabels.version();
+    labelsVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
     refusing = refusing.stream().filter(rule -> checked.contains(rule.constraint)).toList();
     checked.addAll(trials.keySet());
@@ -179,6 +179,9 @@ final class Constraints {
   @Nullable Failure endStep(long revision) {
     if (check == null) {
       return null;
+    }
+    if (labelsVersion != store.otherLabels.version() && needTooManyIndexes(List.of())) {
+      return pastLimit().at(Failure.NONE, revision);
     }
     SortedMap<Integer, StepCheck.Offence> offences = check.run();
     if (offences.isEmpty()) {
@@ -257,19 +260,32 @@ final class Constraints {
     Set<IndexDefinition> all = new HashSet<>(keptIndexes);
     boolean needsMore = all.addAll(indexesOf(constraint));
     if (checked.size() >= Limits.CONSTRAINTS || (needsMore && all.size() > MOST_INDEXES)) {
-      throw new Refusal(
-          ErrorCode.TOO_LARGE,
-          "a graph has at most "
-              + Limits.CONSTRAINTS
-              + " constraints, and the unique ones at most "
-              + MOST_INDEXES
-              + " indexes");
+      throw pastLimit();
     }
     var sizes = StoreSnapshot.ofWriter(store).estimates();
     if (needsMore && !queryIndexes.fits(all.stream().mapToLong(each -> each.sizeIn(sizes)).sum())) {
       throw new Refusal(
           ErrorCode.GRAPH_FULL, "the graph's limit leaves no room for this constraint's index");
     }
+  }
+
+  /** Whether the adopted constraints and some more do, with the labels that now share a vertex. */
+  private boolean needTooManyIndexes(List<Constraint> more) {
+    return Stream.concat(definitions.constraints().values().stream(), more.stream())
+            .flatMap(constraint -> indexesOf(constraint).stream())
+            .distinct()
+            .count()
+        > MOST_INDEXES;
+  }
+
+  private static Refusal pastLimit() {
+    return new Refusal(
+        ErrorCode.TOO_LARGE,
+        "a graph has at most "
+            + Limits.CONSTRAINTS
+            + " constraints, and the unique ones at most "
+            + MOST_INDEXES
+            + " indexes, one for each first label of their vertices");
   }
 
   private void judge(ConstraintCommand.Add add) {
@@ -297,6 +313,9 @@ final class Constraints {
     String offences = add.offences().isEmpty() ? trial.offence : add.offences();
     if (!offences.isEmpty()) {
       throw new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(add.name(), offences));
+    }
+    if (needTooManyIndexes(List.of(add.constraint()))) {
+      throw pastLimit();
     }
   }
 }
