@@ -128,6 +128,7 @@ final class Endpoints {
             encoder,
             thread,
             () -> true,
+            () -> true,
             () -> grant.hasExpired(System.currentTimeMillis()),
             answer));
   }

@@ -110,6 +110,21 @@ final class ConstraintsTest extends WithTenants {
     }
   }
 
+  @Test
+  void aConstraintIsNeverCreatedAfterALaterCommitOfItsConnection() throws Exception {
+    start(0);
+    String commit = "{'op':'commit','id':%d,'do':[{'cypher':'%s'}]}";
+    try (Wire wire = connect(port, admin)) {
+      for (int round = 0; round < 20; round++) {
+        send(wire, commit.formatted(1, "CREATE CONSTRAINT c FOR (v:Van) REQUIRE v.a IS UNIQUE"));
+        send(wire, commit.formatted(2, "DROP CONSTRAINT c IF EXISTS"));
+        wire.next(answer -> answer.has("id"));
+        wire.next(answer -> answer.has("id"));
+        assertThat(rows(post(port, admin, "/v1/query", "{" + NAMES + "}"))).isEqualTo("[]");
+      }
+    }
+  }
+
   private JsonNode note(String token, String params) throws Exception {
     return post(
         port,

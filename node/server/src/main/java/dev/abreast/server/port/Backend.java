@@ -117,20 +117,23 @@ public record Backend(
    * {@code thread}, as that client may see it.
    *
    * @param isLatest whether its connection has sent no commit since, but those that follow it
+   * @param isAwaited whether its client is staying for the outcome
    * @param hasExpired whether its client's token has, which is asked whenever it has had to wait
    */
   public void commit(
       CommitEncoder finished,
       Executor thread,
       BooleanSupplier isLatest,
+      BooleanSupplier isAwaited,
       BooleanSupplier hasExpired,
       Consumer<Outcome> answer) {
-    ConstraintAdoption adoption = finished.adoption(this, thread, answer);
+    ConstraintAdoption adoption = finished.adoption(this, thread, isLatest, answer);
     if (adoption != null) {
-      adoption.start(finished.lane);
+      adoption.start();
       return;
     }
-    BooleanSupplier mayRetry = () -> isLatest.getAsBoolean() && !hasExpired.getAsBoolean();
+    BooleanSupplier mayRetry =
+        () -> isLatest.getAsBoolean() && isAwaited.getAsBoolean() && !hasExpired.getAsBoolean();
     byte[] bytes = finished.bytes();
     String subject = finished.consoleSubject();
     Failure refusal = finished.refusal();

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -164,12 +165,15 @@ public final class CommitEncoder {
 
   /** What sends this commit, if it creates a constraint. */
   @Nullable ConstraintAdoption adoption(
-      Backend backend, Executor thread, Consumer<Outcome> answer) {
+      Backend backend, Executor thread, BooleanSupplier isLatest, Consumer<Outcome> answer) {
     return command instanceof ConstraintCommand.Add add
         ? new ConstraintAdoption(
             backend,
             add,
             requireNonNull(commandsRest),
+            lane,
+            thread,
+            isLatest,
             outcome -> thread.execute(() -> answer.accept(outcome)))
         : null;
   }

@@ -12,6 +12,8 @@ import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -21,11 +23,25 @@ import java.util.function.LongConsumer;
  * the client's key, or changes anything that a client can see.
  *
  * @param rest the client's commit, without the statement
+ * @param thread that of the client's connection
+ * @param isLatest whether that connection has sent no commit since, but those that follow this one
  * @param answer gets the outcome, on any thread
  */
-record ConstraintAdoption(Backend backend, Add add, Commit rest, Consumer<Outcome> answer) {
+record ConstraintAdoption(
+    Backend backend,
+    Add add,
+    Commit rest,
+    int lane,
+    Executor thread,
+    BooleanSupplier isLatest,
+    Consumer<Outcome> answer) {
+  private static final Failure PASSED =
+      new Failure(
+          ErrorCode.OVERLOADED,
+          "a later commit of this connection came while the stored data were checked; nothing was applied");
+
   /** The log is asked first, since it may know the outcome with no scan, as it does a retry's. */
-  void start(int lane) {
+  void start() {
     backend.commit(
         add.asCommit(rest),
         lane,
@@ -52,9 +68,18 @@ record ConstraintAdoption(Backend backend, Add add, Commit rest, Consumer<Outcom
 
   private void scan(ConstraintScan scan, long since) {
     if (scan.proceed()) {
-      backend.commit(add.after(since, scan.offences()).asCommit(rest), answer);
+      byte[] verdict = add.after(since, scan.offences()).asCommit(rest);
+      thread.execute(() -> sendInOrder(verdict));
     } else {
       inBackground(() -> scan(scan, since));
+    }
+  }
+
+  private void sendInOrder(byte[] verdict) {
+    if (isLatest.getAsBoolean()) {
+      backend.commit(verdict, lane, answer);
+    } else {
+      answer.accept(PASSED);
     }
   }
 

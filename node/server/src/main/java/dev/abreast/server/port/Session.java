@@ -206,7 +206,8 @@ final class Session {
     backend.commit(
         commit,
         thread,
-        () -> run == commitRun && !leaving && !ended,
+        () -> run == commitRun,
+        () -> !leaving && !ended,
         // The connection ends, so that no later commit passes this one under a new token.
         () -> endIfExpired(formerGrant == null ? grant : formerGrant, Protocol.NO_ID),
         outcome -> answer(id, outcome, bytes, weight));

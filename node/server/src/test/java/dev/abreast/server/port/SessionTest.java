@@ -43,7 +43,7 @@ class SessionTest extends WithBackend {
     Queue<Runnable> thread = new ArrayDeque<>();
     var hasExpired = new AtomicBoolean();
     CommitEncoder commit = backend.encoder(new CommitCodec(), confined("ann")).finish(Commit.of());
-    backend.commit(commit, thread::add, () -> true, hasExpired::get, outcomes::add);
+    backend.commit(commit, thread::add, () -> true, () -> true, hasExpired::get, outcomes::add);
 
     hasExpired.set(true);
     thread.remove().run();
