@@ -57,6 +57,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Settling on slices](settling-on-slices.md): conflicts without an overlay of all pending commits, and long statements that let others pass.
 - [Compiled statements](compiled-statements.md): what a commit's queries cost the leader.
 - [Ranges, limits and searches](natural-writes.md): what commits may use, and how they avoid phantoms.
+- [Rival plans](rival-plans.md): starting a write from its cheap end, with no statistics.
 - [Editions of Cypher](cypher-editions.md): replaying a commit as it first ran.
 - ["Event exists"](event-exists.md): why a suspected double commit was none.
 

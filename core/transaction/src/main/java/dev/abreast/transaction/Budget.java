@@ -48,6 +48,25 @@ public final class Budget {
     limitTicks = steps * TICKS_PER_STEP;
   }
 
+  /** Runs some work, or stops it after so many steps. Either way its steps are spent. */
+  boolean fitsIn(long steps, Runnable work) {
+    long whole = limitTicks;
+    limitTicks = Math.min(whole, ticks + steps * TICKS_PER_STEP);
+    try {
+      work.run();
+      return true;
+    } catch (Exhausted exhausted) {
+      if (lacksMemory || limitTicks == whole) {
+        ticks = Math.max(ticks, whole + 1);
+        throw exhausted;
+      }
+      ticks = limitTicks;
+      return false;
+    } finally {
+      limitTicks = whole;
+    }
+  }
+
   public long spent() {
     return Math.min(ticks, limitTicks) / TICKS_PER_STEP;
   }

@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Edge;
@@ -105,6 +107,17 @@ final class Matcher {
     probe.edgesLeft = edges;
     probe.goOn(steps);
     return probe.isDone;
+  }
+
+  /** A matcher for the same row, which keeps its matches here for {@link #deliver}. */
+  Matcher into(List<Row> rows) {
+    var other = new Matcher(run, pattern, Sink.into(rows), wantsOne, null);
+    other.row = row;
+    return other;
+  }
+
+  void deliver(Row match) {
+    requireNonNull(found).take(run, match);
   }
 
   /** Matches the rest of the pattern, with the variables as they are bound now. */

@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One step in matching a pattern. {@link MoveOrder} puts them in order. */
@@ -26,6 +27,28 @@ sealed interface Move {
 
   /** Rejects a row for which these moves find nothing, unless they have too many edges to try. */
   record Probe(List<Move> moves, int edges) implements Move {}
+
+  /** The indexes in which some moves look values up. */
+  static List<Data.Index> indexesOf(List<Move> moves) {
+    return moves.stream()
+        .flatMap(move ->
+            move instanceof Seek seek && !seek.isById() ? Stream.of(seek.index) : Stream.empty())
+        .toList();
+  }
+
+  /** The variables that some moves bind, in that order. */
+  static List<Variable> boundBy(List<Move> moves) {
+    return moves.stream()
+        .<Variable>flatMap(move ->
+            switch (move) {
+              case Scan scan -> Stream.of(scan.node.variable());
+              case Seek seek -> Stream.of(seek.node.variable());
+              case Walk walk -> Stream.of(walk.node.variable());
+              case Expand expand -> Stream.of(expand.far.variable(), expand.hop.edge());
+              case Test _, Probe _ -> Stream.empty();
+            })
+        .toList();
+  }
 
   /** Binds a node to each vertex that has its label. */
   record Scan(PatternVertex node) implements Move {}

@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * edges in the order written, and only then looks up a property, walks an index or scans a label.
  * Each condition is tested as soon as it can be, and as its {@link Barrier} allows, or in an old
  * edition its {@link Permission}.
+ *
+ * <p>A rival plan, for a {@link PlanRace}, spreads from one other known vertex or lookup instead.
  */
 final class MoveOrder {
   /**
@@ -41,6 +44,14 @@ final class MoveOrder {
    * does.
    */
   private static final int PROBED_EDGES = 4;
+
+  private static final int MOST_STARTS = 6;
+
+  /** In a rival plan, its start and the vertices that it has come to from there. */
+  private final Set<Variable> reached = new HashSet<>();
+
+  /** The lookup of that start, unless the row holds it. */
+  private Move.@Nullable Seek opening;
 
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final Set<Variable> unbound = new HashSet<>();
@@ -84,7 +95,43 @@ final class MoveOrder {
     hops.stream().filter(hop -> !hop.bound()).forEach(hop -> unbound.add(hop.edge()));
   }
 
-  static List<Move> of(Clause.Match match, @Nullable Limit limit, Edition edition) {
+  /** The plan that follows the text, and then any rivals. */
+  static List<List<Move>> plansOf(Clause.Match match, @Nullable Limit limit, Edition edition) {
+    List<Move> written = of(match, limit, edition);
+    Permission permission = Permission.of(match, edition);
+    if (!edition.atLeast(Edition.SIXTH)
+        || permission.isNeeded()
+        || !match.barrier().equals(Barrier.NONE)
+        || walks(written)) {
+      return List.of(written);
+    }
+    Supplier<MoveOrder> blank = () -> new MoveOrder(match, null, permission, edition);
+    Stream<MoveOrder> fromBound =
+        match.nodes().stream()
+            .filter(PatternVertex::bound)
+            .map(node -> blank.get().from(node, null));
+    Stream<MoveOrder> fromSought =
+        blank.get().seeks().stream().map(seek -> blank.get().from(seek.node(), seek));
+    Stream<List<Move>> rivals =
+        Stream.concat(fromBound, fromSought)
+            .limit(MOST_STARTS)
+            .map(order -> order.complete().inOrder())
+            .filter(moves -> !walks(moves));
+    return Stream.concat(Stream.of(written), rivals).distinct().toList();
+  }
+
+  /** A walk gives its rows in an order that may be needed. */
+  private static boolean walks(List<Move> moves) {
+    return moves.stream().anyMatch(Move.Walk.class::isInstance);
+  }
+
+  private MoveOrder from(PatternVertex start, Move.@Nullable Seek seek) {
+    reached.add(start.variable());
+    opening = seek;
+    return this;
+  }
+
+  private static List<Move> of(Clause.Match match, @Nullable Limit limit, Edition edition) {
     for (Hop hop : match.hops()) {
       if (hop.search() != null && !edition.atLeast(Edition.SIXTH)) {
         throw UnsupportedCypher.searchInCommit();
@@ -194,6 +241,12 @@ final class MoveOrder {
     Move.Seek byId = seeks.stream().filter(Move.Seek::isById).findFirst().orElse(null);
     List<Move.Seek> due =
         seeks.stream().filter(seek -> !postponed.contains(seek.node().variable())).toList();
+    if (byId == null && opening != null && unbound.contains(opening.node().variable())) {
+      return binding(opening.node(), opening);
+    }
+    hops.sort(
+        Comparator.comparing(
+            each -> !reached.contains(each.left()) && !reached.contains(each.right())));
     Hop hop = hopWithBoundEnds(2, Set.of());
     if (hop == null && byId == null) {
       hop = hopWithBoundEnds(1, postponed);
@@ -201,8 +254,11 @@ final class MoveOrder {
     }
     if (hop != null) {
       hops.remove(hop);
-      boolean startsLeft = !unbound.contains(hop.left());
+      boolean startsLeft = !unbound.contains(hop.left()) && !isReachedFromRight(hop);
       Variable far = startsLeft ? hop.right() : hop.left();
+      if (unbound.contains(far) && reached.contains(startsLeft ? hop.left() : hop.right())) {
+        reached.add(far);
+      }
       unbound.remove(hop.edge());
       PatternVertex node = requireNonNull(nodes.get(far));
       boolean closes = !unbound.remove(far);
@@ -221,6 +277,14 @@ final class MoveOrder {
                     .thenComparing(node -> node.label() == null))
             .orElseThrow();
     return binding(start, new Move.Scan(start));
+  }
+
+  /** Only a listed chain costs more from one known end than from the other. */
+  private boolean isReachedFromRight(Hop hop) {
+    return hop.length() != null
+        && hop.search() == null
+        && reached.contains(hop.right())
+        && !unbound.contains(hop.right());
   }
 
   /** Binds a node by a scan or a lookup, or by a walk if that does better. */

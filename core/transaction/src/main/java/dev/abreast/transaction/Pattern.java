@@ -43,7 +43,16 @@ final class Pattern {
     stage = match.stage();
     nodeCount = match.nodes().size();
     bound = match.nodes().stream().filter(PatternVertex::bound).map(Node::new).toArray(Node[]::new);
-    whole = compile(compiler.plans.movesOf(match), compiler);
+    List<List<Move>> plans = compiler.plans.plansOf(match);
+    whole = plans.size() == 1 ? compile(plans.getFirst(), compiler) : race(plans, compiler);
+  }
+
+  private static Rest race(List<List<Move>> plans, Clauses compiler) {
+    List<PlanRace.Runner> runners =
+        plans.stream()
+            .map(moves -> new PlanRace.Runner(compile(moves, compiler), Move.indexesOf(moves)))
+            .toList();
+    return new Rest(new Condition[0], new PlanRace(runners, Move.boundBy(plans.getFirst())));
   }
 
   private static Rest compile(List<Move> moves, Clauses compiler) {

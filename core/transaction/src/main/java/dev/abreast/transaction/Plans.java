@@ -26,12 +26,13 @@ final class Plans {
   private final Edition edition;
   private final Query query;
   private final List<WritingQuery.Step> writes;
-  private final IdentityHashMap<Clause.Match, List<Move>> plans = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause.Match, List<List<Move>>> plans = new IdentityHashMap<>();
   private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
   private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
   private final IdentityHashMap<Block, Clause> decidingMatches = new IdentityHashMap<>();
   private final Set<Expr.Variable> tested = new HashSet<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
+  private final Set<Data.Index> rivalIndexes = new LinkedHashSet<>();
 
   Plans(WritingQuery checked, Edition edition) {
     this.edition = edition;
@@ -46,7 +47,13 @@ final class Plans {
     return indexes;
   }
 
-  List<Move> movesOf(Clause.Match match) {
+  /** Those that only a {@link PlanRace} would try, and asks for once it needs them. */
+  Set<Data.Index> rivalIndexes() {
+    return rivalIndexes;
+  }
+
+  /** The plan that follows the text, and then any rivals. */
+  List<List<Move>> plansOf(Clause.Match match) {
     return requireNonNull(plans.get(match));
   }
 
@@ -106,11 +113,11 @@ final class Plans {
     if (plans.containsKey(match)) {
       return;
     }
-    plans.put(match, MoveOrder.of(match, limit, edition));
-    for (Move move : movesOf(match)) {
-      if (move instanceof Move.Seek seek && !seek.isById()) {
-        indexes.add(seek.index());
-      } else if (move instanceof Move.Walk walk) {
+    plans.put(match, MoveOrder.plansOf(match, limit, edition));
+    plansOf(match).stream().skip(1).map(Move::indexesOf).forEach(rivalIndexes::addAll);
+    for (Move move : plansOf(match).getFirst()) {
+      indexes.addAll(Move.indexesOf(List.of(move)));
+      if (move instanceof Move.Walk walk) {
         indexes.add(walk.usually() == null ? walk.index() : walk.usually().index());
         if (walk.stops()) {
           limits.put(match, requireNonNull(limit));

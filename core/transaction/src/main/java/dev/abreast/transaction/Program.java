@@ -20,6 +20,8 @@ public final class Program {
   /** The indexes that it would use. */
   final List<Data.Index> indexes;
 
+  final List<Data.Index> rivalIndexes;
+
   /** How many of its writes are a DELETE, or a loop with one. */
   final int deletes;
 
@@ -38,6 +40,7 @@ public final class Program {
     query = checked.reads();
     Plans plans = new Plans(checked, edition);
     indexes = List.copyOf(plans.indexes());
+    rivalIndexes = List.copyOf(plans.rivalIndexes());
     Clauses compiler = new Clauses(plans, edition);
     List<Clause> clauses = query.shape().clauses();
     parts = new Part[checked.writes().size()];
@@ -58,6 +61,7 @@ public final class Program {
   Program(Program compiled, Query query) {
     this.query = query;
     indexes = compiled.indexes;
+    rivalIndexes = compiled.rivalIndexes;
     deletes = compiled.deletes;
     parts = compiled.parts;
     ending = compiled.ending;

@@ -93,6 +93,9 @@ public final class Transaction {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
     }
+    for (int i = 0; i < program.rivalIndexes.size(); i++) {
+      reader.follow(program.rivalIndexes.get(i));
+    }
     return program;
   }
 

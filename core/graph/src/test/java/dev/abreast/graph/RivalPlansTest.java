@@ -1,0 +1,89 @@
+package dev.abreast.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.ErrorCode;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements whose text starts from a hub or a common value. */
+final class RivalPlansTest {
+  /** No budget pays for listing the hub so often. */
+  private static final String OFTEN = "UNWIND range(1, 200) AS i ";
+
+  @AutoClose private final Statements store = new Statements();
+
+  /** Everyone but the first person has applied for job 0, and that person for all other jobs. */
+  @BeforeEach
+  void addApplications() {
+    store.run("CREATE (:Job {id: 0}), (:Person {id: 0})");
+    for (int first = 1; first < 2000; first += 500) {
+      store.run(
+          """
+          MATCH (j:Job {id: 0}), (p:Person {id: 0}) UNWIND range(%d, %d) AS i
+          CREATE (:Person {id: i, mail: 'm' + i, active: true})-[:SENT]->(:Form {id: i})-[:FOR]->(j),
+                 (p)-[:SENT]->(:Form {id: -i})-[:FOR]->(:Job {id: i})\
+          """
+              .formatted(first, first + 499));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Job {id: 0})<-[:FOR]-()<-[:SENT]-(p:Person {mail: 'm' + i})",
+        "MATCH (:Job {id: 0})<-[:FOR|SENT*1..3]-(p:Person {id: i})",
+        "MATCH (p:Person {id: i}) WHERE EXISTS { (:Job {id: 0})<-[*2]-(p) }",
+        "MATCH (p:Person) WHERE p.active = true AND p.mail = 'm' + i",
+        "MERGE (p:Person {active: true, mail: 'm' + i})",
+      })
+  void aStatementStartsFromItsCheapEnd(String match) {
+    assertThat(store.run(OFTEN + match + " SET p.seen = true RETURN sum(p.id)"))
+        .containsExactly(200L * 201 / 2);
+  }
+
+  @Test
+  void theCheapEndMayDifferFromRowToRow() {
+    assertThat(
+            store.run(
+                OFTEN
+                    + "MATCH (:Job {id: i % 2 * i})<-[*2]-(p:Person {id: (i + 1) % 2 * i})"
+                    + " SET p.seen = true RETURN count(*)"))
+        .containsExactly(200L);
+  }
+
+  @Test
+  void anotherStartSeesTheCommitsOwnWrites() {
+    String merge =
+        "UNWIND ['%s', '%<s'] AS mail MERGE (p:Person {active: true, mail: mail}) RETURN count(DISTINCT p)";
+
+    assertThat(store.run(merge.formatted("new"))).containsExactly(1L);
+    assertThat(store.run(merge.formatted("newer"))).containsExactly(1L);
+  }
+
+  @Test
+  void theRowsKeepTheOrderOfTheText() {
+    store.run(
+        "MATCH (j:Job {id: 0}), (p:Person {id: 3}) CREATE (p)-[:SENT]->(:Form {id: 9000})-[:FOR]->(j)");
+
+    assertThat(
+            store.run(
+                "MATCH (:Job {id: 0})<-[:FOR]-(f)<-[:SENT]-(p:Person) WHERE p.mail IN ['m3', 'm5']"
+                    + " MERGE (log:Log {id: 1}) SET log.text = coalesce(log.text, '') + f.id + ' '"
+                    + " RETURN DISTINCT log.text"))
+        .containsExactly("3 5 9000 ");
+  }
+
+  @Test
+  void onlyTheErrorOfAMatchCounts() {
+    String divide =
+        "MATCH (:Job {id: 0})<-[:FOR]-(f)<-[:SENT]-(p:Person {mail: '%s'}) WHERE 1 / (f.id - 7) < 2"
+            + " SET p.seen = true RETURN p.id";
+
+    assertThat(store.run(divide.formatted("m8"))).containsExactly(8L);
+    assertThat(store.refusalOf(divide.formatted("m7")).code()).isEqualTo(ErrorCode.QUERY_FAILED);
+  }
+}
