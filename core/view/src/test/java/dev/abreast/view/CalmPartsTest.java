@@ -96,6 +96,29 @@ final class CalmPartsTest {
     assertThat(view.advances).isEqualTo(advances);
   }
 
+  /** The fan comes to like every song, from the top down, so the part's rows run out. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (me:Fan {id: 0}), (s:Song) WHERE NOT (me)-[:LIKES]->(s) RETURN s.id ORDER BY COUNT { (s)<-[:HEARD]-() } DESC LIMIT 3",
+        "MATCH (me:Fan {id: 0})-[:FOLLOWS]->(:Band)<-[:BY]-(s)<-[h:HEARD]-() WHERE NOT (me)-[:LIKES]->(s) WITH s, count(h) AS n RETURN s.id, n ORDER BY n DESC LIMIT 3",
+        "MATCH (:Band {id: 0})<-[:BY]-(s) RETURN EXISTS { (:Fan {id: 0})-[:LIKES]->(s) }, s.id ORDER BY COUNT { (s)<-[:HEARD]-() } DESC LIMIT 3"
+      })
+  void aRankingIsSharedWhileTheUsersTestsLeaveEnoughOfIt(String query) {
+    for (int i = 0; i < SONGS + 5; i++) {
+      apply(Commit.of(link(new VertexId("Fan", i / SONGS), "HEARD", song(i % SONGS))));
+    }
+    var member = new Member(query);
+    Watched view = watch(member);
+    assertThat(view.view.parts()).hasSize(1);
+    assertThat(view.view.work()).isLessThan(4 * SONGS);
+    for (int i = 0; i < SONGS; i++) {
+      apply(Commit.of(link(new VertexId("Fan", 0), "LIKES", song(i)), link(new VertexId("Fan", 1), "HEARD", song(i))));
+      check(member, view);
+    }
+    assertThat(view.view.parts()).isEmpty();
+  }
+
   @Test
   void aValueThatFailsInThePartHidesNoLesserErrorOfTheView() {
     var member =

@@ -235,7 +235,7 @@ public final class Pipeline extends ViewState {
   /** If not, the view has to start over with a plan that shares nothing. */
   public boolean canShare() {
     PartJoin join = partJoin();
-    return join == null || join.fits(setting.tuning());
+    return join == null || join.fits(this);
   }
 
   private @Nullable PartJoin partJoin() {

@@ -9,7 +9,7 @@ import java.util.Collection;
 /** Guesses which sort keys are busy, before any write has shown it. */
 public final class Counters {
   /** The best of fewer vertices than this are seldom busy. */
-  private static final int MANY = 256;
+  private static final int MANY = 128;
 
   private Counters() {}
 

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Parts;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Barrier;
@@ -181,26 +182,29 @@ final class CutVertices {
     var nodes = partition(match.nodes(), node -> !isFoundById(node, match));
     List<Variable> named = nodes.head.stream().map(PatternVertex::variable).toList();
     var conditions =
-        partition(match.conditions(), each -> Syntax.within(each).noneMatch(named::contains));
+        partition(match.conditions(), each -> named.isEmpty() || !named.containsAll(Parts.freeVariables(each)));
     List<Clause> head = new ArrayList<>(clauses.subList(0, index));
     if (!named.isEmpty()) {
       head.add(match.with(nodes.head, List.of(), conditions.head));
     }
-    if (head.isEmpty()
-        || !head.stream().allMatch(CutVertices::onlyFindsById)
+    if (!head.stream().allMatch(CutVertices::onlyFindsById)
         || (match.barrier().hidesAny() && !named.isEmpty())
         || match.hops().stream().anyMatch(hop -> !Collections.disjoint(hop.variables(), named))) {
       return;
     }
     Clause.Match common = match.with(nodes.tail, match.hops(), conditions.tail);
     Set<Variable> own = Syntax.variables(Syntax.within(head));
-    if (Syntax.within(List.of(common)).noneMatch(own::contains)
+    if (Collections.disjoint(entitiesOf(common), own)
         && KeyedSplit.bounded(Syntax.within(List.of(common))).isEmpty()
-        && isWorthSharing(new Block(List.of(), List.of(common), List.of(), List.of()))) {
+        && isWorthSharing(new Block(List.of(), List.of(withoutSubqueries(common)), List.of(), List.of()))) {
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
       tail.set(0, common);
       add(head, null, tail, false);
     }
+  }
+
+  private static Clause.Match withoutSubqueries(Clause.Match match) {
+    return match.with(match.nodes(), match.hops(), match.conditions().stream().filter(each -> Syntax.within(each).noneMatch(Expr.Subquery.class::isInstance)).toList());
   }
 
   private static boolean onlyFindsById(Clause clause) {
@@ -387,9 +391,14 @@ final class CutVertices {
     boolean keepsBarrier =
         barrier.awaited(beyond).isEmpty()
             && conditions.tail.stream().filter(barrier::leads).allMatch(isBeyond.or(Forms::isFlag));
-    boolean mayReuseEdge =
-        hops.head.stream()
-            .anyMatch(one -> hops.tail.stream().anyMatch(other -> mayBeAlike(one, other)));
+    // One match uses no edge twice. Two need a test for that, which only single edges allow.
+    boolean mayReuseEdge = false;
+    for (Hop one : hops.head) {
+      for (Hop other : hops.tail.stream().filter(each -> mayBeAlike(one, each)).toList()) {
+        mayReuseEdge |= one.length() != null || other.length() != null || barrier.hidesAny();
+        conditions.tail.add(new Expr.Binary(BinaryOperator.NOT_EQUAL, one.edge(), other.edge()));
+      }
+    }
     boolean hasAnchor = nodes.tail.stream().anyMatch(each -> each.bound() || isAnchor(each));
     if (!mayReuseEdge && !hasAnchor && keepsBarrier) {
       nodes.tail.add(new PatternVertex(vertex, true, null));

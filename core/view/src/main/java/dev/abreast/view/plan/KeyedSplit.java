@@ -93,20 +93,20 @@ public final class KeyedSplit {
     return null;
   }
 
-  private List<Supplier<@Nullable Sharing>> ways() {
+  private List<Supplier<@Nullable Sharing>> ways() { if (cut.head().isEmpty() && cut.tail().getFirst() instanceof Clause.Match) { return List.of(this::ofCommonRanking); }
     if (cut.vertex() == null) {
       return cut.tail().getFirst() instanceof Clause.Match
-          ? List.of(this::ofFirstRanking, this::ofAggregation)
+          ? List.of(this::ofFirstRanking, this::ofCommonRanking, this::ofAggregation)
           : List.of(this::ofSubqueries);
     }
     return cut.isCommon() && !cut.isSmall()
         ? List.of(
             this::ofAllTheRest,
-            this::ofFirstRanking,
+            this::ofFirstRanking, this::ofCommonRanking,
             this::ofAggregation,
             this::ofRanking,
             this::ofSubqueries)
-        : List.of(this::ofAggregation);
+        : List.of(this::ofCommonRanking, this::ofAggregation);
   }
 
   private List<Clause> withUnit(List<Clause> shared) {
@@ -178,6 +178,11 @@ public final class KeyedSplit {
     return new Sharing(cut.head(), cut.vertex(), split.part(), rest, split.properties(), List.of());
   }
 
+  private @Nullable Sharing ofCommonRanking() {
+    boolean hasUser = cut.isCommon() || Split.comparesId(Syntax.within(cut.tail()));
+    return cut.rows() <= ONE_ROW && !cut.isSmall() && hasUser ? CommonRanking.of(query, cut, own, facts) : null;
+  }
+
   private Clause withoutOwnKeys(Clause clause) {
     return switch (clause) {
       case Clause.Slice(int stage, var order, var skip, var limit) ->
@@ -222,8 +227,7 @@ public final class KeyedSplit {
         Sharing.partOf(shared, List.copyOf(columns)),
         rest,
         Map.of(),
-        null,
-        ranking);
+        null, ranking, List.of());
   }
 
   private @Nullable Sharing ofSubqueries() {
@@ -282,6 +286,7 @@ public final class KeyedSplit {
         || total.aggregations().isEmpty()) {
       return null;
     }
+    if (cut.vertex() == null && Split.comparesId(Syntax.within(tail.subList(0, end)))) { return null; }
     List<Clause> shared = new ArrayList<>(tail.subList(0, end));
     List<Clause> rest = new ArrayList<>();
     List<Clause.Binding> later = List.of();

@@ -91,7 +91,7 @@ public final class Plans {
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
     flow.append(
-        new PartStep(keys, vertexSlot, slots, apart),
+        new PartStep(keys, vertexSlot, slots, apart, split.end()),
         "take "
             + Text.of(columns, ", ")
             + " from the shared part"

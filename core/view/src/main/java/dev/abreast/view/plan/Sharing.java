@@ -1,5 +1,7 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.view.operator.nested.PartEnd;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param apart null unless this is right only while the rows of {@code before} all differ in these
  *     variables
  * @param ranking the ranking that merges those of the parts, if there is one
+ * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks by too
  */
 public record Sharing(
     List<Clause> before,
@@ -36,7 +39,13 @@ public record Sharing(
     Block rest,
     Map<Variable, Expr.Property> properties,
     @Nullable List<Variable> apart,
-    Clause.@Nullable Slice ranking) {
+    Clause.@Nullable Slice ranking, List<SortKey> commonKeys) {
+
+  /** A common ranking has twice the rows that a view shows, and so many more. */
+  private static final int SPARE_ROWS = Scale.of(24, 1);
+
+  /** No result is this long, and a few such lengths can be added. */
+  private static final long MOST_ROWS = Long.MAX_VALUE / 8;
 
   public Sharing(
       List<Clause> before,
@@ -45,7 +54,7 @@ public record Sharing(
       Block rest,
       Map<Variable, Expr.Property> properties,
       @Nullable List<Variable> apart) {
-    this(before, vertex, part, rest, properties, apart, null);
+    this(before, vertex, part, rest, properties, apart, null, List.of());
   }
 
   /** All that a view runs itself. It yields what has to be {@link #apart} too. */
@@ -61,10 +70,23 @@ public record Sharing(
   /** Raises the part's limit by the rows that the view's own ranking skips. */
   public void widenLimit(@Nullable Object[] arguments, @Nullable Object[] ofPart) {
     if (ranking != null && ranking.limit() instanceof Expr.Parameter(int index)) {
-      long skip = Clauses.count(ranking.skip(), arguments, 0);
-      long limit = Clauses.count(ranking.limit(), arguments, 0);
-      ofPart[index] = skip + Math.min(limit, Long.MAX_VALUE - skip);
+      ofPart[index] = partLimit(ranking, arguments);
     }
+  }
+
+  private long partLimit(Clause.Slice slice, @Nullable Object[] arguments) {
+    long skip = Math.min(Clauses.count(slice.skip(), arguments, 0), MOST_ROWS);
+    long end = skip + Math.min(Clauses.count(slice.limit(), arguments, 0), MOST_ROWS);
+    return commonKeys.isEmpty() ? end : 2 * end + SPARE_ROWS;
+  }
+
+  @Nullable PartEnd end() {
+    return ranking == null || commonKeys.isEmpty()
+        ? null
+        : new PartEnd(
+            arguments -> partLimit(ranking, arguments),
+            commonKeys.stream().map(key -> part.columns().indexOf(key.variable())).toList(),
+            commonKeys.stream().map(SortKey::order).toList());
   }
 
   /** How many of the part's columns its views only sort by. In {@link #orderingLast}, the last. */
@@ -92,7 +114,7 @@ public record Sharing(
   }
 
   Sharing with(Block newPart, Block newRest, Map<Variable, Expr.Property> newProperties) {
-    return new Sharing(before, vertex, newPart, newRest, newProperties, apart, ranking);
+    return new Sharing(before, vertex, newPart, newRest, newProperties, apart, ranking, commonKeys);
   }
 
   /** The indexes of the arguments that the part reads, ascending. */

@@ -12,7 +12,7 @@ import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.Task;
-import dev.abreast.view.operator.Tuning;
+
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.PackedRow;
@@ -53,6 +53,9 @@ public final class PartJoin extends Resident {
   private static final class Entry extends FlatTable {
     boolean isJoined;
 
+ /** As {@link PartEnd#surplusNeeded}. */
+ long surplusNeeded = Long.MIN_VALUE;
+
     Entry(ViewState state, int values) {
       super(state, Shelf.NOWHERE, values, 1);
     }
@@ -92,8 +95,7 @@ public final class PartJoin extends Resident {
   }
 
   /** Whether sharing is right for this view, and likely to pay. */
-  public boolean fits(Tuning tuning) {
-    if (entries.size() > tuning.mostParts()) {
+  public boolean fits(ViewState state) { if (entries.size() > state.setting.tuning().mostParts() || (step.end != null && entries.values().stream().anyMatch(entry -> state.surplusRows < entry.surplusNeeded))) {
       return false;
     }
     mayTie = mayTie && step.apart != null && haveTie(step.apart);
@@ -128,7 +130,7 @@ public final class PartJoin extends Resident {
         task(run).addAll(run, entry, now, List.of(), now.tree());
       } else if (now != null && before != null && !before.equals(now)) {
         fail(run, before, -1);
-        fail(run, now, 1);
+        join(run, entry, now);
         task(run).addAll(run, entry, now, now.changesSince(before.tree()), RowTree.empty());
       }
     });
@@ -143,7 +145,7 @@ public final class PartJoin extends Resident {
     return (Work) run.task(step);
   }
 
-  private static void join(Run run, Entry entry, Output part) {
+  private void join(Run run, Entry entry, Output part) { if (step.end != null) { entry.surplusNeeded = step.end.surplusNeeded(part, run.arguments()); }
     entry.isJoined = true;
     fail(run, part, 1);
   }

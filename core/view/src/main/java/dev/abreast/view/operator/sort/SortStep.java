@@ -26,7 +26,7 @@ public final class SortStep extends StatefulStep {
     public static final Range ALL = new Range(_ -> 0, _ -> Long.MAX_VALUE, false);
   }
 
-  final int scope;
+  public final int scope;
   public final Range range;
   public final RowOrder order;
 
@@ -36,7 +36,10 @@ public final class SortStep extends StatefulStep {
   /** For the last step: where the result's columns are in a row. */
   public final Output.Columns columns;
 
-  /** Where a view has its ranking, or the table of its scopes. */
+  /** Whether it is the first after a shared part, outside subqueries. */
+ public boolean followsPart;
+
+/** Where a view has its ranking, or the table of its scopes. */
   int place;
 
   /**
