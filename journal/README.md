@@ -75,6 +75,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Semi-joins](semi-joins.md): starting a subquery or a search from its narrower side.
 - [Subqueries and windows](subqueries-and-windows.md): doing once what is the same for many rows.
 - [Query cliffs](query-cliffs.md): queries that were far slower than their neighbours.
+- [Four new workloads](four-new-workloads.md): busy counters, rounded totals, trees and flags.
 - [Bounded paths](path-steps.md): reading each part where it is found.
 - [Listing paths](listing-paths.md): chains with no bound, and quantified steps.
 - [Searches](path-search.md): distances that show a change to be harmless.

@@ -113,7 +113,10 @@ final class CalmPartsTest {
     assertThat(view.view.parts()).hasSize(1);
     assertThat(view.view.work()).isLessThan(4 * SONGS);
     for (int i = 0; i < SONGS; i++) {
-      apply(Commit.of(link(new VertexId("Fan", 0), "LIKES", song(i)), link(new VertexId("Fan", 1), "HEARD", song(i))));
+      apply(
+          Commit.of(
+              link(new VertexId("Fan", 0), "LIKES", song(i)),
+              link(new VertexId("Fan", 1), "HEARD", song(i))));
       check(member, view);
     }
     assertThat(view.view.parts()).isEmpty();

@@ -47,8 +47,8 @@ public abstract class ViewState extends Shelf {
 
   public long spareRows;
 
- /** How many more rows the ranking after its part has than it wants, or else below 0. */
- public long surplusRows;
+  /** How many more rows the ranking after its part has than it wants, or else below 0. */
+  public long surplusRows;
 
   /** Whether an extreme has run out of spares, so that each keeps all of its values. */
   public boolean keepsAllValues;
@@ -103,7 +103,8 @@ public abstract class ViewState extends Shelf {
   /** Gives it the state in which no step has had a row. */
   public final void start(Run run) {
     reset(argumentAt(arguments.length));
-    beginFilling(); surplusRows = -1;
+    beginFilling();
+    surplusRows = -1;
     for (int i = 0; i < arguments.length; i++) {
       run.set(run.result(), arguments[i]);
       setInt(argumentAt(i), run.tag(run.result()));

@@ -57,9 +57,11 @@ public final class Plan {
       }
     }
     this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
-    steps.stream().dropWhile(step -> !(step instanceof PartStep))
+    steps.stream()
+        .dropWhile(step -> !(step instanceof PartStep))
         .filter(step -> step instanceof SortStep sort && sort.scope == Step.NO_SCOPE)
-        .findFirst().ifPresent(sort -> ((SortStep) sort).followsPart = true);
+        .findFirst()
+        .ifPresent(sort -> ((SortStep) sort).followsPart = true);
     this.start = steps.getFirst();
     this.last = (SortStep) steps.getLast();
     this.width = width + 2;

@@ -1,7 +1,7 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -18,10 +18,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a ranking by a total although each user filters or marks its rows, as in "the most followed
- * artists that I don't follow". No lookup can drop a row by such a key, so each view would keep them
- * all. The part ranks the rows without the user's tests, and gives more than the view shows. A view
- * whose tests leave too few goes back to a plan of its own.
+ * Shares a ranking by a total although each user filters or marks its rows, as in "the most
+ * followed artists that I don't follow". No lookup can drop a row by such a key, so each view would
+ * keep them all. The part ranks the rows without the user's tests, and gives more than the view
+ * shows. A view whose tests leave too few goes back to a plan of its own.
  */
 final class CommonRanking {
   private final Facts facts;
@@ -50,7 +50,8 @@ final class CommonRanking {
     List<Clause> tail = cut.tail();
     int end = (int) tail.stream().takeWhile(each -> !(each instanceof Clause.Slice)).count();
     if (end == tail.size()
-        || !(tail.get(end) instanceof Clause.Slice ranking && ranking.limit() instanceof Expr.Parameter limit)) {
+        || !(tail.get(end) instanceof Clause.Slice ranking
+            && ranking.limit() instanceof Expr.Parameter limit)) {
       return null;
     }
     var split = new CommonRanking(own, facts);
@@ -75,17 +76,31 @@ final class CommonRanking {
         unranked.part().columns().stream()
             .filter(column -> !unranked.properties().containsKey(column))
             .map(column -> new SortKey(column, Order.TOTAL));
-    split.shared.add(new Clause.Slice(ranking.stage(), Stream.concat(keys.stream(), ties).toList(), null, limit));
+    split.shared.add(
+        new Clause.Slice(
+            ranking.stage(), Stream.concat(keys.stream(), ties).toList(), null, limit));
     Sharing ranked = Split.at(split.shared, rest);
-    return new Sharing(cut.head(), cut.vertex(), ranked.part(), rest, ranked.properties(), List.of(), ranking, keys);
+    return new Sharing(
+        cut.head(),
+        cut.vertex(),
+        ranked.part(),
+        rest,
+        ranked.properties(),
+        List.of(),
+        ranking,
+        keys);
   }
 
   private void take(Clause clause) {
     shared.add(
         switch (clause) {
           case Clause.Match match ->
-              match.with(match.nodes(), match.hops(), common(match.stage(), match.conditions(), match.barrier()));
-          case Clause.Filter filter -> filter.with(common(filter.stage(), filter.conditions(), filter.barrier()));
+              match.with(
+                  match.nodes(),
+                  match.hops(),
+                  common(match.stage(), match.conditions(), match.barrier()));
+          case Clause.Filter filter ->
+              filter.with(common(filter.stage(), filter.conditions(), filter.barrier()));
           case Clause.Let let -> common(let);
           case Clause.Aggregate total -> common(total);
           default -> clause;
@@ -112,7 +127,8 @@ final class CommonRanking {
       } else {
         kept.add(each);
       }
-      if (Syntax.within(each.value()).anyMatch(part -> part instanceof Expr.Count || totals.contains(part))) {
+      if (Syntax.within(each.value())
+          .anyMatch(part -> part instanceof Expr.Count || totals.contains(part))) {
         totals.add(each.variable());
       }
     }
@@ -122,14 +138,20 @@ final class CommonRanking {
   /** What is put off must be the same for all rows of a group. */
   private Clause common(Clause.Aggregate total) {
     List<Variable> keys = total.keys().stream().filter(key -> !personal.contains(key)).toList();
-    isRight &= !keys.isEmpty() && needed.stream().allMatch(each -> keys.contains(each) && facts.is(each, Types.ENTITY));
+    isRight &=
+        !keys.isEmpty()
+            && needed.stream()
+                .allMatch(each -> keys.contains(each) && facts.is(each, Types.ENTITY));
     total.aggregations().forEach(each -> totals.add(each.result()));
-    return new Clause.Aggregate(total.stage(), keys, total.aggregations(), total.collectOrder(), total.firstOrder());
+    return new Clause.Aggregate(
+        total.stage(), keys, total.aggregations(), total.collectOrder(), total.firstOrder());
   }
 
   private void putOff(Expr value, Clause clause) {
     isRight &= !facts.canFail(value);
-    Parts.freeVariables(value).stream().filter(each -> !personal.contains(each)).forEach(needed::add);
+    Parts.freeVariables(value).stream()
+        .filter(each -> !personal.contains(each))
+        .forEach(needed::add);
     later.add(clause);
   }
 

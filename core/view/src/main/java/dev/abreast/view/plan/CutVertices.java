@@ -1,6 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.cypher.ast.Parts;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Barrier;
@@ -10,6 +9,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -182,7 +182,9 @@ final class CutVertices {
     var nodes = partition(match.nodes(), node -> !isFoundById(node, match));
     List<Variable> named = nodes.head.stream().map(PatternVertex::variable).toList();
     var conditions =
-        partition(match.conditions(), each -> named.isEmpty() || !named.containsAll(Parts.freeVariables(each)));
+        partition(
+            match.conditions(),
+            each -> named.isEmpty() || !named.containsAll(Parts.freeVariables(each)));
     List<Clause> head = new ArrayList<>(clauses.subList(0, index));
     if (!named.isEmpty()) {
       head.add(match.with(nodes.head, List.of(), conditions.head));
@@ -196,7 +198,8 @@ final class CutVertices {
     Set<Variable> own = Syntax.variables(Syntax.within(head));
     if (Collections.disjoint(entitiesOf(common), own)
         && KeyedSplit.bounded(Syntax.within(List.of(common))).isEmpty()
-        && isWorthSharing(new Block(List.of(), List.of(withoutSubqueries(common)), List.of(), List.of()))) {
+        && isWorthSharing(
+            new Block(List.of(), List.of(withoutSubqueries(common)), List.of(), List.of()))) {
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
       tail.set(0, common);
       add(head, null, tail, false);
@@ -204,7 +207,12 @@ final class CutVertices {
   }
 
   private static Clause.Match withoutSubqueries(Clause.Match match) {
-    return match.with(match.nodes(), match.hops(), match.conditions().stream().filter(each -> Syntax.within(each).noneMatch(Expr.Subquery.class::isInstance)).toList());
+    return match.with(
+        match.nodes(),
+        match.hops(),
+        match.conditions().stream()
+            .filter(each -> Syntax.within(each).noneMatch(Expr.Subquery.class::isInstance))
+            .toList());
   }
 
   private static boolean onlyFindsById(Clause clause) {

@@ -93,7 +93,10 @@ public final class KeyedSplit {
     return null;
   }
 
-  private List<Supplier<@Nullable Sharing>> ways() { if (cut.head().isEmpty() && cut.tail().getFirst() instanceof Clause.Match) { return List.of(this::ofCommonRanking); }
+  private List<Supplier<@Nullable Sharing>> ways() {
+    if (cut.head().isEmpty() && cut.tail().getFirst() instanceof Clause.Match) {
+      return List.of(this::ofCommonRanking);
+    }
     if (cut.vertex() == null) {
       return cut.tail().getFirst() instanceof Clause.Match
           ? List.of(this::ofFirstRanking, this::ofCommonRanking, this::ofAggregation)
@@ -102,7 +105,8 @@ public final class KeyedSplit {
     return cut.isCommon() && !cut.isSmall()
         ? List.of(
             this::ofAllTheRest,
-            this::ofFirstRanking, this::ofCommonRanking,
+            this::ofFirstRanking,
+            this::ofCommonRanking,
             this::ofAggregation,
             this::ofRanking,
             this::ofSubqueries)
@@ -180,7 +184,9 @@ public final class KeyedSplit {
 
   private @Nullable Sharing ofCommonRanking() {
     boolean hasUser = cut.isCommon() || Split.comparesId(Syntax.within(cut.tail()));
-    return cut.rows() <= ONE_ROW && !cut.isSmall() && hasUser ? CommonRanking.of(query, cut, own, facts) : null;
+    return cut.rows() <= ONE_ROW && !cut.isSmall() && hasUser
+        ? CommonRanking.of(query, cut, own, facts)
+        : null;
   }
 
   private Clause withoutOwnKeys(Clause clause) {
@@ -227,7 +233,9 @@ public final class KeyedSplit {
         Sharing.partOf(shared, List.copyOf(columns)),
         rest,
         Map.of(),
-        null, ranking, List.of());
+        null,
+        ranking,
+        List.of());
   }
 
   private @Nullable Sharing ofSubqueries() {
@@ -286,7 +294,9 @@ public final class KeyedSplit {
         || total.aggregations().isEmpty()) {
       return null;
     }
-    if (cut.vertex() == null && Split.comparesId(Syntax.within(tail.subList(0, end)))) { return null; }
+    if (cut.vertex() == null && Split.comparesId(Syntax.within(tail.subList(0, end)))) {
+      return null;
+    }
     List<Clause> shared = new ArrayList<>(tail.subList(0, end));
     List<Clause> rest = new ArrayList<>();
     List<Clause.Binding> later = List.of();

@@ -1,7 +1,5 @@
 package dev.abreast.view.plan;
 
-import dev.abreast.graph.memory.Scale;
-import dev.abreast.view.operator.nested.PartEnd;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -11,6 +9,8 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Order;
+import dev.abreast.graph.memory.Scale;
+import dev.abreast.view.operator.nested.PartEnd;
 import dev.abreast.view.rewrite.HiddenKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param apart null unless this is right only while the rows of {@code before} all differ in these
  *     variables
  * @param ranking the ranking that merges those of the parts, if there is one
- * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks by too
+ * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks
+ *     by too
  */
 public record Sharing(
     List<Clause> before,
@@ -39,7 +40,8 @@ public record Sharing(
     Block rest,
     Map<Variable, Expr.Property> properties,
     @Nullable List<Variable> apart,
-    Clause.@Nullable Slice ranking, List<SortKey> commonKeys) {
+    Clause.@Nullable Slice ranking,
+    List<SortKey> commonKeys) {
 
   /** A common ranking has twice the rows that a view shows, and so many more. */
   private static final int SPARE_ROWS = Scale.of(24, 1);

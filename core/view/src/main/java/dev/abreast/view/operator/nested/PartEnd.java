@@ -10,13 +10,14 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a part ends that has only the first rows of a ranking. Its view filters those and ranks them
- * again, which is right if all that it shows come before the part's last row.
+ * Where a part ends that has only the first rows of a ranking. Its view filters those and ranks
+ * them again, which is right if all that it shows come before the part's last row.
  *
  * @param limit the most rows that the part gives, by the view's arguments
  * @param columns those of the part by which both rank first, each in one of the {@code orders}
  */
-public record PartEnd(ToLongFunction<@Nullable Object[]> limit, List<Integer> columns, List<Order> orders) {
+public record PartEnd(
+    ToLongFunction<@Nullable Object[]> limit, List<Integer> columns, List<Order> orders) {
   /** How many more rows than it shows the view must have left. */
   long surplusNeeded(Output part, @Nullable Object[] arguments) {
     if (part.error() != null) {
@@ -29,7 +30,10 @@ public record PartEnd(ToLongFunction<@Nullable Object[]> limit, List<Integer> co
     List<PackedRow> rows = new ArrayList<>();
     part.tree().forEach(rows::add);
     PackedRow last = Collections.max(rows, (one, other) -> compare(part, one, other));
-    return rows.stream().filter(row -> compare(part, row, last) == 0).mapToLong(PackedRow::weight).sum();
+    return rows.stream()
+        .filter(row -> compare(part, row, last) == 0)
+        .mapToLong(PackedRow::weight)
+        .sum();
   }
 
   private int compare(Output part, PackedRow one, PackedRow other) {

@@ -12,7 +12,6 @@ import dev.abreast.view.operator.RowQueue;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.Task;
-
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.FlatTable;
 import dev.abreast.view.row.PackedRow;
@@ -53,8 +52,8 @@ public final class PartJoin extends Resident {
   private static final class Entry extends FlatTable {
     boolean isJoined;
 
- /** As {@link PartEnd#surplusNeeded}. */
- long surplusNeeded = Long.MIN_VALUE;
+    /** As {@link PartEnd#surplusNeeded}. */
+    long surplusNeeded = Long.MIN_VALUE;
 
     Entry(ViewState state, int values) {
       super(state, Shelf.NOWHERE, values, 1);
@@ -95,7 +94,11 @@ public final class PartJoin extends Resident {
   }
 
   /** Whether sharing is right for this view, and likely to pay. */
-  public boolean fits(ViewState state) { if (entries.size() > state.setting.tuning().mostParts() || (step.end != null && entries.values().stream().anyMatch(entry -> state.surplusRows < entry.surplusNeeded))) {
+  public boolean fits(ViewState state) {
+    if (entries.size() > state.setting.tuning().mostParts()
+        || (step.end != null
+            && entries.values().stream()
+                .anyMatch(entry -> state.surplusRows < entry.surplusNeeded))) {
       return false;
     }
     mayTie = mayTie && step.apart != null && haveTie(step.apart);
@@ -145,7 +148,10 @@ public final class PartJoin extends Resident {
     return (Work) run.task(step);
   }
 
-  private void join(Run run, Entry entry, Output part) { if (step.end != null) { entry.surplusNeeded = step.end.surplusNeeded(part, run.arguments()); }
+  private void join(Run run, Entry entry, Output part) {
+    if (step.end != null) {
+      entry.surplusNeeded = step.end.surplusNeeded(part, run.arguments());
+    }
     entry.isJoined = true;
     fail(run, part, 1);
   }

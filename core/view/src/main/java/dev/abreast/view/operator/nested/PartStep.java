@@ -37,12 +37,14 @@ public final class PartStep extends ResidentStep {
   final int @Nullable [] apart;
 
   /** Null unless the part leaves out rows that the view might show. */
- final @Nullable PartEnd end;
+  final @Nullable PartEnd end;
 
-/** What later steps read of the row. */
+  /** What later steps read of the row. */
   int[] carried = NO_SLOTS;
 
-  public PartStep(Keys keys, int vertex, int[] columns, int @Nullable [] apart, @Nullable PartEnd end) { this.end = end;
+  public PartStep(
+      Keys keys, int vertex, int[] columns, int @Nullable [] apart, @Nullable PartEnd end) {
+    this.end = end;
     this.keys = keys;
     this.vertex = vertex;
     this.columns = columns;

@@ -123,7 +123,10 @@ public final class Sort extends Task implements Ranking.Rule {
     if (window.shown == null && window.hasWaiting()) {
       window.shown = window.freeze(start, end);
     }
-    long firstChange = window.settle(run, this); if (step.followsPart) { run.state.surplusRows = window.rows() - end; }
+    long firstChange = window.settle(run, this);
+    if (step.followsPart) {
+      run.state.surplusRows = window.rows() - end;
+    }
     if (!run.mustStartOver && (firstChange < end || run.fromScratch)) {
       show(run, window);
     }

@@ -37,9 +37,9 @@ public final class SortStep extends StatefulStep {
   public final Output.Columns columns;
 
   /** Whether it is the first after a shared part, outside subqueries. */
- public boolean followsPart;
+  public boolean followsPart;
 
-/** Where a view has its ranking, or the table of its scopes. */
+  /** Where a view has its ranking, or the table of its scopes. */
   int place;
 
   /**
