@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.cypher.value.Types;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Vertex;
@@ -164,12 +165,12 @@ public interface Snapshot {
   /** Whether {@link #edges} is known to lead only to vertices with a label, from any vertex. */
   boolean leadsOnlyTo(Name type, Direction direction, Name label);
 
-  /** Whether it is known that no vertex has anything but a boolean in this property. */
-  boolean isFlag(Name property);
+  /** Whether it is known that no vertex has a value of any other type in this property. */
+  boolean holdsOnly(Name property, Types types);
 
   /**
-   * Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} or an {@link
-   * #isFlag} has turned false.
+   * Rises after {@link #otherLabelsInUse} has changed, or a {@link #leadsOnlyTo} or a {@link
+   * #holdsOnly} has turned false.
    */
   long schemaVersion();
 }

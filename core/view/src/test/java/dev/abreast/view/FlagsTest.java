@@ -4,6 +4,7 @@ import static dev.abreast.view.Warehouse.link;
 import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.value.Types;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A test of a property can't fail for as long as that has only held booleans. */
+/** A test of a property can't fail for as long as that has only held one type. */
 final class FlagsTest {
   private static final int POSTS = 300;
   private static final VertexId BOARD = new VertexId("Board", 0);
@@ -43,7 +44,11 @@ final class FlagsTest {
       var post = new VertexId("Post", i);
       apply(
           Commit.of(
-              put(user, i % 5 == 4 ? Map.of() : Map.of("active", i % 2 == 0)),
+              put(
+                  user,
+                  i % 5 == 4
+                      ? Map.of()
+                      : Map.of("active", i % 2 == 0, "name", "U" + i, "tags", List.of(i % 3L))),
               put(post, Map.of("at", (long) i)),
               put(BOARD, Map.of()),
               link(post, "ON", BOARD),
@@ -55,6 +60,28 @@ final class FlagsTest {
   @ValueSource(
       strings = {"u.active", "NOT u.active", "u.active OR p.at = 1", "NOT (u.active AND p.at > 1)"})
   void aRankingSkipsTheTestUntilARowBeyondItFails(String test) {
+    check(test, "active", List.of(true, false, "yes", true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"toLower(u.name) CONTAINS 'u1'", "size(trim(coalesce(u.name, ''))) < 3"})
+  void soItDoesWithAFunctionOfAString(String test) {
+    check(test, "name", List.of("u1", 7L, "u1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NOT 1 IN u.tags",
+        "all(t IN u.tags WHERE t > 0)",
+        "u.tags[0] = 2",
+        "size(u.tags) > 0"
+      })
+  void soItDoesWithATestOfAList(String test) {
+    check(test, "tags", List.of(List.of(2L), "ab", 7L, List.of()));
+  }
+
+  private void check(String test, String property, List<Object> values) {
     var planner = new Planner(ViewLimits.DEFAULT);
     var member =
         new Member(
@@ -63,8 +90,8 @@ final class FlagsTest {
                 + " RETURN p.id ORDER BY p.at LIMIT 3");
     var view = new Watched(planner, planner.key(member), graph);
     assertThat(view.view.plan().hasScreen()).isTrue();
-    for (Object value : List.of(true, false, "yes", true)) {
-      apply(Commit.of(put(LAST_AUTHOR, Map.of("active", value))));
+    for (Object value : values) {
+      apply(Commit.of(put(LAST_AUTHOR, Map.of(property, value))));
       assertThat(view.catchUp().toMemberResult())
           .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
     }
@@ -87,7 +114,7 @@ final class FlagsTest {
     }
     try (var in = FileChannel.open(file);
         Graph loaded = Graph.read(in, GraphOptions.DEFAULT)) {
-      return loaded.pinNewest().isFlag(Name.of("active"));
+      return loaded.pinNewest().holdsOnly(Name.of("active"), Types.BOOLEAN);
     }
   }
 

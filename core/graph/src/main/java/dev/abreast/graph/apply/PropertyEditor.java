@@ -348,7 +348,7 @@ final class PropertyEditor {
   }
 
   private Bytes restart(int number, int from, int tag) {
-    store.flags.note(number, tag);
+    store.propertyTypes.note(number, tag);
     result.length = from;
     return result.writeVarint((long) number << TAG_BITS | tag);
   }

@@ -148,7 +148,7 @@ public final class CheckpointLoader {
   private void noteSchema() {
     store.owners.noteAll(entity, lists);
     if (entity.isVertex()) {
-      properties.open(entity.body(), store.parts, Cells.NEWEST).noteIn(store.flags);
+      properties.open(entity.body(), store.parts, Cells.NEWEST).noteIn(store.propertyTypes);
     }
   }
 

@@ -300,16 +300,16 @@ public final class Properties {
   }
 
   /** Notes the kind of each value. */
-  public void noteIn(FlagNames flags) {
+  public void noteIn(PropertyTypes propertyTypes) {
     if (root != 0) {
       for (PropertyTree all = inTree(0, Names.PERMANENT); all.next(); ) {
         int header = all.readStart(MOST_ELEMENT_BYTES).first().readVarint();
-        flags.note(all.number(), header & Values.TAG_MASK);
+        propertyTypes.note(all.number(), header & Values.TAG_MASK);
       }
     }
     for (Bytes in = first(); in.at < end; ) {
       int header = in.readVarint();
-      flags.note(header >>> Values.TAG_BITS, header & Values.TAG_MASK);
+      propertyTypes.note(header >>> Values.TAG_BITS, header & Values.TAG_MASK);
       Values.skip(header & Values.TAG_MASK, in);
     }
   }

@@ -2,6 +2,7 @@ package dev.abreast.graph.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.cypher.value.Types;
 import dev.abreast.graph.ChangeVisitor;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
@@ -470,12 +471,12 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public long schemaVersion() {
-    return otherLabelsInUse().version() + store.owners.mixedKinds() + store.flags.spoiled();
+    return otherLabelsInUse().version() + store.owners.mixedKinds() + store.propertyTypes.spoiled();
   }
 
   @Override
-  public boolean isFlag(Name property) {
-    return store.flags.isFlag(numberOf(property));
+  public boolean holdsOnly(Name property, Types types) {
+    return store.propertyTypes.of(numberOf(property)).isAmong(types);
   }
 
   @Override

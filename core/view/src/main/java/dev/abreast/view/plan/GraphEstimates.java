@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.value.Types;
 import dev.abreast.view.rewrite.Estimates;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,8 @@ public final class GraphEstimates implements Estimates {
   }
 
   @Override
-  public boolean isFlag(String property) {
-    return statistics.isFlag(property);
+  public boolean holdsOnly(String property, Types types) {
+    return statistics.holdsOnly(property, types);
   }
 
   @Override

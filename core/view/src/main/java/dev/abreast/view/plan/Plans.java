@@ -36,7 +36,7 @@ public final class Plans {
   }
 
   private Plans(Statistics statistics, Rewritten query, int orderingColumns) {
-    this(statistics, query.facts(), query.tree(), orderingColumns);
+    this(statistics, query.facts(new GraphEstimates(statistics)), query.tree(), orderingColumns);
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.value.Types;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
@@ -14,16 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan has assumed about the labels that vertices have besides their first, so that a graph
- * with none pays nothing for them, about those at the ends of some edges, and about which
- * properties are flags. Unlike statistics, it decides whether the plan is right. It changes only
- * while the plan is made.
+ * with none pays nothing for them, about those at the ends of some edges, and about the types of
+ * some properties. Unlike statistics, it decides whether the plan is right. It changes only while
+ * the plan is made.
  */
 public final class SchemaBasis {
   private final Map<String, List<String>> carriers = new HashMap<>();
   private final OtherLabels inUse;
   private boolean assumesNone;
   private final Set<OnlyEnd> ends = new HashSet<>();
-  private final Set<Name> flags = new HashSet<>();
+  private final Set<OnlyTypes> properties = new HashSet<>();
+
+  private record OnlyTypes(Name property, Types types) {
+    boolean holds(Snapshot graph) {
+      return graph.holdsOnly(property, types);
+    }
+  }
 
   /** All edges of a type lead to this first label. */
   private record OnlyEnd(Name type, Direction direction, Name label) {
@@ -60,19 +67,20 @@ public final class SchemaBasis {
     return null;
   }
 
-  /** As {@link Snapshot#isFlag}. If so, the plan rests on that. */
-  boolean isFlag(Name property, Snapshot graph) {
-    if (graph.isFlag(property)) {
-      flags.add(property);
+  /** As {@link Snapshot#holdsOnly}. If so, the plan rests on that. */
+  boolean holdsOnly(Name property, Types types, Snapshot graph) {
+    var fact = new OnlyTypes(property, types);
+    if (fact.holds(graph)) {
+      properties.add(fact);
     }
-    return flags.contains(property);
+    return properties.contains(fact);
   }
 
   /** Whether the plan gives right answers on a graph. */
   public boolean holds(Snapshot graph) {
     return holds(graph.otherLabelsInUse())
         && ends.stream().allMatch(end -> end.holds(graph))
-        && flags.stream().allMatch(graph::isFlag);
+        && properties.stream().allMatch(each -> each.holds(graph));
   }
 
   private boolean holds(OtherLabels now) {

@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.value.Types;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -131,8 +132,8 @@ public final class Statistics {
         && onlyLabelBefore(types, directions, label.text()::equals) != null;
   }
 
-  boolean isFlag(String property) {
-    return labels.isFlag(Name.of(property), graph);
+  boolean holdsOnly(String property, Types types) {
+    return labels.holdsOnly(Name.of(property), types, graph);
   }
 
   /** What has been asked so far. */

@@ -24,7 +24,7 @@ final class Context {
     this.arguments = arguments;
     this.estimates = estimates;
     isGuarded = estimates != null && Trees.isGuarded(query.clauses());
-    facts = new Facts(query, this::ask);
+    facts = factsOf(query);
     // The variable of a loop may have a slot that nothing mentions.
     nextSlot =
         QueryLimits.VARIABLES
@@ -35,7 +35,14 @@ final class Context {
 
   /** Notes what a rule has made of the whole query. */
   void follow(Block query) {
-    facts = new Facts(query, this::ask);
+    facts = factsOf(query);
+  }
+
+  /** Under a permission, the work would tell what kinds of value hidden vertices have. */
+  private Facts factsOf(Block query) {
+    return estimates == null || isGuarded
+        ? new Facts(query, this::ask)
+        : new Facts(query, this::ask, estimates::holdsOnly);
   }
 
   /** They know nothing of the variables that the running rule has made. */

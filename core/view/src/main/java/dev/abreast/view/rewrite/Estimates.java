@@ -2,6 +2,7 @@ package dev.abreast.view.rewrite;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.value.Types;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,8 @@ public interface Estimates {
    */
   @Nullable String onlyLabelBefore(Hop hop, boolean fromLeft, Predicate<String> isOfUse);
 
-  /** Whether vertices have only booleans in a property. The plan is given up when that changes. */
-  boolean isFlag(String property);
+  /**
+   * Whether vertices have only these types in a property. The plan is given up when that changes.
+   */
+  boolean holdsOnly(String property, Types types);
 }

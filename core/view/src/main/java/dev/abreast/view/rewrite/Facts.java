@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -101,7 +102,16 @@ public final class Facts {
   /** The columns of optional subqueries. */
   private final Set<Variable> optional = new HashSet<>();
 
+  /** As {@link Estimates#holdsOnly}. It decides only what can fail. */
+  private final BiPredicate<String, Types> holdsOnly;
+
   Facts(Block query, Function<Expr, Answer> arguments) {
+    this(query, arguments, (_, _) -> false);
+  }
+
+  /** Those that hold for as long as a plan is right. */
+  Facts(Block query, Function<Expr, Answer> arguments, BiPredicate<String, Types> holdsOnly) {
+    this.holdsOnly = holdsOnly;
     this.arguments = arguments;
     note(query);
   }
@@ -202,25 +212,39 @@ public final class Facts {
             case NEGATE, PLUS -> true;
           };
       case Expr.Binary(var operator, _, var right) when operator == BinaryOperator.IN ->
-          !is(right, Types.LIST);
+          !fits(right, Types.LIST);
       case Expr.Binary binary -> binary.operator().canFail() && !joinsLists(binary);
       case Expr.Call(var function, var given) when function == ScalarFunction.INDEX ->
-          !is(given.getFirst(), Types.LIST) || !is(given.getLast(), Types.INTEGER);
+          !fits(given.getFirst(), Types.LIST) || !is(given.getLast(), Types.INTEGER);
       case Expr.Call(var function, var given) ->
           !TOTAL.contains(function)
               || !IntStream.range(0, given.size())
-                  .allMatch(i -> is(given.get(i), function.parameters().get(i)));
+                  .allMatch(i -> fits(given.get(i), function.parameters().get(i)));
       case Expr.And _, Expr.Or _ ->
           !expr.children().stream().allMatch(operand -> is(operand, Types.BOOLEAN));
       case Expr.Case(var subject, var branches, _) ->
           subject == null && !branches.stream().allMatch(each -> is(each.test(), Types.BOOLEAN));
       case Expr.Comprehension(_, var list, var filter, _) ->
-          !is(list, Types.LIST) || !is(filter, Types.BOOLEAN);
+          !fits(list, Types.LIST) || !is(filter, Types.BOOLEAN);
       case Expr.Quantified(_, _, var list, var test) ->
-          !is(list, Types.LIST) || !is(test, Types.BOOLEAN);
+          !fits(list, Types.LIST) || !is(test, Types.BOOLEAN);
       case Expr.Subquery subquery -> canFail(subquery.body().clauses());
       default -> true;
     };
+  }
+
+  private boolean fits(Expr value, Types types) {
+    return value instanceof Expr.Coalesce(var operands)
+        ? operands.stream().allMatch(each -> fits(each, types))
+        : (is(value, types) || isStoredAs(value, types));
+  }
+
+  /** Whether it is a vertex's property that has only ever had these types. */
+  boolean isStoredAs(Expr value, Types types) {
+    return value instanceof Expr.Property(Variable owner, String name)
+        && !Trees.isId(value)
+        && is(owner, Types.VERTEX)
+        && holdsOnly.test(name, types);
   }
 
   /** It looks at no argument's type, which would give plain sums a shape for each. */

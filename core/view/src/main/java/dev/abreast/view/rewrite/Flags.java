@@ -3,7 +3,6 @@ package dev.abreast.view.rewrite;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -24,11 +23,8 @@ final class Flags {
     this.context = context;
   }
 
-  /** Under a permission, the work would tell what kinds of value hidden vertices have. */
   static Block apply(Block block, Context context) {
-    return context.isGuarded()
-        ? block
-        : Trees.with(block, Trees.map(block.clauses(), new Flags(context)::clause));
+    return Trees.with(block, Trees.map(block.clauses(), new Flags(context)::clause));
   }
 
   private Clause clause(Clause clause) {
@@ -55,9 +51,6 @@ final class Flags {
   }
 
   private boolean isFlag(Expr expr) {
-    return expr instanceof Expr.Property(Variable owner, String name)
-        && !Trees.isId(expr)
-        && context.facts().is(owner, Types.VERTEX)
-        && context.estimates().isFlag(name);
+    return context.facts().isStoredAs(expr, Types.BOOLEAN);
   }
 }

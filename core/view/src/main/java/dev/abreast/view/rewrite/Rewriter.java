@@ -65,7 +65,9 @@ public final class Rewriter {
 
   /** A plan serves many views, so tuning knows only what was asked of their arguments before. */
   private static void askForTuning(Expr part, Context context) {
-    if (part instanceof Expr.Binary || part instanceof Expr.Call) {
+    if (part instanceof Expr.Binary
+        || part instanceof Expr.Call
+        || part instanceof Expr.Quantified) {
       var _ = context.facts().failsByItself(part);
       var _ = Portion.of(part, context);
     }

@@ -29,6 +29,11 @@ public record Rewritten(Block tree, Map<Expr, Answer> answers, List<Rule> rules)
     return answers.getOrDefault(question, Answer.UNKNOWN);
   }
 
+  /** The same, for a plan that may rest on the types which the graph's properties have had. */
+  public Facts facts(Estimates estimates) {
+    return new Context(tree, this::answerTo, estimates).facts();
+  }
+
   /** A piece of this query as one of its own, which shares the arguments at these indexes. */
   public Rewritten piece(Block piece, List<Integer> parameters) {
     Set<Expr> shared = parameters.stream().map(Expr.Parameter::new).collect(Collectors.toSet());
