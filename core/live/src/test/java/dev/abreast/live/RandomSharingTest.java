@@ -45,6 +45,14 @@ final class RandomSharingTest {
           "<-[:ON]-(l:Load) RETURN l.id AS id ORDER BY l.kg LIMIT 2",
           "<-[:ON]-(l:Load) WITH d, t, sum(l.kg) AS kg RETURN 6 / d.x AS x, kg / 4 AS quarter");
 
+  /** These views stay as they are while the totals of their parts move a little. */
+  private static final List<String> ENDS_WITH_LEEWAY =
+      List.of(
+          "<-[:ON]-(l:Load) WITH t, sum(l.kg) AS kg ORDER BY kg DESC LIMIT 1 RETURN t.id AS id",
+          "<-[:ON]-(l:Load) WITH d, sum(l.kg) AS kg RETURN 4 * d.x / kg AS share",
+          "<-[:ON]-(l:Load) WITH d, sum(l.kg) AS kg RETURN kg > 2 * d.x AS isOver",
+          "<-[:ON]-(l:Load) WITH d, count(l) AS n WHERE n > d.x RETURN timestamp() / 300 AS at");
+
   /** The clock alone takes these views from one part to another. */
   private static final List<String> ENDS_BY_CLOCK =
       List.of(
@@ -77,6 +85,18 @@ final class RandomSharingTest {
   @MethodSource("seeds")
   void soTheyDoWherePartsKeepChangesToThemselves(long seed) {
     run(seed, CALM_ENDS, (random, _) -> change(random));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soTheyDoWhereViewsHaveLeeway(long seed) {
+    run(
+        seed,
+        ENDS_WITH_LEEWAY,
+        (random, _) ->
+            random.nextInt(3) == 0
+                ? change(random)
+                : set("['Load',%d]".formatted(random.nextInt(LOADS)), "kg", random.nextInt(5)));
   }
 
   private static void run(

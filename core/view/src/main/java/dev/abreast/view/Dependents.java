@@ -1,6 +1,8 @@
 package dev.abreast.view;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.view.leeway.RangeIndex;
+import dev.abreast.view.leeway.Ranges;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.plan.Gate;
 import dev.abreast.view.row.PackedRow;
@@ -27,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  * <p>If a count goes from 40 to 42, views that show counts above their threshold are concerned if
  * that is up to 42. Those that only ask which groups are above it are if it is from 40 to 42.
  *
+ * <p>A view with no threshold may have {@linkplain View#leeway leeway} instead.
+ *
  * @param <T> whatever stands for a view
  */
 public final class Dependents<T> {
   private final Set<T> ungated = new LinkedHashSet<>();
   private final Map<Gate, NavigableMap<Object, Set<T>>> gated = new LinkedHashMap<>();
+  private final RangeIndex<T> ranged = new RangeIndex<>();
 
   /** Thresholds from one to another, inclusive. Null is no bound. */
   private record Span(@Nullable Object low, @Nullable Object high) {}
@@ -62,7 +67,18 @@ public final class Dependents<T> {
     }
   }
 
+  /** Files a view that has been added by its {@link View#leeway} in this part. */
+  public void refile(ViewKey key, T view, @Nullable Ranges ranges) {
+    remove(key, view);
+    if (ranges == null) {
+      add(key, view);
+    } else {
+      ranged.add(view, ranges);
+    }
+  }
+
   public void remove(ViewKey key, T view) {
+    ranged.remove(view);
     Gate gate = ((ShapeKey) key).shape.gate;
     Object threshold = threshold(key, gate);
     if (gate == null || threshold == null) {
@@ -83,6 +99,7 @@ public final class Dependents<T> {
     Output old = (SortedResult) before;
     Output now = (SortedResult) after;
     ungated.forEach(visitor);
+    ranged.forEachConcerned(old, now, visitor);
     gated.forEach((gate, byThreshold) -> {
       List<Span> spans =
           Objects.equals(old.error(), now.error())

@@ -4,7 +4,6 @@ import dev.abreast.cypher.value.Order;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.row.PackedRow;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +19,8 @@ final class OrderedAlike {
     if (now.tree().entries() != old.tree().entries() || now.tree().entries() > MOST_ROWS) {
       return false;
     }
-    List<PackedRow> before = rowsOf(old);
-    List<PackedRow> after = rowsOf(now);
+    List<PackedRow> before = old.entries();
+    List<PackedRow> after = now.entries();
     for (int row = 0; row < after.size(); row++) {
       if (before.get(row).weight() != after.get(row).weight()) {
         return false;
@@ -37,12 +36,6 @@ final class OrderedAlike {
       }
     }
     return true;
-  }
-
-  private static List<PackedRow> rowsOf(Output part) {
-    List<PackedRow> rows = new ArrayList<>(part.tree().entries());
-    part.tree().forEach(rows::add);
-    return rows;
   }
 
   private static boolean areSame(List<PackedRow> before, List<PackedRow> after, int position) {

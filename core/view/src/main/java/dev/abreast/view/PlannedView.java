@@ -7,8 +7,12 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.leeway.Leeway;
+import dev.abreast.view.leeway.LeewaySearch;
+import dev.abreast.view.leeway.Remainder;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Surprise;
+import dev.abreast.view.operator.nested.PartJoin;
 import dev.abreast.view.pipeline.Pipeline;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.plan.Statistics;
@@ -68,6 +72,15 @@ final class PlannedView implements View {
   private long wasteOnKeys;
 
   private boolean mayCoarsenKeys = true;
+
+  /** Whether a part has changed since the last advance ended. */
+  private boolean havePartsChanged;
+
+  /** Null until a part has changed in vain. */
+  private @Nullable LeewayKeeper keeper;
+
+  /** Whether the advance in progress has nothing left to do, but perhaps to search for leeway. */
+  private boolean hasResult;
 
   private @Nullable PendingChanges touches;
   private @Nullable SortedResult result;
@@ -143,6 +156,32 @@ final class PlannedView implements View {
   @Override
   public void begin(
       @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
+    Leeway leeway = leeway();
+    hasResult =
+        leeway != null
+            && from != null
+            && (touches == null || touches.size() == 0)
+            && isRightFor(to)
+            && pipeline.holdsAt(clockMillis)
+            && leeway.allows(outputs(parts));
+    if (hasResult) {
+      touches = null;
+      return;
+    }
+    if (leeway != null) {
+      touches = touches == null ? new PendingChanges() : touches;
+      touches.setParts(leeway.parts());
+    }
+    boolean isUnfinished = keeper != null && keeper.isSearching();
+    if (keeper != null) {
+      keeper.drop(parts);
+      wasteOnKeys = leeway != null && keeper.isWorthSearching() ? 0 : wasteOnKeys;
+    }
+    beginPipeline(isUnfinished ? null : from, to, clockMillis, parts);
+  }
+
+  private void beginPipeline(
+      @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
       fanOuts = Map.of();
       restart(planner.plans(key, to));
@@ -157,6 +196,7 @@ final class PlannedView implements View {
       touches.partsBefore.forEach((part, before) -> {
         if (parts.get(part) instanceof SortedResult now && !now.equals(before)) {
           causes |= now.causes;
+          havePartsChanged = true;
         }
       });
     }
@@ -168,6 +208,11 @@ final class PlannedView implements View {
 
   @Override
   public boolean proceed(long budget) {
+    hasResult = hasResult || proceedInPipeline(budget);
+    return hasResult && (keeper == null || keeper.proceed(budget));
+  }
+
+  private boolean proceedInPipeline(long budget) {
     Pipeline.Target target = pipeline.target();
     long workBefore = pipeline.work();
     try {
@@ -204,8 +249,29 @@ final class PlannedView implements View {
     } else if (target != null && (causes & planning.hiddenKeyMask(target.graph())) != 0) {
       wasteOnKeys += work;
     }
+    if (target != null) {
+      considerLeeway(target, havePartsChanged && !hasChanged);
+    }
     causes = 0;
+    havePartsChanged = false;
     return true;
+  }
+
+  /** A view with a gate needs none, since {@link Dependents} files it by its threshold. */
+  private void considerLeeway(Pipeline.Target target, boolean wasInVain) {
+    if (wasInVain && watches != null && key.shape.gate == null) {
+      int patience = planner.setting().tuning().leewayPatience();
+      keeper = keeper == null ? new LeewayKeeper(watches, patience) : keeper;
+      keeper.noteVainAdvance();
+    }
+    if (keeper != null && keeper.isWorthSearching() && isWhole() && result().failure() == null) {
+      Remainder remainder = planning.sharing.remainder();
+      PartJoin join = pipeline.partJoin();
+      if (remainder != null && join != null) {
+        keeper.begin(
+            new LeewaySearch(remainder, join, target.parts(), key.arguments, target.graph()));
+      }
+    }
   }
 
   /** Ends an advance, and returns whether the result has changed. */
@@ -215,7 +281,8 @@ final class PlannedView implements View {
       return false;
     }
     mayHaveChanged = false;
-    SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes);
+    int serial = result == null ? 0 : result.serial + 1;
+    SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes, serial);
     if (result != null
         && (columns.isEmpty()
             ? next.isSamePartAs(result, key.shape.orderingColumns)
@@ -235,6 +302,11 @@ final class PlannedView implements View {
   @Override
   public boolean isWhole() {
     return pipeline.isWhole();
+  }
+
+  @Override
+  public @Nullable Leeway leeway() {
+    return keeper == null ? null : keeper.leeway();
   }
 
   @Override
@@ -264,16 +336,20 @@ final class PlannedView implements View {
 
   @Override
   public long work() {
-    return earlierWork + pipeline.work();
+    return earlierWork + pipeline.work() + (keeper == null ? 0 : keeper.work());
   }
 
   @Override
   public long memoryBytes() {
-    return pipeline.memoryBytes();
+    Leeway leeway = leeway();
+    return pipeline.memoryBytes() + (leeway == null ? 0 : leeway.bytes());
   }
 
   @Override
   public void close() {
+    if (keeper != null) {
+      keeper.drop(Map.of());
+    }
     pipeline.clear();
     if (watches != null) {
       planner.count(planning, -1);
@@ -339,7 +415,7 @@ final class PlannedView implements View {
 
   private void restart(Planning next) {
     close();
-    earlierWork = work();
+    earlierWork += pipeline.work();
     planning = next;
     Pipeline old = pipeline;
     pipeline = start();

@@ -30,8 +30,12 @@ final class SortedResult extends Output implements Result {
    */
   final long causes;
 
-  SortedResult(List<String> columns, Output output, int rowLimit, long causes) {
+  /** How many results its view had before it. It may wrap around. */
+  final int serial;
+
+  SortedResult(List<String> columns, Output output, int rowLimit, long causes, int serial) {
     super(output);
+    this.serial = serial;
     this.causes = causes;
     this.columns = columns;
     QueryError error = error();

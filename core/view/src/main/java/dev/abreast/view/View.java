@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.leeway.Leeway;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.terms.ViewKey;
 import java.util.List;
@@ -47,7 +48,7 @@ public interface View {
 
   /**
    * Notes that the parts may have changed. Without this, the next advance takes them to be as they
-   * were: a view holds no result of a part, so that idle views don't keep old ones alive.
+   * were: a view holds no result of a part, but for the small ones in its {@link #leeway}.
    *
    * @param before results for which the view is exact: those of its last advance, or later ones
    *     whose changes {@link Dependents} found to be no concern of it
@@ -86,6 +87,12 @@ public interface View {
    * revision.
    */
   boolean isWhole();
+
+  /**
+   * How far its parts may change before it has to be advanced, as of the last advance, or null if
+   * that is not known. An advance that stays within it keeps the same object.
+   */
+  @Nullable Leeway leeway();
 
   /** Has it do without parts, from the next time that it starts over. */
   void stopSharing();

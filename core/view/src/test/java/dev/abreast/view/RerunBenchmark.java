@@ -46,7 +46,8 @@ final class RerunBenchmark {
             usual.chainEdges(),
             usual.listedWays(),
             64,
-            256);
+            256,
+            Tuning.DEFAULT.leewayPatience());
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());
     System.out.println("| query | changed | ms, delta | ms, re-run | ms, as chosen |");
     System.out.println("| --- | ---: | ---: | ---: | ---: |");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.leeway.Leeway;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Router;
@@ -83,6 +84,8 @@ final class Watched implements Watches {
     if (at != null) {
       partResults.forEach((key, before) -> {
         if (results.containsKey(key) && !before.equals(results.get(key))) {
+          Leeway leeway = view.leeway();
+          dependents.refile(view.key(), this, leeway == null ? null : leeway.in(key));
           dependents.forEachConcerned(before, results.get(key), _ -> due[0] = true);
         }
       });

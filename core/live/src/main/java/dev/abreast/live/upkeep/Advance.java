@@ -13,6 +13,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.leeway.Leeway;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -89,6 +90,7 @@ final class Advance extends Latecomer {
   boolean mayDoBetter;
 
   List<ViewKey> partKeys = List.of();
+  @Nullable Leeway leeway;
   long thresholdMillis;
   long work;
   long memoryBytes;
@@ -280,6 +282,7 @@ final class Advance extends Latecomer {
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
   private void endStep(View view) {
     partKeys = view.parts();
+    leeway = view.leeway();
     if (!view.isWhole()) {
       step = Step.ENDED;
       return;

@@ -13,6 +13,7 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Member;
 import dev.abreast.view.Dependents;
 import dev.abreast.view.Result;
+import dev.abreast.view.leeway.Leeway;
 import dev.abreast.view.terms.ViewKey;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -73,6 +74,9 @@ final class SharedView extends Standing {
 
   /** Whether a part may have changed, in a way that matters, since the last advance began. */
   boolean partsMoved;
+
+  /** That by which its parts have filed it. */
+  private @Nullable Leeway leeway;
 
   /** The changes that no advance has taken yet. */
   @Nullable Inbox inbox;
@@ -205,6 +209,7 @@ final class SharedView extends Standing {
           "view %d went from revision %d back to %d"
               .formatted(id, advancedTo, advance.to.revision()));
     }
+    takeLeeway(advance);
     unwhole = outcome == null ? unwhole + 1 : 0;
     // A second advance in one batch must not hide the gap that the first one left.
     if (advancedTo <= batchStart) {
@@ -233,6 +238,19 @@ final class SharedView extends Standing {
     }
     if (!parts.isEmpty() || !partResults.isEmpty()) {
       partResults = isCurrent() ? Map.of() : advance.parts;
+    }
+  }
+
+  /** What its parts did during the advance was judged by the old leeway, which no longer holds. */
+  @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
+  private void takeLeeway(Advance advance) {
+    Leeway next = advance.leeway;
+    if (next != leeway) {
+      leeway = next;
+      for (SharedView part : parts) {
+        partsMoved |= part.version == null || part.version.result != advance.parts.get(part.key);
+        requireNonNull(part.byConcern).refile(key, this, next == null ? null : next.in(part.key));
+      }
     }
   }
 

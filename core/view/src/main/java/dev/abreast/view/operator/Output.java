@@ -49,6 +49,13 @@ public class Output {
     return rows;
   }
 
+  /** The rows in order, each with the number of its copies. */
+  public final List<PackedRow> entries() {
+    List<PackedRow> entries = new ArrayList<>(rows.entries());
+    rows.forEach(entries::add);
+    return entries;
+  }
+
   /** Takes another's tree in place of its own, where no reader can tell one from the other. */
   protected final void shareTreeOf(Output same) {
     rows = same.rows;

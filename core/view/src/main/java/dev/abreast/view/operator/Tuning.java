@@ -18,6 +18,8 @@ import java.util.List;
  * @param listedWays how many ways to its vertices one link of a chain may keep, to spare searches
  * @param sharedEdges how many edges a typical vertex must have for views to share what follows it
  * @param mostParts how many shared parts one view may take
+ * @param leewayPatience how many times the cost of a search for leeway a view must first have
+ *     wasted on changes of its parts
  */
 public record Tuning(
     int spareRows,
@@ -30,9 +32,10 @@ public record Tuning(
     int chainEdges,
     int listedWays,
     int sharedEdges,
-    int mostParts) {
+    int mostParts,
+    int leewayPatience) {
   public static final Tuning DEFAULT =
-      new Tuning(16, 256, 64, 256, 1024, 3, 1.5, 32, 4096, 64, 256);
+      new Tuning(16, 256, 64, 256, 1024, 3, 1.5, 32, 4096, 64, 256, 8);
 
   /**
    * Settings that a graph of a dozen vertices meets. They relay nothing, a little or everything.
@@ -44,6 +47,18 @@ public record Tuning(
   /** The same, with these two as given. Any hop may be in a chain. */
   public static Tuning small(long seed, int relayedEdges, int chainEdges) {
     int listedWays = List.of(0, 1000, 0, 4, 0, 1000, 1000).get(Math.floorMod(seed, 7));
-    return new Tuning(1, 2, 8, 1, 1, relayedEdges, 1000, chainEdges, listedWays, 0, 3);
+    return new Tuning(
+        1,
+        2,
+        8,
+        1,
+        1,
+        relayedEdges,
+        1000,
+        chainEdges,
+        listedWays,
+        0,
+        3,
+        Math.floorMod(seed, 5) / 3);
   }
 }

@@ -238,7 +238,12 @@ public final class Pipeline extends ViewState {
     return join == null || join.fits(this);
   }
 
-  private @Nullable PartJoin partJoin() {
+  /** Whether its state is as exact at this time as at that of its last advance. */
+  public boolean holdsAt(long clockMillis) {
+    return lastClockMillis <= clockMillis && clockMillis < nextThresholdMillis();
+  }
+
+  public @Nullable PartJoin partJoin() {
     return plan.part == null ? null : (PartJoin) plan.part.residentOf(this);
   }
 

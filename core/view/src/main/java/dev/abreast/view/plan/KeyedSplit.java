@@ -328,7 +328,9 @@ public final class KeyedSplit {
         !cut.isCommon() || Syntax.within(grouped).anyMatch(unshared::contains)
             ? null
             : ofWholeGroups(later, grouped, new ArrayList<>(columns));
-    if (whole != null && roundsTotals(whole, total) && areLikelyApart(total, later)) {
+    if (whole != null
+        && (roundsTotals(whole, total) || ranksTotals(whole))
+        && areLikelyApart(total, later)) {
       return whole;
     }
     if (halves == null || cut.isSmall()) {
@@ -353,6 +355,11 @@ public final class KeyedSplit {
   private boolean roundsTotals(Sharing whole, Clause.Aggregate total) {
     List<Variable> columns = PartValues.of(whole, facts).part().columns();
     return total.aggregations().stream().noneMatch(each -> columns.contains(each.result()));
+  }
+
+  /** Then most changes of a total are within the leeway of the views that take it. */
+  private static boolean ranksTotals(Sharing whole) {
+    return whole.rest().clauses().stream().anyMatch(Split::isRanking);
   }
 
   /** Whether each group is likely to have only one row of the head. */

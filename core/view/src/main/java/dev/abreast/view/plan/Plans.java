@@ -8,6 +8,7 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
+import dev.abreast.view.leeway.Remainder;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.nested.PartStep;
 import dev.abreast.view.operator.sort.SortStep;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans whole queries. */
 public final class Plans {
-  /** A plan, and its steps as text for people. */
-  public record Planned(Plan plan, String explanation) {}
+  /** A plan, and its steps as text for people. Only one that shares has a remainder. */
+  public record Planned(Plan plan, String explanation, @Nullable Remainder remainder) {}
 
   private final Flow flow;
 
@@ -59,8 +60,15 @@ public final class Plans {
       Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
     Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses(), 0);
     new Clauses(plans.flow).plan(sharing.before());
+    Map<Variable, Binding> own = plans.flow.bindings();
     plans.takePart(sharing, keys);
-    return plans.finish(sharing.rest(), rowLimit, null);
+    Planned planned = plans.finish(sharing.rest(), rowLimit, null);
+    if (sharing.end() != null) {
+      // Its rows also depend on where the part ends, which its clauses don't say.
+      return planned;
+    }
+    return new Planned(
+        planned.plan, planned.explanation, Remainders.of(sharing, own, plans.flow.draft));
   }
 
   public static boolean readsClock(Block query) {
@@ -147,6 +155,6 @@ public final class Plans {
   private Planned result(Block query, List<Variable> columns, SortStep.Range range, String text) {
     flow.append(new Layout(query.order(), columns, flow).sort(range, Step.NO_SCOPE, columns), text);
     Plan plan = flow.draft.finish();
-    return new Planned(plan, flow.draft.explain());
+    return new Planned(plan, flow.draft.explain(), null);
   }
 }

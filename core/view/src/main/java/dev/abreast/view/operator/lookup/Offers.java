@@ -48,6 +48,11 @@ public final class Offers {
     return slots.keySet().stream().anyMatch(load -> load.kind() == kind);
   }
 
+  /** Null unless the load has been asked for. */
+  public @Nullable Integer slotOf(Load load) {
+    return slots.get(load);
+  }
+
   @Nullable Load load(int slot) {
     return loads.get(slot);
   }

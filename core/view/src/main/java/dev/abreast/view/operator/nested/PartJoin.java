@@ -21,11 +21,13 @@ import dev.abreast.view.terms.ViewKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,23 @@ public final class PartJoin extends Resident {
 
   public boolean isWhole() {
     return waiting == 0;
+  }
+
+  /** How many different input rows take one of the {@link #parts}. */
+  public int inputCount(ViewKey part) {
+    return requireNonNull(entries.get(part)).size();
+  }
+
+  /** Visits each of those with its values by their slots, and its weight. */
+  public void forEachInput(ViewKey part, ObjLongConsumer<Map<Integer, @Nullable Object>> visitor) {
+    Entry entry = requireNonNull(entries.get(part));
+    for (int row = entry.after(FlatTable.NONE); row != FlatTable.NONE; row = entry.after(row)) {
+      Map<Integer, @Nullable Object> values = new HashMap<>();
+      for (int i = 0; i < step.carried.length; i++) {
+        values.put(step.carried[i], entry.get(row, i));
+      }
+      visitor.accept(values, entry.word(row, 0));
+    }
   }
 
   /** Whether sharing is right for this view, and likely to pay. */
