@@ -68,8 +68,8 @@ public final class Keys {
     return key(direction == Direction.OUT ? Kind.OUT_EDGES : Kind.IN_EDGES, vertex, type);
   }
 
-  /** The existence of the vertex with this label and id. The detail is the vertex. */
-  public static long vertexId(Name label, Object id) {
+  /** The existence of a vertex with this id, and this label or any. The detail is the vertex. */
+  public static long vertexId(@Nullable Name label, Object id) {
     return key(Kind.VERTEX_ID, hashOfValue(id), label);
   }
 

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * a first pass only reads what the second will need: the processor overlaps those loads.
  */
 public final class Router {
+  /** It stands for its family, so that no id is read while nobody waits for one. */
+  private static final long SOME_ID_OF_ANY_LABEL = Keys.vertexId(null, 0L);
+
   private static final int RUN = Long.SIZE;
 
   /** A slice ends once it has passed either of these. */
@@ -193,7 +196,7 @@ public final class Router {
       switch (changes.kind(change)) {
         case VERTEX -> ofVertex(vertex, requireNonNull(changes.label(change)), mask);
         case EDGE -> ofEdge(changes.subject(change), mask, piece.upTo);
-        case ID -> add(mask, Keys.EXISTENCE, vertex, vertex, Events.COMES_OR_GOES);
+        case ID -> ofId(vertex, mask, piece.upTo);
       }
     }
   }
@@ -243,6 +246,18 @@ public final class Router {
       costlyEvents.add(nextEvent);
     }
     return work;
+  }
+
+  private void ofId(int vertex, long key, Snapshot graph) {
+    add(key, Keys.EXISTENCE, vertex, vertex, Events.COMES_OR_GOES);
+    if (interest.wants(SOME_ID_OF_ANY_LABEL, Keys.EXISTENCE)) {
+      add(
+          Keys.vertexId(null, graph.id(vertex)),
+          Keys.EXISTENCE,
+          vertex,
+          vertex,
+          Events.COMES_OR_GOES);
+    }
   }
 
   private void ofVertex(int vertex, Name label, long mask) {

@@ -47,13 +47,13 @@ final class Seek extends Lookup {
       return Keys.label(step.label);
     }
     return step.mode == Mode.ID
-        ? Keys.vertexId(label(), source)
+        ? Keys.vertexId(step.label, source)
         : Keys.indexValue(label(), property(), source);
   }
 
   @Override
   boolean sharesKeys() {
-    return step.mode == Mode.ID && step.label == null;
+    return false;
   }
 
   @Override
@@ -206,8 +206,8 @@ final class Seek extends Lookup {
     return step.indexOfValues().terms().of(graph.vertexProperty(vertex, property()));
   }
 
-  private boolean scans(Object source) {
-    return (step.mode == Mode.ID && step.label == null) || source.equals(SeekStep.EVERY);
+  private static boolean scans(Object source) {
+    return source.equals(SeekStep.EVERY);
   }
 
   private Name label() {

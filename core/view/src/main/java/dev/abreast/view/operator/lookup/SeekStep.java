@@ -248,7 +248,7 @@ public final class SeekStep extends LookupStep {
     List<String> watches = new ArrayList<>();
     switch (mode) {
       case SCAN -> watches.add(describeScan());
-      case ID -> watches.add(label == null ? "all vertices" : "the " + label + " with that id");
+      case ID -> watches.add((label == null ? "any vertex" : "the " + label) + " with that id");
       case PROPERTY -> watches.add("that value of " + label + "." + property);
 
       case VISIT -> {}
