@@ -62,8 +62,8 @@ Knowing all types would let a ranking skip `a.title + b.name` too. That was not 
 
 ## Seventy more panels
 
-New queries on an existing graph find cliffs far more cheaply than a new workload does. We wrote 48 for these four graphs at 2M edges, and 13 ran out of time or took over 150 µs a commit.
-Of 22 more, three did. So about one fresh panel in five was still a cliff, though we chose forms that we expected to be hard.
+New queries on an existing graph find cliffs far more cheaply than a new workload does. We wrote 48 for these four graphs at 2M edges, and 15 ran out of time or took over 150 µs a commit.
+Of 22 more, three did. So about one fresh panel in four was still a cliff, though we chose forms that we expected to be hard.
 
 One was `NOT j.id IN seen`, whose rewritten subquery looked a vertex up by its id with no label. Such a look-up watched all vertices, and so did every `MATCH (n {id: $id})`.
 It now watches that id under any label, and routing reads ids only while some view does. That took 190 advances a commit to 0.7, and 657 µs to 15.
