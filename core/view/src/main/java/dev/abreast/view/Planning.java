@@ -89,7 +89,7 @@ final class Planning {
     List<Name> names = hiddenKeys;
     if (names == null) {
       names =
-          HiddenKeys.of(query.tree(), shape.orderingColumns).values().stream()
+          HiddenKeys.propertiesOf(query.tree(), shape.orderingColumns).stream()
               .map(Name::of)
               .toList();
       hiddenKeys = names;

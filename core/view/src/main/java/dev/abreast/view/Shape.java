@@ -103,7 +103,7 @@ final class Shape {
     if (cut == null
         && alone.plan().hasScreen()
         && Counters.rankMany(
-            HiddenKeys.of(tuned.tree(), orderingColumns).values(), tuned.tree(), statistics)) {
+            HiddenKeys.propertiesOf(tuned.tree(), orderingColumns), tuned.tree(), statistics)) {
       family.expectBusyKeys();
     }
     Planned sharing =

@@ -13,6 +13,7 @@ import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,6 +35,10 @@ final class BusyKeysTest {
       List.of(
           STOCK + "RETURN i.id ORDER BY i.price DESC LIMIT 5",
           STOCK + "RETURN i.kind ORDER BY i.price",
+          STOCK + "RETURN i.id ORDER BY toFloat(i.price) / i.due DESC LIMIT 5",
+          STOCK + "RETURN i.id, i.bin ORDER BY i.bin - 2 * i.price LIMIT 5",
+          STOCK + "RETURN i.kind ORDER BY coalesce(i.price, 0)",
+          "MATCH (i:Item) RETURN i.id ORDER BY coalesce(i.price, i.bin, 0) DESC LIMIT 5",
           STOCK + "RETURN i.id ORDER BY i.kind, i.price DESC",
           STOCK + "WHERE 1 / i.due = 0 RETURN i.id ORDER BY i.price DESC SKIP 1 LIMIT 4",
           STOCK + "WITH i ORDER BY i.price DESC LIMIT 5 MATCH (i)-[:IN]->(b) RETURN i.id, b.size",
@@ -55,9 +60,14 @@ final class BusyKeysTest {
           STOCK + "WITH i, i.price AS p ORDER BY p DESC LIMIT 5 RETURN max(p) / 40",
           STOCK + "WITH i.price AS p, count(*) AS n RETURN n ORDER BY p DESC LIMIT 5",
           STOCK + "WHERE i.price < 7798800 RETURN i.id ORDER BY i.price DESC LIMIT 5",
+          STOCK + "RETURN i.id ORDER BY coalesce(i.price / (i.bin % 5 + 1), 0) DESC LIMIT 5",
+          "MATCH (b:Bin) OPTIONAL MATCH (b)<-[:IN]-(i) RETURN b.id ORDER BY coalesce(i.price, 7e6)",
           STOCK + "RETURN i.id ORDER BY i.price LIMIT 5");
 
   private final long[] prices = LongStream.range(0, ITEMS).map(i -> i * GAP).toArray();
+
+  /** The items that have been given a price which is no integer. */
+  private final List<Integer> spoilt = new ArrayList<>();
 
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 0);
@@ -96,6 +106,16 @@ final class BusyKeysTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void rowsStayExactAsKeysMeetPassAndChangeTheirKind(long seed) {
+    run(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soTheyDoWhereComputedKeysFailOnlyBriefly(long seed) {
+    run(seed, true);
+  }
+
+  private void run(long seed, boolean repairs) {
     var random = new Random(seed);
     Tuning tuning = seed % 4 == 0 ? Tuning.DEFAULT : Tuning.small(seed);
     var planner = new Planner(ViewLimits.DEFAULT, tuning, new Interest());
@@ -119,6 +139,9 @@ final class BusyKeysTest {
         for (int i = 0; i < views.size(); i++) {
           assertAgrees(warehouse, views.get(i), queries.get(i));
         }
+        while (repairs && !spoilt.isEmpty()) {
+          raise(warehouse, spoilt.removeLast(), 0);
+        }
       }
       views.forEach(Watched::close);
     }
@@ -141,8 +164,10 @@ final class BusyKeysTest {
       case 1 -> warehouse.commit(unlink(SITE, "HAS", item(item)));
       case 2, 3, 4 ->
           warehouse.commit(link(SITE, "HAS", item(item)), link(item(item), "IN", bin(other / 4)));
-      case 5 ->
-          warehouse.commit(put(item(item), Map.of("price", odd.get(random.nextInt(odd.size())))));
+      case 5 -> {
+        warehouse.commit(put(item(item), Map.of("price", odd.get(random.nextInt(odd.size())))));
+        spoilt.add(item);
+      }
       case 6, 7, 8 -> raise(warehouse, item, prices[other] - prices[item] + random.nextInt(-2, 3));
       default -> raise(warehouse, item, random.nextLong(-4 * GAP, 4 * GAP) >> random.nextInt(18));
     }

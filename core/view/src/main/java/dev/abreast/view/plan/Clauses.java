@@ -154,14 +154,10 @@ final class Clauses {
       } else {
         Typed typed = expressions.compile(value);
         int slot = typed.slot();
-        if (flow.draft.coarseKeys.contains(variable)
-            && value instanceof Expr.Property(Variable subject, String name)
-            && flow.binding(subject) instanceof Binding.Found found
-            && found.kind() == Kind.VERTEX) {
-          slot = flow.newSlot();
-          flow.append(
-              new CoarseKeyStep(found.handle(), found.load(name), found.property(name), slot),
-              "follow the order of " + text);
+        CoarseKeyStep coarse = flow.draft.coarseKeys.contains(variable) ? CoarseSteps.of(value, flow, assignments) : null;
+        if (coarse != null) {
+          slot = coarse.key;
+          flow.append(coarse, "follow the order of " + text);
         } else if (slot == Typed.COMPUTED) {
           slot = flow.newSlot();
           assignments.add(new Assignment(slot, typed.code(), new Failures(flow).maySkip(value)));

@@ -14,11 +14,11 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the variables that hold a stored property, and that a query only sorts by. Any other values
+ * Finds the variables that follow from stored properties, and that a query only sorts by. Any other values
  * in the same order, and with the same ties, give the same result.
  */
 public final class HiddenKeys {
-  private final Map<Variable, String> properties = new HashMap<>();
+  private final Map<Variable, List<String>> properties = new HashMap<>();
   private final Set<Variable> bound = new HashSet<>();
   private final Set<Variable> sorted = new HashSet<>();
 
@@ -30,20 +30,25 @@ public final class HiddenKeys {
 
   private HiddenKeys() {}
 
-  /** Each with the name of its property. */
-  public static Map<Variable, String> of(Block query) {
+  /** Each with the names of its properties. */
+  public static Map<Variable, List<String>> of(Block query) {
     HiddenKeys keys = read(query);
     keys.properties.keySet().retainAll(keys.sorted);
     return keys.properties;
   }
 
   /** The same for a shared part, whose views only sort by so many of its last columns. */
-  public static Map<Variable, String> of(Block part, int orderingColumns) {
+  public static Map<Variable, List<String>> of(Block part, int orderingColumns) {
     List<Variable> shown = part.columns().subList(0, part.columns().size() - orderingColumns);
     return of(new Block(part.imports(), part.clauses(), shown, part.order()));
   }
 
-  /** The same for variables of any kind, which the block may be given. */
+  /** The names of all their properties. */
+  public static List<String> propertiesOf(Block part, int orderingColumns) {
+    return of(part, orderingColumns).values().stream().flatMap(List::stream).distinct().toList();
+  }
+
+  /** As {@link #of(Block)}, for variables of any kind, which the block may be given. */
   public static Set<Variable> onlySortedIn(Block block) {
     return read(block).sorted;
   }
@@ -86,9 +91,10 @@ public final class HiddenKeys {
   }
 
   private void visit(Clause.Binding binding) {
-    if (binding.value() instanceof Expr.Property(Variable _, String name)
-        && !Trees.isId(binding.value())) {
-      properties.put(binding.variable(), name);
+    for (Expr part : Parts.of(binding.value()).toList()) {
+      if (part instanceof Expr.Property(Variable _, String name) && !Trees.isId(part)) {
+        properties.computeIfAbsent(binding.variable(), _ -> new ArrayList<>()).add(name);
+      }
     }
   }
 

@@ -172,7 +172,7 @@ public final class Screen {
       }
       if (step instanceof CoarseKeyStep coarse
           && depth == 0
-          && lookup.offers.load(coarse.exactKey) != null) {
+          && !lookup.offers.among(Step.slotSet(coarse.exactKey)).isEmpty()) {
         exactKeys.put(coarse.key, coarse.exactKey);
       }
       if (step instanceof PartStep) {

@@ -13,7 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Gives each row a property of its vertex that later steps only sort by. The value may be an old
+ * Gives each row a {@link VertexKey} that later steps only sort by. The value may be an old
  * one, but those of all rows sort as the newest would. So a busy counter wakes the view only when
  * it comes near another row's.
  */
@@ -27,7 +27,7 @@ public final class CoarseKeyStep extends StatefulStep {
   /** The slot of the vertex's handle, which may hold null. */
   final int vertex;
 
-  final Load load;
+  final VertexKey source;
 
   /** The slots that later steps read besides the key. */
   int[] kept = NO_SLOTS;
@@ -37,9 +37,9 @@ public final class CoarseKeyStep extends StatefulStep {
   int rowsAt;
   int booksAt;
 
-  public CoarseKeyStep(int vertex, Load load, int exactKey, int key) {
+  public CoarseKeyStep(int vertex, VertexKey source, int exactKey, int key) {
     this.vertex = vertex;
-    this.load = load;
+    this.source = source;
     this.exactKey = exactKey;
     this.key = key;
   }
@@ -61,7 +61,8 @@ public final class CoarseKeyStep extends StatefulStep {
 
   @Override
   public List<String> watches() {
-    return List.of(load.name() + " of each vertex, near that of another");
+    List<String> names = source.loads().stream().map(load -> "" + load.name()).toList();
+    return List.of(String.join(", ", names) + " of each vertex, near that of another");
   }
 
   @Override

@@ -76,7 +76,7 @@ final class KeyBlocks extends FlatTable {
 
   static KeyBlocks open(CoarseKeyStep step, Run run) {
     if (run.state.get(step.booksAt) == null) {
-      run.state.put(step.booksAt, new Books(step.load.mask(run.graph())));
+      run.state.put(step.booksAt, new Books(step.source.mask(run.graph())));
       run.hold(BOOKS_BYTES);
     }
     return new KeyBlocks(step, run.state, (Books) requireNonNull(run.state.get(step.booksAt)));
@@ -84,7 +84,7 @@ final class KeyBlocks extends FlatTable {
 
   /** Reads a vertex's newest key into the frame, keeps it, and returns the vertex's row. */
   int read(Run run, int vertex) {
-    step.load.read(run.graph(), vertex, -1, null, run, step.key);
+    step.source.read(run, vertex, step.key);
     run.chargeForSlot(step.key);
     run.charge(1L + size() / MOVES_PER_UNIT);
     int[] slots = {step.key};
@@ -143,7 +143,7 @@ final class KeyBlocks extends FlatTable {
       int entry = unsettled.getInt(i);
       if (has(entry)) {
         setWord(entry, FLAGS, 0);
-        watch(entry, widestBlock(entry, run.state.rankBound));
+        watch(run, entry, widestBlock(entry, run.state.rankBound));
       }
     }
   }
@@ -195,10 +195,10 @@ final class KeyBlocks extends FlatTable {
     }
   }
 
-  private void watch(int entry, int bits) {
+  private void watch(Run run, int entry, int bits) {
     if (word(entry, WATCH) != bits + 1) {
       if (bits > 0 && books.sieves[bits] == Watches.NO_SIEVE) {
-        books.sieves[bits] = watches.hold(LeavesBlock.sieve(step.load, bits));
+        books.sieves[bits] = watches.hold(step.source.sieve(bits, run.arguments()));
       }
       watches.watch(Keys.vertex((int) key(entry)), books.mask, books.sieves[bits]);
       unwatch(entry);
