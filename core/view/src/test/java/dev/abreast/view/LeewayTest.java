@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Views of busy shared totals, which change far more often than the views' rows do. */
@@ -103,7 +105,43 @@ final class LeewayTest {
   @ParameterizedTest
   @FieldSource("CALM")
   void smallMovesOfATotalSoonStopWakingTheView(String query) {
-    Watched view = watch(planner(4), query);
+    assertComesToRest(watch(planner(4), query), query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        EACH + "WHERE n > b.goal RETURN b.name",
+        EACH + "RETURN b.name ORDER BY n",
+        MINE + "RETURN sum(s.plays) / 1000",
+        "MATCH (:Fan {id: 0})-[:FOLLOWS]->(b:Band) CALL (b) { MATCH (b)<-[:BY]-(s)"
+            + " RETURN sum(s.plays) AS n } RETURN b.name ORDER BY n LIMIT 2"
+      })
+  void aPopularVertexWithFewEdgesHasItsTotalShared(String query) {
+    addFans();
+    assertComesToRest(watch(new Planner(ViewLimits.DEFAULT), query), query);
+  }
+
+  @Test
+  void butNotIfTheViewReadsTheBusyPropertyItself() {
+    addFans();
+    String query = ALL + "RETURN me.plays / n";
+    Watched view = watch(new Planner(ViewLimits.DEFAULT), query);
+    check(view, query);
+    assertThat(view.view.parts()).isEmpty();
+  }
+
+  private void addFans() {
+    for (int i = SONGS; i < 100; i++) {
+      VertexId fan = new VertexId("Fan", i);
+      apply(put(fan, Map.of()), put(song(i), Map.of()), link(song(i), "BY", band(i % BANDS)));
+      for (int band = 0; band < BANDS; band++) {
+        apply(link(fan, "FOLLOWS", band(band)));
+      }
+    }
+  }
+
+  private void assertComesToRest(Watched view, String query) {
     countUp(view, query);
     int advances = view.advances;
     countUp(view, query);

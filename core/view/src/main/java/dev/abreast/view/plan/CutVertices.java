@@ -274,12 +274,12 @@ final class CutVertices {
           && MoveOrder.of(match, new Draft(statistics)).visits() >= statistics.tuning.sharedEdges();
     }
     Variable vertex = body.imports().getFirst();
-    boolean ranks = body.clauses().stream().anyMatch(Split::isRanking);
+    boolean isCalm = body.clauses().stream().anyMatch(Split::isRanking) || CalmTotals.areIn(body.clauses(), query);
     return body.imports().size() == 1
         && match.nodes().stream().noneMatch(node -> isFoundById(node, match))
         && match.hops().stream()
             .anyMatch(hop ->
-                isWorthSharing(vertex, hop, match) || (ranks && isPopular(vertex, hop, match)));
+                isWorthSharing(vertex, hop, match) || (isCalm && isPopular(vertex, hop, match)));
   }
 
   private boolean isPopular(Variable vertex, Hop hop, Clause.Match match) {

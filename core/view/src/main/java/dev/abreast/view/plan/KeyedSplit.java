@@ -328,12 +328,13 @@ public final class KeyedSplit {
         !cut.isCommon() || Syntax.within(grouped).anyMatch(unshared::contains)
             ? null
             : ofWholeGroups(later, grouped, new ArrayList<>(columns));
+    boolean isCalm = cut.isCommon() && CalmTotals.areIn(List.of(total), query);
     if (whole != null
-        && (roundsTotals(whole, total) || ranksTotals(whole))
+        && (roundsTotals(whole, total) || isCalm)
         && areLikelyApart(total, later)) {
       return whole;
     }
-    if (halves == null || cut.isSmall()) {
+    if (halves == null || (cut.isSmall() && !isCalm)) {
       return cut.isSmall() ? null : whole;
     }
     columns.addAll(halves.results());
@@ -355,11 +356,6 @@ public final class KeyedSplit {
   private boolean roundsTotals(Sharing whole, Clause.Aggregate total) {
     List<Variable> columns = PartValues.of(whole, facts).part().columns();
     return total.aggregations().stream().noneMatch(each -> columns.contains(each.result()));
-  }
-
-  /** Then most changes of a total are within the leeway of the views that take it. */
-  private static boolean ranksTotals(Sharing whole) {
-    return whole.rest().clauses().stream().anyMatch(Split::isRanking);
   }
 
   /** Whether each group is likely to have only one row of the head. */
