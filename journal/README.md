@@ -90,6 +90,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Shelves](shelves.md): one array for each view.
 - [The cost of an advance](cost-of-an-advance.md): nine attempts on a flat profile.
 - [Busy sort keys](busy-keys.md): following only their order.
+- [Busy totals](leeway.md): the ranges in which they change no row.
 - [Ways and alarms](ways-and-alarms.md): two causes of hot commits that took seconds.
 - [Sharing parts of views](sharing-views.md): what unequal views have in common.
 - [Sharing by key](sharing-by-key.md): one total or ranking for all who reach a hub.

@@ -8,12 +8,12 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the totals of values that a query only rounds, compares or ranks. Most of their changes are
@@ -72,7 +72,8 @@ final class CalmTotals {
     if (shown.contains(binding.variable())) {
       show(binding.value());
     }
-    if (calm.containsValue(binding.variable()) && Syntax.within(binding.value()).anyMatch(this::isReadOfAnother)) {
+    if (calm.containsValue(binding.variable())
+        && Syntax.within(binding.value()).anyMatch(this::isReadOfAnother)) {
       calm.values().removeIf(binding.variable()::equals);
     }
   }

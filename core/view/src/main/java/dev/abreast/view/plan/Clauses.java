@@ -154,7 +154,10 @@ final class Clauses {
       } else {
         Typed typed = expressions.compile(value);
         int slot = typed.slot();
-        CoarseKeyStep coarse = flow.draft.coarseKeys.contains(variable) ? CoarseSteps.of(value, flow, assignments) : null;
+        CoarseKeyStep coarse =
+            flow.draft.coarseKeys.contains(variable)
+                ? CoarseSteps.of(value, flow, assignments)
+                : null;
         if (coarse != null) {
           slot = coarse.key;
           flow.append(coarse, "follow the order of " + text);

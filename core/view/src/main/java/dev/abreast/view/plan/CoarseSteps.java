@@ -2,6 +2,7 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.view.eval.Assignments.Assignment;
 import dev.abreast.view.eval.Code;
@@ -12,7 +13,6 @@ import dev.abreast.view.operator.sort.VertexKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.abreast.cypher.value.Entities;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the steps that follow only the order of a sort key. */
@@ -51,7 +51,8 @@ final class CoarseSteps {
       checks.add(new Assignment(flow.newSlot(), check));
     }
     int exactKey = derived.reads().nextSetBit(0);
-    return new CoarseKeyStep(found.handle(), computed(key, subject, found, flow), exactKey, flow.newSlot());
+    return new CoarseKeyStep(
+        found.handle(), computed(key, subject, found, flow), exactKey, flow.newSlot());
   }
 
   private static ComputedKey computed(Expr key, Variable subject, Binding.Found found, Flow flow) {

@@ -274,7 +274,9 @@ final class CutVertices {
           && MoveOrder.of(match, new Draft(statistics)).visits() >= statistics.tuning.sharedEdges();
     }
     Variable vertex = body.imports().getFirst();
-    boolean isCalm = body.clauses().stream().anyMatch(Split::isRanking) || CalmTotals.areIn(body.clauses(), query);
+    boolean isCalm =
+        body.clauses().stream().anyMatch(Split::isRanking)
+            || CalmTotals.areIn(body.clauses(), query);
     return body.imports().size() == 1
         && match.nodes().stream().noneMatch(node -> isFoundById(node, match))
         && match.hops().stream()

@@ -329,9 +329,7 @@ public final class KeyedSplit {
             ? null
             : ofWholeGroups(later, grouped, new ArrayList<>(columns));
     boolean isCalm = cut.isCommon() && CalmTotals.areIn(List.of(total), query);
-    if (whole != null
-        && (roundsTotals(whole, total) || isCalm)
-        && areLikelyApart(total, later)) {
+    if (whole != null && (roundsTotals(whole, total) || isCalm) && areLikelyApart(total, later)) {
       return whole;
     }
     if (halves == null || (cut.isSmall() && !isCalm)) {

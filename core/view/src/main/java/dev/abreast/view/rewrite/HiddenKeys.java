@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the variables that follow from stored properties, and that a query only sorts by. Any other values
- * in the same order, and with the same ties, give the same result.
+ * Finds the variables that follow from stored properties, and that a query only sorts by. Any other
+ * values in the same order, and with the same ties, give the same result.
  */
 public final class HiddenKeys {
   private final Map<Variable, List<String>> properties = new HashMap<>();

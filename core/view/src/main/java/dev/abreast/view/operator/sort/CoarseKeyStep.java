@@ -7,15 +7,14 @@ import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.ViewState;
 import dev.abreast.view.row.Shelf;
-import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Watches;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Gives each row a {@link VertexKey} that later steps only sort by. The value may be an old
- * one, but those of all rows sort as the newest would. So a busy counter wakes the view only when
- * it comes near another row's.
+ * Gives each row a {@link VertexKey} that later steps only sort by. The value may be an old one,
+ * but those of all rows sort as the newest would. So a busy counter wakes the view only when it
+ * comes near another row's.
  */
 public final class CoarseKeyStep extends StatefulStep {
   /** The slot that it fills. */
