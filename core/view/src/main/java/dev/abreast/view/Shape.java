@@ -118,6 +118,11 @@ final class Shape {
     if (split == null) {
       return KeyedSplit.of(whole, statistics);
     }
+    // Views that each list some hubs have more of those in common than whole lists.
+    Sharing byHub = gate == null ? KeyedSplit.of(whole, statistics) : null;
+    if (byHub != null && byHub.takesFirstGroupsWhole()) {
+      return byHub;
+    }
     Sharing cut = Split.of(whole);
     boolean isSame =
         cut != null && cut.part().equals(split.part()) && Objects.equals(Gate.of(cut), gate);

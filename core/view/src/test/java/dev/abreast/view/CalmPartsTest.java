@@ -80,6 +80,25 @@ final class CalmPartsTest {
   }
 
   @Test
+  void listsOfNamesShareThePartOfAHubThatBothHave() {
+    for (int i = 2; i < 200; i++) {
+ apply(Commit.of(put(new VertexId("Band", i), Map.of("name", "band " + i))));
+    }
+    String query =
+        "MATCH (b:Band)<-[:BY]-(s) WHERE b.name IN $names WITH b, s ORDER BY s.plays DESC"
+            + " RETURN b.name, collect(s.id)[..3] ORDER BY b.name";
+    var member = new Member(query, Map.of("names", List.of("a", "b")));
+    Watched view = watch(member);
+    Watched other = watch(new Member(query, Map.of("names", List.of("b", "c"))));
+    assertThat(view.view.parts()).hasSize(1).isEqualTo(other.view.parts());
+    setPlays(7, 99_001L);
+    check(member, view);
+    var namesake = new VertexId("Band", 1);
+    apply(Commit.of(put(namesake, Map.of("name", "b")), link(song(7), "BY", namesake)));
+    check(member, view);
+  }
+
+  @Test
   void aUsersOwnRankingOfAHubByACounterIsCalmFromTheStart() {
     List<Change> more = new ArrayList<>();
     for (int i = SONGS; i < 3000; i++) {

@@ -305,11 +305,10 @@ final class CutVertices {
       if (node.label() != null) {
         labels.put(node.variable(), node.label());
       }
-      Expr id = new Expr.Property(node.variable(), Entities.ID);
       if (isFoundById(node, match)) {
         reached.put(node.variable(), new Reach(1, 1, true));
       } else if (!node.bound()
-          && match.conditions().stream().anyMatch(each -> isListed(each, id))) {
+          && match.conditions().stream().anyMatch(each -> isListed(each, node))) {
         // Each view has a list of its own, and the lists overlap.
         reached.put(node.variable(), new Reach(POPULAR, LISTED, false));
       }
@@ -336,13 +335,13 @@ final class CutVertices {
             || (right.equals(id) && left instanceof Expr.Parameter));
   }
 
-  /** Whether a condition takes an id from a list that is an argument. */
-  private boolean isListed(Expr condition, Expr id) {
-    return condition instanceof Expr.Binary(var operator, var left, var right)
-        && left.equals(id)
-        && (operator == BinaryOperator.IN
+  /** Whether a condition takes an id, or a name that few share, from a list that is an argument. */
+  private boolean isListed(Expr condition, PatternVertex node) {
+    return condition instanceof Expr.Binary(var operator, Expr.Property(var owner, String name), var right)
+ && owner.equals(node.variable()) && (operator == BinaryOperator.IN
             ? right instanceof Expr.Parameter
-            : (operator == BinaryOperator.EQUAL && listed.contains(right)));
+            : (operator == BinaryOperator.EQUAL && listed.contains(right)))
+ && (name.equals(Entities.ID) || (node.label() != null && statistics.isMostlyUnique(node.label(), name)));
   }
 
   private boolean isWorthSharing(Variable vertex, Hop hop, Clause.Match match) {

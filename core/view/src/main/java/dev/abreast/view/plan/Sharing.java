@@ -59,6 +59,11 @@ public record Sharing(
     this(before, vertex, part, rest, properties, apart, null, List.of());
   }
 
+  /** Whether the first groups that the query forms each come whole from the part of one vertex. */
+  public boolean takesFirstGroupsWhole() {
+    return vertex != null && apart != null && before.stream().noneMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice);
+  }
+
   /** All that a view runs itself. It yields what has to be {@link #apart} too. */
   Block ownClauses() {
     List<Variable> compared = apart == null ? List.of() : apart;

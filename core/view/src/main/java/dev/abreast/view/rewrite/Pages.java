@@ -1,5 +1,6 @@
 package dev.abreast.view.rewrite;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -40,11 +41,10 @@ final class Pages {
   static Block apply(Block block, Context context) {
     for (int i = 0; i < block.clauses().size(); i++) {
       if (block.clauses().get(i) instanceof Clause.Aggregate total) {
-        Block next = apart(block, i, total, context);
-        next =
-            next != null && Rankings.shortensLists(next, i, context)
-                ? next
-                : afterRanking(block, i, total, context);
+        Block next = apart(block, i, Pages::needsNoOrder, context);
+        // A list leaves nulls out, so its first row may not be the one that places the group.
+        next = next != null ? next : apart(block, i, each -> each.kind() != Aggregation.Kind.COLLECT, context);
+        next = next != null ? next : afterRanking(block, i, total, context);
         if (next != null) {
           return next;
         }
@@ -54,8 +54,9 @@ final class Pages {
   }
 
   private static @Nullable Block apart(
-      Block block, int index, Clause.Aggregate total, Context context) {
-    List<Aggregation> sums = total.aggregations().stream().filter(Pages::needsNoOrder).toList();
+      Block block, int index, Predicate<Aggregation> leaves, Context context) {
+    var total = (Clause.Aggregate) block.clauses().get(index);
+    List<Aggregation> sums = total.aggregations().stream().filter(leaves).toList();
     Aggregation list =
         total.aggregations().stream()
             .filter(each -> each.kind() == Aggregation.Kind.COLLECT)
@@ -77,14 +78,14 @@ final class Pages {
       return null;
     }
     Renaming copy = Renaming.forCopyOf(division.branch(), context);
-    Clause again =
-        Trees.regroup(total, List.of(), Trees.map(sums, each -> over(copy, each, context.facts())));
+    Clause again = new Clause.Aggregate(total.stage(), List.of(), Trees.map(sums, each -> over(copy, each, context.facts())), List.of(),
+ copy.order(Trees.regroup(total, List.of(), sums).firstOrder()));
     Block body =
         Trees.block(
             Trees.concat(copy.clauses(division.branch()), List.of(again)), Trees.binds(again));
     Clause lists = Trees.regroup(total, total.keys(), Trees.without(total.aggregations(), sums));
-    return Trees.replace(
-        block, index, index + 1, List.of(lists, new Clause.Apply(total.stage(), body, false)));
+    Block next = Trees.replace(block, index, index + 1, List.of(lists, new Clause.Apply(total.stage(), body, false)));
+    return Rankings.shortensLists(next, index, context) ? next : null;
   }
 
   /**
