@@ -75,6 +75,22 @@ final class SemiJoinTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"count(i)", "i.id ORDER BY i.price LIMIT 5"})
+  void aTestThatFollowsAPathIsTurnedRoundSooner(String end) {
+    try (var warehouse = new Warehouse(ITEMS)) {
+      var yard = new VertexId("Yard", 1);
+      warehouse.commit(put(yard, Map.of()));
+      warehouse.commit(IntStream.range(0, 200).mapToObj(i -> link(yard, "HOLDS", bin(i))).toArray(Change[]::new));
+      ViewKey key =
+          warehouse.key(
+              "MATCH (:Site {id: 1})-[:HAS]->(i:Item) WHERE i.id = 7 OR (i)-[:IN*]->()<-[:HOLDS]-(:Yard {id: 1})"
+                  + " RETURN " + end);
+
+      assertThat(warehouse.planner.explain(key, warehouse.graph.pinNewest())).contains("accepts");
+    }
+  }
+
   @Test
   void twoSetsAreNotSearchedPairByPair() {
     int each = 200;

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param isExact whether the condition is true of all that they match
  * @param imports the other variables that they read
  * @param visits a guess at what they visit, and {@code rows} one at what they find
+ * @param pathVisits a guess at what the condition visits to test one vertex, in its patterns that
+ *     have a path of variable length
  * @param isOwn whether each starts from an id or a bound vertex, and so is likely one view's own
  */
 record Candidates(
@@ -33,6 +35,7 @@ record Candidates(
     List<Variable> imports,
     double visits,
     double rows,
+    double pathVisits,
     boolean isOwn) {
   /** A guess at how often a test of arguments alone, as in {@code $all OR ...}, lets all pass. */
   private static final double OPEN_SHARE = 0.25;
@@ -72,8 +75,15 @@ record Candidates(
         finder.isExact,
         imports,
         visits,
-        Math.min(rows, draft.statistics.vertices(node.label())),
-        isOwn);
+        Math.min(rows, draft.statistics.vertices(node.label())), pathVisits(condition, draft), isOwn);
+  }
+
+  private static double pathVisits(Expr condition, Draft draft) {
+    return draft.within(condition)
+        .flatMap(each -> each instanceof Expr.Subquery test ? test.body().clauses().stream() : Stream.empty())
+        .mapToDouble(each -> each instanceof Clause.Match match && match.hops().stream().anyMatch(hop -> hop.length() != null)
+            ? MoveOrder.of(match, draft).visits() : 0)
+        .sum();
   }
 
   private static boolean scans(Move move, PatternVertex node) {

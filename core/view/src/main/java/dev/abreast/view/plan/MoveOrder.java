@@ -417,7 +417,7 @@ final class MoveOrder {
       for (Candidates each : starts.candidates) {
         if (each.node().variable().equals(option.move.target().variable())
             && !(each.isExact() && option.move.equals(new Move.Accepted(each)))) {
-          cost += rows * SUBQUERY_VISITS;
+          cost += rows * SUBQUERY_VISITS * (1 + each.pathVisits());
         }
       }
     }

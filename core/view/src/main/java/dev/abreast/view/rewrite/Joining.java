@@ -45,7 +45,7 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
   static Block apply(Block block, Context context) {
     List<Clause> clauses = block.clauses();
     int end = Trees.endOfRun(clauses, -1);
-    Variable ranked = rankedVertex(block, end);
+    Variable ranked = rankedVertex(block);
     if (ranked == null || !block.imports().isEmpty() || context.isGuarded()) {
       return block;
     }
@@ -66,8 +66,9 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
     return block;
   }
 
-  /** The owner of the property that the clause at an index ranks by, if it is a ranking. */
-  private static @Nullable Variable rankedVertex(Block block, int index) {
+  /** The owner of the property that the block first ranks by, if there is one. */
+  private static @Nullable Variable rankedVertex(Block block) {
+ int index = (int) block.clauses().stream().takeWhile(each -> !(each instanceof Clause.Slice)).count();
     if (index < block.clauses().size()
         && block.clauses().get(index) instanceof Clause.Slice ranking
         && ranking.limit() != null
