@@ -74,6 +74,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Rewriting queries](rewriting-queries.md): making all spellings cost about the same.
 - [Semi-joins](semi-joins.md): starting a subquery or a search from its narrower side.
 - [Subqueries and windows](subqueries-and-windows.md): doing once what is the same for many rows.
+- [Filtered lists](filtered-lists.md): inherited rights, pages with totals, and patterns in loops.
 - [Query cliffs](query-cliffs.md): queries that were far slower than their neighbours.
 - [Four new workloads](four-new-workloads.md): busy counters, rounded totals, trees and flags.
 - [Bounded paths](path-steps.md): reading each part where it is found.

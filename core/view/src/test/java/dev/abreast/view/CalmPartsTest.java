@@ -81,11 +81,18 @@ final class CalmPartsTest {
 
   @Test
   void listsOfNamesShareThePartOfAHubThatBothHave() {
-    for (int i = 2; i < 200; i++) {
- apply(Commit.of(put(new VertexId("Band", i), Map.of("name", "band " + i))));
+    List<Change> others = new ArrayList<>();
+    for (int i = 2 * SONGS; i < 20 * SONGS; i++) {
+      var band = new VertexId("Band", i / SONGS);
+      others.addAll(
+          List.of(
+              put(band, Map.of("name", "band " + i / SONGS)),
+              put(song(i), Map.of()),
+              link(song(i), "BY", band)));
     }
+    apply(new Commit(List.of(), others));
     String query =
-        "MATCH (b:Band)<-[:BY]-(s) WHERE b.name IN $names WITH b, s ORDER BY s.plays DESC"
+        "UNWIND $names AS n MATCH (b:Band {name: n})<-[:BY]-(s) WITH b, s ORDER BY s.plays DESC"
             + " RETURN b.name, collect(s.id)[..3] ORDER BY b.name";
     var member = new Member(query, Map.of("names", List.of("a", "b")));
     Watched view = watch(member);

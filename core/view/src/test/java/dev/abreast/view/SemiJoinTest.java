@@ -81,11 +81,15 @@ final class SemiJoinTest {
     try (var warehouse = new Warehouse(ITEMS)) {
       var yard = new VertexId("Yard", 1);
       warehouse.commit(put(yard, Map.of()));
-      warehouse.commit(IntStream.range(0, 200).mapToObj(i -> link(yard, "HOLDS", bin(i))).toArray(Change[]::new));
+      warehouse.commit(
+          IntStream.range(0, 200)
+              .mapToObj(i -> link(yard, "HOLDS", bin(i)))
+              .toArray(Change[]::new));
       ViewKey key =
           warehouse.key(
               "MATCH (:Site {id: 1})-[:HAS]->(i:Item) WHERE i.id = 7 OR (i)-[:IN*]->()<-[:HOLDS]-(:Yard {id: 1})"
-                  + " RETURN " + end);
+                  + " RETURN "
+                  + end);
 
       assertThat(warehouse.planner.explain(key, warehouse.graph.pinNewest())).contains("accepts");
     }

@@ -75,14 +75,21 @@ record Candidates(
         finder.isExact,
         imports,
         visits,
-        Math.min(rows, draft.statistics.vertices(node.label())), pathVisits(condition, draft), isOwn);
+        Math.min(rows, draft.statistics.vertices(node.label())),
+        pathVisits(condition, draft),
+        isOwn);
   }
 
   private static double pathVisits(Expr condition, Draft draft) {
-    return draft.within(condition)
-        .flatMap(each -> each instanceof Expr.Subquery test ? test.body().clauses().stream() : Stream.empty())
-        .mapToDouble(each -> each instanceof Clause.Match match && match.hops().stream().anyMatch(hop -> hop.length() != null)
-            ? MoveOrder.of(match, draft).visits() : 0)
+    return draft
+        .within(condition)
+        .flatMap(each ->
+            each instanceof Expr.Subquery test ? test.body().clauses().stream() : Stream.empty())
+        .mapToDouble(each ->
+            each instanceof Clause.Match match
+                    && match.hops().stream().anyMatch(hop -> hop.length() != null)
+                ? MoveOrder.of(match, draft).visits()
+                : 0)
         .sum();
   }
 

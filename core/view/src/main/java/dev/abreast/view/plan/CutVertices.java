@@ -337,11 +337,14 @@ final class CutVertices {
 
   /** Whether a condition takes an id, or a name that few share, from a list that is an argument. */
   private boolean isListed(Expr condition, PatternVertex node) {
-    return condition instanceof Expr.Binary(var operator, Expr.Property(var owner, String name), var right)
- && owner.equals(node.variable()) && (operator == BinaryOperator.IN
+    return condition
+            instanceof Expr.Binary(var operator, Expr.Property(var owner, String name), var right)
+        && owner.equals(node.variable())
+        && (operator == BinaryOperator.IN
             ? right instanceof Expr.Parameter
             : (operator == BinaryOperator.EQUAL && listed.contains(right)))
- && (name.equals(Entities.ID) || (node.label() != null && statistics.isMostlyUnique(node.label(), name)));
+        && (name.equals(Entities.ID)
+            || (node.label() != null && statistics.isMostlyUnique(node.label(), name)));
   }
 
   private boolean isWorthSharing(Variable vertex, Hop hop, Clause.Match match) {

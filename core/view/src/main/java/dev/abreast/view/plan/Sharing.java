@@ -61,7 +61,10 @@ public record Sharing(
 
   /** Whether the first groups that the query forms each come whole from the part of one vertex. */
   public boolean takesFirstGroupsWhole() {
-    return vertex != null && apart != null && before.stream().noneMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice);
+    return vertex != null
+        && apart != null
+        && before.stream()
+            .noneMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice);
   }
 
   /** All that a view runs itself. It yields what has to be {@link #apart} too. */

@@ -162,7 +162,8 @@ final class Starts {
    * A ranking takes its vertices best first, and stops once enough have passed. The more that a
    * condition accepts, the sooner that is. A hop keeps nothing for the others, while each candidate
    * is kept and watched. A permission has to see them all. A view that has met a long walk may have
-   * a condition that accepts little. A test that follows a path keeps that for each vertex that it rejects.
+   * a condition that accepts little. A test that follows a path keeps that for each vertex that it
+   * rejects.
    */
   private boolean beatsRanking(Candidates found) {
     Variable vertex = found.node().variable();
@@ -174,7 +175,8 @@ final class Starts {
             .anyMatch(hop -> hop.left().equals(vertex) || hop.right().equals(vertex));
     return (isInHop && hasOwnAnchor() && !statistics.hasMetFanOuts() && found.pathVisits() == 0)
         ? found.rows() <= RANKED_ROWS
-        : found.rows() * found.rows() < RANKED_ROWS * (1 + found.pathVisits()) * statistics.vertices(found.node().label());
+        : found.rows() * found.rows()
+            < RANKED_ROWS * (1 + found.pathVisits()) * statistics.vertices(found.node().label());
   }
 
   private void addAnchor(Expr condition, Expr side, Expr value, boolean anyOf) {

@@ -68,7 +68,8 @@ record Joining(Clause.Match start, List<Variable> common, Clause.Match rest) {
 
   /** The owner of the property that the block first ranks by, if there is one. */
   private static @Nullable Variable rankedVertex(Block block) {
- int index = (int) block.clauses().stream().takeWhile(each -> !(each instanceof Clause.Slice)).count();
+    int index =
+        (int) block.clauses().stream().takeWhile(each -> !(each instanceof Clause.Slice)).count();
     if (index < block.clauses().size()
         && block.clauses().get(index) instanceof Clause.Slice ranking
         && ranking.limit() != null

@@ -1,6 +1,5 @@
 package dev.abreast.view.rewrite;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Aggregation;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,10 @@ final class Pages {
       if (block.clauses().get(i) instanceof Clause.Aggregate total) {
         Block next = apart(block, i, Pages::needsNoOrder, context);
         // A list leaves nulls out, so its first row may not be the one that places the group.
-        next = next != null ? next : apart(block, i, each -> each.kind() != Aggregation.Kind.COLLECT, context);
+        next =
+            next != null
+                ? next
+                : apart(block, i, each -> each.kind() != Aggregation.Kind.COLLECT, context);
         next = next != null ? next : afterRanking(block, i, total, context);
         if (next != null) {
           return next;
@@ -78,13 +81,20 @@ final class Pages {
       return null;
     }
     Renaming copy = Renaming.forCopyOf(division.branch(), context);
-    Clause again = new Clause.Aggregate(total.stage(), List.of(), Trees.map(sums, each -> over(copy, each, context.facts())), List.of(),
- copy.order(Trees.regroup(total, List.of(), sums).firstOrder()));
+    Clause again =
+        new Clause.Aggregate(
+            total.stage(),
+            List.of(),
+            Trees.map(sums, each -> over(copy, each, context.facts())),
+            List.of(),
+            copy.order(Trees.regroup(total, List.of(), sums).firstOrder()));
     Block body =
         Trees.block(
             Trees.concat(copy.clauses(division.branch()), List.of(again)), Trees.binds(again));
     Clause lists = Trees.regroup(total, total.keys(), Trees.without(total.aggregations(), sums));
-    Block next = Trees.replace(block, index, index + 1, List.of(lists, new Clause.Apply(total.stage(), body, false)));
+    Block next =
+        Trees.replace(
+            block, index, index + 1, List.of(lists, new Clause.Apply(total.stage(), body, false)));
     return Rankings.shortensLists(next, index, context) ? next : null;
   }
 
