@@ -39,6 +39,9 @@ The runs before have up to 10,000 commits, and those after have 20,000 or 60,000
 
 Twenty other panels with totals, of three workloads, made the same advances in the same memory as before.
 
+We also ran one voter on five shared cores, with 4,000 consoles that each had two such panels, at 2,500 commits a second. In one run of 8 s each, 0.8.0 had a p99 of 428 ms
+and used 4.7 cores, and this build had 6.6 ms and used 0.9. Neither had a violation. The two builds differ in much else too.
+
 ## Wrong guesses
 
 - We took the artists' totals to be shared already. They were not, since a typical artist has few tracks, so leeway alone gained nothing there.

@@ -1,7 +1,5 @@
 package dev.abreast.view.leeway;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -9,7 +7,6 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link Remainder} on rows with spans. If it blames none, the query has the same rows and
@@ -79,15 +76,16 @@ final class Trial {
   private void slice(Clause.Slice slice) {
     var standings = new Standings(rows, slice.order(), calculator);
     if (slice.limit() != null) {
-      long skip = count(slice.skip());
+      long skip = slice.skip() == null ? 0 : count(slice.skip());
       rows = standings.keepFirst(skip + Math.min(count(slice.limit()), Long.MAX_VALUE - skip));
     }
     standings.requireSteady();
     forgetWeights();
   }
 
-  private long count(@Nullable Expr expr) {
-    return expr == null ? 0 : (Long) requireNonNull(calculator.value(expr, rows.getFirst()));
+  /** A count that it can't compute drops no row. */
+  private long count(Expr expr) {
+    return calculator.value(expr, rows.getFirst()) instanceof Long count ? count : Long.MAX_VALUE;
   }
 
   private void requireSteady(Collection<Variable> variables) {
