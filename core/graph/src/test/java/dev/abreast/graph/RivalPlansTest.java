@@ -3,6 +3,7 @@ package dev.abreast.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.ErrorCode;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RivalPlansTest {
   /** No budget pays for listing the hub so often. */
   private static final String OFTEN = "UNWIND range(1, 200) AS i ";
+
+  private static final String BOTH_BUSY = "MATCH (:Job {id: 0})<-[*2]-(:Person {id: 0})";
 
   @AutoClose private final Statements store = new Statements();
 
@@ -85,5 +88,50 @@ final class RivalPlansTest {
 
     assertThat(store.run(divide.formatted("m8"))).containsExactly(8L);
     assertThat(store.refusalOf(divide.formatted("m7")).code()).isEqualTo(ErrorCode.QUERY_FAILED);
+  }
+
+  @Test
+  void aStatementThatFitsAsWrittenIsNotRefusedForALostRace() {
+    assertThat(store.run("UNWIND range(1, 27) AS i " + BOTH_BUSY + " RETURN count(*)"))
+        .containsExactly(0L);
+  }
+
+  @Test
+  void aGuardThatFitsAsWrittenNeedsNoViews() {
+    assertThat(store.hasRows("UNWIND [1, 2] AS i " + BOTH_BUSY + " RETURN 1")).isFalse();
+  }
+
+  @Test
+  void aRivalThatWonOnceMakesNoLaterStatementTooDear() {
+    store.run("CREATE (:Job {id: -1})");
+    store.run(
+        "MATCH (p:Person {id: 1}) UNWIND range(1, 20) AS i CREATE (p)-[:SENT]->(:Form {id: 5000 + i})");
+    String count =
+        "MATCH (t:Task {id: 1}) UNWIND t.jobs AS j MATCH (:Job {id: j})<-[*2]-(:Person {id: 1}) RETURN count(*)";
+    store.run("CREATE (:Task {id: 1, jobs: [0]})");
+    assertThat(store.run(count)).containsExactly(1L);
+
+    store.run("MATCH (t:Task {id: 1}) SET t.jobs = [i IN range(1, 6000) | -1]");
+    assertThat(store.run(count)).containsExactly(0L);
+  }
+
+  /** Person 2's side is short enough only for a rival that won the last race. */
+  @Test
+  void theOrderOfRowsDoesNotDependOnEarlierRaces() {
+    store.run(
+        """
+        MATCH (j:Job {id: 0}), (p:Person {id: 2})
+        CREATE (:Task {id: 1, who: 2}), (p)-[:SENT]->(:Form {id: 9000})<-[:FOR]-(j)
+        FOREACH (i IN range(1, 700) | CREATE (p)-[:SENT]->(:Form {id: 5000 + i}))\
+        """);
+    String last =
+        "MATCH (t:Task {id: 1}) MATCH (:Job {id: 0})-[:FOR]-(f)-[:SENT]-(:Person {id: t.who})"
+            + " SET t.last = f.id RETURN DISTINCT t.last";
+    List<Object> first = store.run(last);
+    store.run("MATCH (t:Task) SET t.who = 3");
+    store.run(last);
+    store.run("MATCH (t:Task) SET t.who = 2");
+
+    assertThat(store.run(last)).isEqualTo(first);
   }
 }

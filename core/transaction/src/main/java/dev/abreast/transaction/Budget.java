@@ -56,11 +56,10 @@ public final class Budget {
       work.run();
       return true;
     } catch (Exhausted exhausted) {
-      if (lacksMemory || limitTicks == whole) {
+      if (lacksMemory || ticks > whole) {
         ticks = Math.max(ticks, whole + 1);
         throw exhausted;
       }
-      ticks = limitTicks;
       return false;
     } finally {
       limitTicks = whole;

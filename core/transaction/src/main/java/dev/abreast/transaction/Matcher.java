@@ -21,7 +21,14 @@ final class Matcher {
     void take(Run run, Row row);
 
     static Sink into(List<Row> rows) {
-      return (run, row) -> rows.add(row.copy(run.budget));
+      return new Keeper(rows);
+    }
+  }
+
+  private record Keeper(List<Row> rows) implements Sink {
+    @Override
+    public void take(Run run, Row row) {
+      rows.add(row.copy(run.budget));
     }
   }
 
@@ -116,8 +123,17 @@ final class Matcher {
     return other;
   }
 
-  void deliver(Row match) {
-    requireNonNull(found).take(run, match);
+  /** Whether every match is kept, in the order in which it comes. */
+  boolean keepsAll() {
+    return found instanceof Keeper;
+  }
+
+  void deliver(List<Row> matches) {
+    if (found instanceof Keeper(var rows)) {
+      rows.addAll(matches);
+    } else {
+      matches.forEach(match -> requireNonNull(found).take(run, match));
+    }
   }
 
   /** Matches the rest of the pattern, with the variables as they are bound now. */

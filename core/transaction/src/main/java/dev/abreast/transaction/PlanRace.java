@@ -45,13 +45,13 @@ final class PlanRace implements Pattern.Step {
 
   @Override
   public void take(Matcher matcher) {
-    List<Row> rows = race(matcher);
+    List<Row> rows = matcher.run.transaction.racesPlans ? race(matcher) : null;
     if (rows == null) {
-      matcher.goOn(runners.getFirst().steps);
-    } else {
-      rows.sort(order);
-      rows.forEach(matcher::deliver);
+      rows = new ArrayList<>();
+      (matcher.keepsAll() ? matcher.into(rows) : matcher).goOn(runners.getFirst().steps);
     }
+    rows.sort(order);
+    matcher.deliver(rows);
   }
 
   private @Nullable List<Row> race(Matcher matcher) {
@@ -60,12 +60,15 @@ final class PlanRace implements Pattern.Step {
       for (int turn = 0; turn < runners.size(); turn++) {
         int number = (first + turn) % runners.size();
         Runner runner = runners.get(number);
+        matcher.run.transaction.hasTriedRival |= number > 0;
         List<Row> rows =
             hasIndexes(runner, matcher.reader, turn > 0 && steps >= STEPS_WORTH_AN_INDEX)
                 ? attempt(runner, matcher, turn == 0 ? steps : steps / GROWTH)
                 : null;
         if (rows != null) {
-          remember(number, Math.max(LEAST_STEPS, steps - steps / LEAST_STEPS));
+          // A rival's allowance sinks until it loses, or it could keep a far cheaper plan out.
+          int less = steps - Math.ceilDiv(steps, LEAST_STEPS);
+          remember(number, Math.max(number == 0 ? LEAST_STEPS : GROWTH, less));
           return rows;
         }
       }
@@ -100,14 +103,12 @@ final class PlanRace implements Pattern.Step {
     Run run = matcher.run;
     QueryError least = run.least;
     boolean hasDoubtfulRow = run.hasDoubtfulRow;
-    boolean seeksDoubt = run.seeksDoubt;
     List<Row> rows = new ArrayList<>(1);
     if (run.budget.fitsIn(steps, () -> matcher.into(rows).goOn(runner.steps))) {
       return rows;
     }
     run.least = least;
     run.hasDoubtfulRow = hasDoubtfulRow;
-    run.seeksDoubt = seeksDoubt;
     return null;
   }
 }

@@ -54,6 +54,9 @@ public final class Transaction {
   final LongSupplier clockMillis;
   final Supplier<UUID> newUuid;
 
+  boolean racesPlans = true;
+  boolean hasTriedRival;
+
   private final LongSupplier newStem;
   private long stem;
   private long namesMade;
@@ -76,6 +79,16 @@ public final class Transaction {
     this.reader = new Reader(data, budget, edition);
     this.newStem = newStem;
     this.clockMillis = clockMillis;
+  }
+
+  /** Has each pattern run only by the plan that follows its text. */
+  public void forgoRivals() {
+    racesPlans = false;
+  }
+
+  /** Whether it might have taken fewer steps after {@link #forgoRivals}. */
+  public boolean hasTriedRival() {
+    return hasTriedRival;
   }
 
   /**

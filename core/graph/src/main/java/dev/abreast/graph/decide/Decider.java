@@ -56,6 +56,12 @@ public final class Decider {
   private final Shared shared;
   private boolean readClock;
 
+  /** Whether the commit ran out of steps after trying rival plans. It then runs without them. */
+  private boolean blamesRivals;
+
+  /** The steps of that first run. */
+  private long unpaidSteps;
+
   Decider(Shared shared) {
     this.shared = shared;
   }
@@ -91,6 +97,14 @@ public final class Decider {
    * @return null if the data have left history, or if it {@code isShort} and needs more
    */
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
+    blamesRivals = false;
+    unpaidSteps = 0;
+    Ruling ruling = decideOnce(sent, footing, timeMillis, isShort);
+    return blamesRivals ? decideOnce(sent, footing, timeMillis, isShort) : ruling;
+  }
+
+  private @Nullable Ruling decideOnce(
+      byte[] sent, Footing footing, long timeMillis, boolean isShort) {
     Buffers own = Buffers.take();
     try {
       return decide(own, own.parts.open(sent).commit, footing, timeMillis, isShort);
@@ -107,7 +121,11 @@ public final class Decider {
     QueryRun run = new QueryRun(commit, steps, bytes, isHeldBack);
     Budget plain = new Budget(plainSteps(bytes, isShort, isHeldBack), bytes);
     Draft draft = new Draft(footing.data(), own, run.budget, plain);
-    Verdicts verdicts = start(own, run, draft, footing, timeMillis);
+    Verdicts verdicts = takeVerdicts(run, footing, timeMillis);
+    Transaction transaction = start(own, run, draft, timeMillis);
+    if (blamesRivals) {
+      transaction.forgoRivals();
+    }
 
     Failure refusal = null;
     byte[] results = Decision.NO_RESULTS;
@@ -144,7 +162,13 @@ public final class Decider {
       }
       return null;
     }
-    shared.share().spend(own.parts.subject(), spent);
+    blamesRivals = run.budget.isExhausted() && transaction.hasTriedRival();
+    if (blamesRivals) {
+      // Paying now could hold back the second run.
+      unpaidSteps = spent;
+      return null;
+    }
+    shared.share().spend(own.parts.subject(), spent + unpaidSteps);
     if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
       refusal = shared.share().waiting(refusal, own.parts.subject());
     }
@@ -190,7 +214,8 @@ public final class Decider {
     boolean isHeldBack = shared.share().isHeldBack(own.parts.subject(), true);
     QueryRun run = new QueryRun(commit, QueryShare.SHORT_STEPS, bytes, isHeldBack);
     Draft draft = new Draft(footing.data(), own, run.budget, run.budget);
-    start(own, run, draft, footing, attempt.timeMillis);
+    takeVerdicts(run, footing, attempt.timeMillis);
+    start(own, run, draft, attempt.timeMillis);
     try {
       run.checkGuards(own.guards, isInDoubt);
       return readClock && ruling.timeMillis().isEmpty()
@@ -215,26 +240,31 @@ public final class Decider {
     return Math.min(bytes / BYTES_PER_PLAIN_STEP, Limits.CHANGES_IN_COMMIT);
   }
 
-  private @Nullable Verdicts start(
-      Buffers own, QueryRun run, Draft draft, Footing footing, long timeMillis) {
+  private @Nullable Verdicts takeVerdicts(QueryRun run, Footing footing, long timeMillis) {
     Verdicts verdicts =
         run.takeVerdicts(footing.revision(), timeMillis != footing.revisionMillis());
     readClock = verdicts != null && verdicts.readClock();
+    return verdicts;
+  }
+
+  private Transaction start(Buffers own, QueryRun run, Draft draft, long timeMillis) {
     LongSupplier clock =
         () -> {
           readClock = true;
           return timeMillis;
         };
-    run.start(
+    var transaction =
         new Transaction(
-            draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST),
+            draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST);
+    run.start(
+        transaction,
         index -> {
           if (!draft.has(index) && shared.indexes().isWorthHaving(index)) {
             own.wanted.add(index);
             throw new Refusal(ErrorCode.OVERLOADED, "an index is being built for this query");
           }
         });
-    return verdicts;
+    return transaction;
   }
 
   private static byte[] runStatements(Buffers own, QueryRun run, Draft draft) {
