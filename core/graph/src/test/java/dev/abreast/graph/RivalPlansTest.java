@@ -42,10 +42,36 @@ final class RivalPlansTest {
         "MATCH (p:Person {id: i}) WHERE EXISTS { (:Job {id: 0})<-[*2]-(p) }",
         "MATCH (p:Person) WHERE p.active = true AND p.mail = 'm' + i",
         "MERGE (p:Person {active: true, mail: 'm' + i})",
+        "MATCH (f:Form)-[:FOR]->(:Job) MATCH (p:Person {id: i})-[:SENT]->(f)",
+        "MATCH (p:Person) WITH p, i WHERE p.id = i",
+        "MATCH (p:Person) WHERE p.id = i OR p.id = 'none' OR p.id = 9000",
+        "MATCH (p) WHERE p:Person AND p.id = i",
       })
   void aStatementStartsFromItsCheapEnd(String match) {
     assertThat(store.run(OFTEN + match + " SET p.seen = true RETURN sum(p.id)"))
         .containsExactly(200L * 201 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH COUNT { (j)<-[:FOR]-() } AS n",
+        "WITH COUNT { (:Form)-[:FOR]->(j) } AS n",
+        "WHERE COUNT { (j)<--() } > 1999 WITH 2000 AS n",
+        "MATCH (j)<-[:FOR]-() WITH i, count(*) AS n",
+        "OPTIONAL MATCH (j)<-[:FOR]-(f:Form) WITH i, j, count(f) AS n",
+      })
+  void aCountListsNoEdgesOfAHub(String count) {
+    assertThat(store.run(OFTEN + "MATCH (j:Job {id: 0}) " + count + " CREATE (:Log) RETURN sum(n)"))
+        .containsExactly(200L * 2000);
+  }
+
+  @Test
+  void aSmallLabelIsStillScannedIfALaterMatchNamesAHub() {
+    store.run("MATCH (j:Job {id: 0}) CREATE (:Agent)-[:FOR]->(j)");
+
+    assertThat(store.run(OFTEN + "MATCH (a:Agent) MATCH (a)-[:FOR]->(:Job {id: 0}) RETURN count(*)"))
+        .containsExactly(200L);
   }
 
   @Test
@@ -98,7 +124,7 @@ final class RivalPlansTest {
 
   @Test
   void aGuardThatFitsAsWrittenNeedsNoViews() {
-    assertThat(store.hasRows("UNWIND [1, 2] AS i " + BOTH_BUSY + " RETURN 1")).isFalse();
+    assertThat(store.hasRows(BOTH_BUSY + " RETURN 1 UNION " + BOTH_BUSY + " RETURN 1")).isFalse();
   }
 
   @Test

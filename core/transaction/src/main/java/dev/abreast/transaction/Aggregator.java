@@ -62,7 +62,7 @@ final class Aggregator {
       Aggregation aggregation, Clause.Aggregate clause, List<Row> group, Budget budget) {
     Variable argument = aggregation.argument();
     if (argument == null) {
-      return (long) group.size();
+      return Row.count(group);
     }
     budget.tick(2L * group.size());
     budget.take((long) HeapBytes.REFERENCE * group.size());
@@ -77,7 +77,7 @@ final class Aggregator {
       rows.removeIf(row -> !seen.add(row));
     }
     return switch (aggregation.kind()) {
-      case COUNT -> (long) rows.size();
+      case COUNT -> Row.count(rows);
       case MIN -> rows.isEmpty() ? null : Collections.min(rows, totally).get(argument);
       case MAX -> rows.isEmpty() ? null : Collections.max(rows, totally).get(argument);
       case FIRST ->

@@ -41,7 +41,8 @@ final class Clauses {
 
   /** The match that is {@code deciding} gives at most one row for each that it takes. */
   @SuppressWarnings("ReferenceEquality") // Plans go by identity.
-  private Pipeline pipeline(List<Clause> clauses, @Nullable Clause deciding) {
+  private Pipeline pipeline(List<Clause> written, @Nullable Clause deciding) {
+    List<Clause> clauses = plans.asRun(written);
     List<Stage> stages = new ArrayList<>();
     for (int i = 0; i < clauses.size(); i++) {
       Clause clause = clauses.get(i);
@@ -224,7 +225,7 @@ final class Clauses {
     void extend(Run run, Row row, List<Row> output) {
       try {
         for (Row inner : run.sorted(pipeline.rowsFor(run, row), block.order())) {
-          output.add(row.copy(run.budget).set(columns, inner.get(block.columns())));
+          output.add(row.copy(run.budget).set(columns, inner.get(block.columns())).withWeightOf(inner));
         }
       } catch (QueryError error) {
         run.fail(clause, error);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Data {
   Object MAY_BE_LONG = new Object();
+  long UNCOUNTED = -1;
 
   /** The handle is this node's own, and only the graph looks at it. */
   record Vertex(int handle, VertexId id) implements VertexHandle {
@@ -176,6 +177,14 @@ public interface Data {
    */
   default List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
     throw new UnsupportedOperationException("only the newest edition takes edges in any order");
+  }
+
+  /**
+   * How many of those there are, at a price that it charges itself. It gives {@link #UNCOUNTED} if
+   * they are few enough to list, or if any may lead to a vertex without the label.
+   */
+  default long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+    throw new UnsupportedOperationException("only the newest edition counts edges unseen");
   }
 
   /** Whether there are more of those than this. */

@@ -36,7 +36,10 @@ final class Expansion implements Pattern.Step {
   private final Move.@Nullable Expand back;
   private final Rest rest;
 
-  Expansion(Move.Expand expand, Rest rest) {
+  /** Whether one edge may stand for all of its list. */
+  private final boolean counts;
+
+  Expansion(Move.Expand expand, Rest rest, boolean isOnlyCounted) {
     Hop hop = expand.hop();
     Hop.Length length = hop.length();
     nearSlot = expand.near().slot();
@@ -53,6 +56,14 @@ final class Expansion implements Pattern.Step {
     goesIn = hop.direction() == Hop.Direction.EITHER || !expand.isForwards();
     back = expand.back();
     this.rest = rest;
+    counts =
+        isOnlyCounted
+            && !isChain
+            && !isEdgeBound
+            && !closes
+            && goesOut != goesIn
+            && rest.conditions().length == 0
+            && rest.step() == null;
   }
 
   /** The types to list, where null stands for all. */
@@ -97,7 +108,7 @@ final class Expansion implements Pattern.Step {
       @Nullable Vertex goal,
       int edges) {
     Reader reader = matcher.reader;
-    if (matcher.hasWitness()) {
+    if (matcher.hasWitness() || (counts && crossesAsOne(matcher, at, type, outgoing))) {
       return;
     }
     List<Edge> listed;
@@ -114,6 +125,26 @@ final class Expansion implements Pattern.Step {
       listed = edges(matcher, at, type, outgoing);
     }
     crossEach(matcher, listed, outgoing, edges);
+  }
+
+  private boolean crossesAsOne(
+      Matcher matcher, Vertex at, @Nullable String type, boolean outgoing) {
+    for (Edge edge : matcher.used) {
+      if (type == null || type.equals(edge.type())) {
+        return false;
+      }
+    }
+    long count = matcher.reader.countMany(at, type, outgoing, far.label());
+    if (count == Data.UNCOUNTED) {
+      return false;
+    }
+    matcher.row.weight = count;
+    try {
+      crossEach(matcher, matcher.reader.someEdges(at, type, outgoing, 1), outgoing, 0);
+    } finally {
+      matcher.row.weight = 1;
+    }
+    return true;
   }
 
   private void crossEach(Matcher matcher, List<Edge> listed, boolean outgoing, int edges) {

@@ -28,7 +28,7 @@ final class Matcher {
   private record Keeper(List<Row> rows) implements Sink {
     @Override
     public void take(Run run, Row row) {
-      rows.add(row.copy(run.budget));
+      rows.add(row.copy(run.budget).withWeightOf(row));
     }
   }
 

@@ -50,8 +50,8 @@ final class MoveOrder {
   /** In a rival plan, its start and the vertices that it has come to from there. */
   private final Set<Variable> reached = new HashSet<>();
 
-  /** The lookup of that start, unless the row holds it. */
-  private Move.@Nullable Seek opening;
+  /** The move that finds that start, unless the row holds it. */
+  private @Nullable Move opening;
 
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final Set<Variable> unbound = new HashSet<>();
@@ -120,14 +120,22 @@ final class MoveOrder {
     return Stream.concat(Stream.of(written), rivals).distinct().toList();
   }
 
+  /** The plan that spreads from a scan, for a match with no permission. */
+  static List<Move> scanning(PatternVertex start, Clause.Match match, Edition edition) {
+    return new MoveOrder(match, null, Permission.of(match, edition), edition)
+        .from(start, new Move.Scan(start))
+        .complete()
+        .inOrder();
+  }
+
   /** A walk gives its rows in an order that may be needed. */
-  private static boolean walks(List<Move> moves) {
+  static boolean walks(List<Move> moves) {
     return moves.stream().anyMatch(Move.Walk.class::isInstance);
   }
 
-  private MoveOrder from(PatternVertex start, Move.@Nullable Seek seek) {
+  private MoveOrder from(PatternVertex start, @Nullable Move move) {
     reached.add(start.variable());
-    opening = seek;
+    opening = move;
     return this;
   }
 
@@ -211,8 +219,11 @@ final class MoveOrder {
 
   /** Such a condition is tested for each whole match. */
   private boolean isRandom(Expr condition) {
-    return edition.atLeast(Edition.SIXTH)
-        && Parts.of(condition)
+    return edition.atLeast(Edition.SIXTH) && drawsUuid(condition);
+  }
+
+  static boolean drawsUuid(Expr expr) {
+    return Parts.of(expr)
             .anyMatch(part ->
                 part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID);
   }
@@ -241,8 +252,9 @@ final class MoveOrder {
     Move.Seek byId = seeks.stream().filter(Move.Seek::isById).findFirst().orElse(null);
     List<Move.Seek> due =
         seeks.stream().filter(seek -> !postponed.contains(seek.node().variable())).toList();
-    if (byId == null && opening != null && unbound.contains(opening.node().variable())) {
-      return binding(opening.node(), opening);
+    Variable first = opening == null ? null : Move.boundBy(List.of(opening)).getFirst();
+    if (byId == null && opening != null && unbound.contains(first)) {
+      return binding(requireNonNull(nodes.get(first)), opening);
     }
     hops.sort(
         Comparator.comparing(

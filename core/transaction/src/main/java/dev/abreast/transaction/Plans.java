@@ -2,6 +2,7 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
@@ -12,6 +13,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How each pattern and filter of one query is to run. That follows from its text alone. */
 final class Plans {
+  final Counting counting = new Counting();
+
   private final Edition edition;
   private final Query query;
   private final List<WritingQuery.Step> writes;
@@ -30,6 +34,7 @@ final class Plans {
   private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
   private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
   private final IdentityHashMap<Block, Clause> decidingMatches = new IdentityHashMap<>();
+  private final IdentityHashMap<Clause, Clause> replacements = new IdentityHashMap<>();
   private final Set<Expr.Variable> tested = new HashSet<>();
   private final Set<Data.Index> indexes = new LinkedHashSet<>();
   private final Set<Data.Index> rivalIndexes = new LinkedHashSet<>();
@@ -38,7 +43,7 @@ final class Plans {
     this.edition = edition;
     query = checked.reads();
     writes = checked.writes();
-    plan(query.shape(), writes);
+    plan(query.shape(), writes, false);
     writes.forEach(step -> plan(step.write()));
   }
 
@@ -57,6 +62,11 @@ final class Plans {
     return requireNonNull(plans.get(match));
   }
 
+  /** Some clauses, with those that a {@link Narrowing} puts in their places. */
+  List<Clause> asRun(List<Clause> written) {
+    return written.stream().map(each -> replacements.getOrDefault(each, each)).toList();
+  }
+
   /** Its conditions, in the order to test them. */
   List<Move.Test> testsOf(Clause.Filter filter) {
     return requireNonNull(tests.get(filter));
@@ -73,28 +83,34 @@ final class Plans {
   }
 
   private void plan(Block block) {
-    plan(block, List.of());
+    plan(block, List.of(), false);
   }
 
-  private void plan(Block block, List<WritingQuery.Step> steps) {
-    List<Clause> clauses = block.clauses();
+  private void plan(Block block, List<WritingQuery.Step> steps, boolean isCounted) {
+    if (!edition.atLeast(Edition.SIXTH)) {
+      block.clauses().forEach(this::plan);
+      return;
+    }
+    List<Clause> clauses = new ArrayList<>(asRun(block.clauses()));
     for (int i = 0; i < clauses.size(); i++) {
       int next = i + 1;
-      if (clauses.get(i) instanceof Clause.Match match && edition.atLeast(Edition.SIXTH)) {
-        int end =
-            steps.stream()
-                .mapToInt(WritingQuery.Step::position)
-                .filter(at -> at >= next)
-                .min()
-                .orElse(clauses.size());
-        List<Clause> later = clauses.subList(next, end);
-        planMatch(match, Limit.after(match, later, !writes.isEmpty(), readsClaims()));
-        if (later.stream().allMatch(Plans::keepsSomeRow)
-            && new RowErrors(match, later).areAlike()) {
-          decidingMatches.put(block, match);
-        }
+      int end =
+          steps.stream()
+              .mapToInt(WritingQuery.Step::position)
+              .filter(at -> at >= next)
+              .min()
+              .orElse(clauses.size());
+      if (clauses.get(i) instanceof Clause.Match) {
+        planFirst(clauses.subList(i, end));
       } else {
         plan(clauses.get(i));
+      }
+      List<Clause> later = clauses.subList(next, end);
+      counting.add(clauses.get(i), later, isCounted);
+      if (clauses.get(i) instanceof Clause.Match match
+          && later.stream().allMatch(Plans::keepsSomeRow)
+          && new RowErrors(match, later).areAlike()) {
+        decidingMatches.put(block, match);
       }
     }
   }
@@ -109,11 +125,37 @@ final class Plans {
         || (clause instanceof Clause.Slice slice && slice.skip() == null);
   }
 
-  private void planMatch(Clause.Match match, @Nullable Limit limit) {
+  private void planMatch(Clause.Match match) {
+    if (!plans.containsKey(match)) {
+      adopt(match, MoveOrder.plansOf(match, null, edition), null);
+    }
+  }
+
+  /** Plans the match that some clauses start with, and may replace the first few of them. */
+  private void planFirst(List<Clause> clauses) {
+    var match = (Clause.Match) clauses.getFirst();
     if (plans.containsKey(match)) {
       return;
     }
-    plans.put(match, MoveOrder.plansOf(match, limit, edition));
+    List<Clause> later = clauses.subList(1, clauses.size());
+    Limit limit = Limit.after(match, later, !writes.isEmpty(), readsClaims());
+    List<List<Move>> written = MoveOrder.plansOf(match, limit, edition);
+    Narrowing narrow = Narrowing.of(match, written.getFirst(), later, edition);
+    if (narrow == null) {
+      adopt(match, written, limit);
+      return;
+    }
+    Clause nothing = new Clause.Filter(match.stage(), List.of(), Barrier.NONE);
+    plan(nothing);
+    adopt(narrow.match(), narrow.plans(), null);
+    for (int i = 0; i <= narrow.taken(); i++) {
+      Clause replacement = i < narrow.taken() ? nothing : narrow.match();
+      replacements.put(clauses.set(i, replacement), replacement);
+    }
+  }
+
+  private void adopt(Clause.Match match, List<List<Move>> ways, @Nullable Limit limit) {
+    plans.put(match, ways);
     plansOf(match).stream().skip(1).map(Move::indexesOf).forEach(rivalIndexes::addAll);
     for (Move move : plansOf(match).getFirst()) {
       indexes.addAll(Move.indexesOf(List.of(move)));
@@ -142,7 +184,7 @@ final class Plans {
 
   private void plan(Clause clause) {
     switch (clause) {
-      case Clause.Match match -> planMatch(match, null);
+      case Clause.Match match -> planMatch(match);
       case Clause.Filter filter -> {
         tests.put(
             filter,
@@ -188,7 +230,7 @@ final class Plans {
 
   private void plan(@Nullable Expr expr) {
     if (expr instanceof Expr.Subquery subquery) {
-      plan(subquery.body());
+      plan(subquery.body(), List.of(), subquery instanceof Expr.Count);
     } else if (expr != null) {
       expr.children().forEach(this::plan);
     }

@@ -276,6 +276,10 @@ final class Reader implements GraphReader {
     return data.hasMoreEdges(vertex, type, outgoing, few);
   }
 
+  long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+    return data.countMany(near, type, outgoing, label);
+  }
+
   List<Edge> edgesBetween(Vertex from, @Nullable String type, Vertex to) {
     return inOrder(data.edgesBetween(from, type, to, most()), true);
   }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Row {
   private final @Nullable Object[] slots;
 
+  /** How many rows it stands for, on its way to being {@linkplain Counting counted}. */
+  long weight = 1;
+
   Row(int width) {
     slots = new Object[width];
   }
@@ -54,6 +57,19 @@ final class Row {
     budget.tick(4L + slots.length / 2);
     budget.take(HeapBytes.OBJECT + (long) HeapBytes.REFERENCE * slots.length);
     return new Row(slots.clone());
+  }
+
+  Row withWeightOf(Row other) {
+    weight = other.weight;
+    return this;
+  }
+
+  static long count(List<Row> rows) {
+    long count = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      count += rows.get(i).weight;
+    }
+    return count;
   }
 
   /** The rows that a block starts with. */

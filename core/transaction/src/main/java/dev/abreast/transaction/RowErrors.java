@@ -103,7 +103,7 @@ final class RowErrors {
         && valueFailsAlike(right);
   }
 
-  private boolean neverFails(Expr test) {
+  boolean neverFails(Expr test) {
     return switch (test) {
       case Expr.HasLabel(var subject, _) -> elements.contains(subject);
       case Expr.Binary(var operator, var left, var right) ->

@@ -312,7 +312,7 @@ final class Terms {
         return !rows.isEmpty();
       }
       if (subquery instanceof Expr.Count) {
-        return (long) rows.size();
+        return Row.count(rows);
       }
       List<@Nullable Object> column = new ArrayList<>(rows.size());
       for (Row found : rows) {

@@ -319,6 +319,16 @@ final class Draft implements Data {
     return found.list;
   }
 
+  @Override
+  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+    long count = layer.countMany(near, type, outgoing, label);
+    if (count != UNCOUNTED) {
+      reads.readEdges(near.id(), type, outgoing);
+      reads.readUnseenEnds(type, label);
+    }
+    return count;
+  }
+
   /** It only picks between two ways to the same rows, so it counts as no read. */
   @Override
   public boolean hasMoreEdges(Vertex vertex, @Nullable String type, boolean outgoing, int most) {

@@ -39,6 +39,11 @@ final class EdgeEdits {
     return byId.isEmpty();
   }
 
+  /** Those that are unlinked too. */
+  Collection<Edit> all() {
+    return byId.values();
+  }
+
   @Nullable Edit get(EdgeId id) {
     return byId.isEmpty() ? null : byId.get(id);
   }

@@ -50,7 +50,11 @@ final class Footprint {
     IN_EDGES,
     /** An edge from one vertex to another has come or gone. */
     BETWEEN,
-    EDGE_PROPERTIES
+    EDGE_PROPERTIES,
+    /** Some vertex with this first label is deleted. */
+    SOME_DELETED,
+    /** Edges of this type are unlinked by one end alone. */
+    SOME_UNLINKED
   }
 
   private static final long ANY = 0x5BD1E9955BD1E995L;
@@ -176,6 +180,12 @@ final class Footprint {
     add(outgoing ? Kind.OUT_EDGES : Kind.IN_EDGES, hash(near), of(type));
   }
 
+  /** Stands for {@link #readVertex} at the far end of edges that are counted, and not listed. */
+  void readUnseenEnds(@Nullable String type, @Nullable String firstLabel) {
+    add(Kind.SOME_DELETED, of(firstLabel), 0);
+    add(Kind.SOME_UNLINKED, of(type), 0);
+  }
+
   void readBetween(VertexId from, VertexId to) {
     add(Kind.BETWEEN, hash(from), hash(to));
   }
@@ -184,7 +194,11 @@ final class Footprint {
   void write(Change change, boolean mayCreate) {
     switch (change) {
       case Change.Put(VertexId id, Update update) -> put(id, update, mayCreate);
-      case Change.Delete(VertexId id) -> add(Kind.GONE, hash(id), 0);
+      case Change.Delete(VertexId id) -> {
+        add(Kind.GONE, hash(id), 0);
+        add(Kind.SOME_DELETED, of(id.label()), 0);
+        add(Kind.SOME_DELETED, ANY, 0);
+      }
       case Change.Link(EdgeId id, Update update) -> {
         add(Kind.EDGE_PROPERTIES, hash(id.from()), hash(id.to()));
         if (mayCreate && !update.ifExists()) {
@@ -196,6 +210,8 @@ final class Footprint {
           linkOrUnlink(from, type, to);
         } else {
           add(Kind.GONE, hash(from != null ? from : requireNonNull(to)), 0);
+          add(Kind.SOME_UNLINKED, of(type), 0);
+          add(Kind.SOME_UNLINKED, ANY, 0);
         }
       }
       case Change.Cypher _ -> throw new IllegalArgumentException("a statement is not plain");

@@ -62,6 +62,8 @@ final class Layer implements Source {
     }
   }
 
+  private static final int EDITS_PER_STEP = 8;
+
   private final Source base;
   private final Map<VertexId, VertexEdit> vertices = new HashMap<>();
   private final EdgeEdits edges = new EdgeEdits();
@@ -455,6 +457,49 @@ final class Layer implements Source {
 
   private static long count(Collection<Set<EdgeEdits.Edit>> groups) {
     return groups.stream().mapToLong(Set::size).sum();
+  }
+
+  @Override
+  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+    long count =
+        wasDeleted(near.id()) ? Data.UNCOUNTED : base.countMany(near, type, outgoing, label);
+    Collection<VertexEdit> mayBeDeleted = hasDeleted ? vertices.values() : List.of();
+    int edits = edges.all().size() + mayBeDeleted.size();
+    if (count == Data.UNCOUNTED || edits > count) {
+      return Data.UNCOUNTED;
+    }
+    charge(edits / EDITS_PER_STEP);
+    for (VertexEdit edit : mayBeDeleted) {
+      Vertex far = edit.wasDeleted ? base.find(edit.id) : null;
+      if (far != null) {
+        count -= outgoing ? countBelow(near, type, far) : countBelow(far, type, near);
+      }
+    }
+    for (EdgeEdits.Edit edit : edges.all()) {
+      EdgeId id = edit.id;
+      if (near.id().equals(outgoing ? id.from() : id.to())
+          && (type == null || type.equals(id.type()))) {
+        if (label != null && !label.equals((outgoing ? id.to() : id.from()).label())) {
+          return Data.UNCOUNTED;
+        }
+        count += (edit.exists ? 1 : 0) - (!hasLostAnEnd(id) && isBelow(id) ? 1 : 0);
+      }
+    }
+    return count;
+  }
+
+  private long countBelow(Vertex from, @Nullable String type, Vertex to) {
+    long[] count = {0};
+    charge(1);
+    base.edges(from, type, true, to, _ -> ++count[0] > 0 && pass());
+    return count[0];
+  }
+
+  private boolean isBelow(EdgeId id) {
+    charge(1);
+    Vertex from = base.find(id.from());
+    Vertex to = base.find(id.to());
+    return from != null && to != null && base.find(from, id.type(), to, id.key()) != null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
@@ -37,6 +38,11 @@ final class SnapshotSource implements Source {
   private static final int LABELS_PER_STEP = 4;
   private static final long STEPS_TO_SORT = 3;
   private static final int KNOWN_NAMES = 32;
+
+  /** A count conflicts with any deletion that could lower it, so this many edges are listed. */
+  private static final int FEW_EDGES = Scale.of(48, 1);
+
+  private static final int EDGES_COUNTED_PER_STEP = 128;
 
   private final StoreSnapshot data;
   private final QueryIndexes indexes;
@@ -197,12 +203,26 @@ final class SnapshotSource implements Source {
   public long degree(Vertex vertex, long most) {
     return vertex.handle() < 0
         ? 0
-        : degree(vertex, Direction.OUT, most) + degree(vertex, Direction.IN, most);
+        : degree(vertex, null, Direction.OUT, most) + degree(vertex, null, Direction.IN, most);
   }
 
-  private long degree(Vertex vertex, Direction direction, long most) {
+  @Override
+  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+    Name name = type == null ? null : Name.ofAny(type);
+    Direction direction = outgoing ? Direction.OUT : Direction.IN;
+    if (near.handle() < 0
+        || (label != null
+            && (name == null || !data.leadsOnlyTo(name, direction, Name.ofAny(label))))) {
+      return Data.UNCOUNTED;
+    }
+    long count = degree(near, name, direction, Long.MAX_VALUE);
+    charge(count / EDGES_COUNTED_PER_STEP);
+    return count > FEW_EDGES ? count : Data.UNCOUNTED;
+  }
+
+  private long degree(Vertex vertex, @Nullable Name type, Direction direction, long most) {
     long count = 0;
-    data.edges(visit(vertex.handle()), null, direction, cursor);
+    data.edges(visit(vertex.handle()), type, direction, cursor);
     while (count <= most && cursor.next()) {
       count += 1 + cursor.skipSome();
     }

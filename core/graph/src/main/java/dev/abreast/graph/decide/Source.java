@@ -53,6 +53,8 @@ interface Source {
 
   // The rest are as in Data.
 
+  long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label);
+
   long degree(Vertex vertex, long most);
 
   List<String> carriersOf(String label);

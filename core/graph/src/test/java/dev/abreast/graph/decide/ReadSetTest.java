@@ -3,6 +3,7 @@ package dev.abreast.graph.decide;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.EdgePattern;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.apply.QueryShare;
@@ -90,14 +91,39 @@ final class ReadSetTest {
     assertThat(compared).isGreaterThan(ROUNDS * COMMITS * CHANGES / 4);
   }
 
-  @Test
-  void aGuardThatAnyEdgeMeetsRestsOnFewOfThem() {
+  private void addHub() {
     graph.apply(
         0,
         Commit.of(
             new Change.Cypher(
                 new Member(
                     "CREATE (h:Hub {id: 1}) FOREACH (i IN range(1, 500) | CREATE (h)-[:R]->(:N {id: i}))"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-[:R]->(:N)", "-->()"})
+  void aCountRestsOnEveryWayToGainOrLoseAnEdge(String hop) {
+    addHub();
+    var full = new Member("MATCH (h:Hub {id: 1}) WHERE COUNT { (h)" + hop + " } = 500 RETURN h");
+    Ruling ruling = decide(new Commit(List.of(new Guard.Some(full)), List.of()));
+    var hub = new VertexId("Hub", 1);
+    var far = new VertexId("N", 250);
+
+    assertThat(ruling.content().isRefused()).isFalse();
+    assertThat(requireNonNull(ruling.reads()).size()).isBetween(1, 20);
+    assertThat(
+            List.<Change>of(
+                new Change.Link(new EdgeId(hub, "R", far, "second"), Update.NONE),
+                new Change.Delete(far),
+                new Change.Unlink(new EdgePattern(hub, "R", far)),
+                new Change.Unlink(new EdgePattern(hub, "R", null)),
+                new Change.Unlink(new EdgePattern(null, "R", far))))
+        .noneMatch(change -> isUntouched(ruling, change));
+  }
+
+  @Test
+  void aGuardThatAnyEdgeMeetsRestsOnFewOfThem() {
+    addHub();
     Member any = new Member("MATCH (:Hub {id: 1})-[:R]->(n) RETURN n");
     Ruling ruling = decide(new Commit(List.of(new Guard.Some(any)), List.of()));
     var link =

@@ -1,5 +1,6 @@
 package dev.abreast.view.rewrite;
 
+import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -143,7 +144,7 @@ record Division(List<Clause> head, List<Clause> branch, List<Clause> later, Set<
           // An edge that is a pivot stays with the others, and needs both of its ends there.
           && otherHops.stream()
               .noneMatch(hop -> own.contains(hop.left()) || own.contains(hop.right()))
-          && !Trees.mayShareEdge(hops, otherHops);
+          && !Matches.mayShareEdge(hops, otherHops);
     } else {
       branch.add(clause);
     }

@@ -2,6 +2,7 @@ package dev.abreast.view.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -53,7 +54,7 @@ final class Leaves {
         && hop.direction() != Hop.Direction.EITHER
         && (search == null || (!search.goal().chooses() && search.expressions().isEmpty()))
         && !Trees.isGuarded(match)
-        && !Trees.mayShareEdge(List.of(hop), Trees.without(match.hops(), List.of(hop)))
+        && !Matches.mayShareEdge(List.of(hop), Trees.without(match.hops(), List.of(hop)))
         && Parts.of(block).filter(hop.edge()::equals).count() == 1;
   }
 

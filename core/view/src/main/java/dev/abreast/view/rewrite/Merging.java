@@ -1,5 +1,6 @@
 package dev.abreast.view.rewrite;
 
+import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -57,7 +58,7 @@ final class Merging {
       if (!(clause instanceof Clause.Match match)) {
         between.add(clause);
       } else if (fits(merged, match, between, context.facts())) {
-        merged = merge(merged, match);
+        merged = Matches.joined(merged, match);
         if (LEAST_GAIN * estimates.visits(merged) < estimates.visits(first)
             || isSameForAll(block, i, match, context)) {
           return Trees.replace(block, index, i + 1, Trees.concat(List.of(merged), between));
@@ -81,36 +82,14 @@ final class Merging {
             >= context.estimates().manyRows();
   }
 
-  /** One match uses no edge twice, and two may. */
   private static boolean fits(
       Clause.Match first, Clause.Match second, List<Clause> between, Facts facts) {
     List<Variable> bound = Trees.binds(first);
-    return !Trees.mayShareEdge(first.hops(), second.hops())
-        && !Trees.searches(first)
-        && !Trees.searches(second)
-        && second.hops().stream().noneMatch(Hop::bound)
+    return Matches.canJoin(first, second)
         && second.nodes().stream()
             .allMatch(n -> !bound.contains(n.variable()) || facts.nodeOf(n.variable()) != null)
         && Collections.disjoint(Trees.reads(second), Trees.binds(between))
         && (between.stream().allMatch(Clause.Let.class::isInstance) || !facts.canFail(second));
   }
 
-  private static Clause.Match merge(Clause.Match first, Clause.Match second) {
-    Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
-    List<Expr> conditions = new ArrayList<>(Trees.concat(first.conditions(), second.conditions()));
-    for (PatternVertex node : Trees.concat(first.nodes(), second.nodes())) {
-      PatternVertex known = nodes.putIfAbsent(node.variable(), node);
-      if (known != null && node.label() != null && known.label() == null) {
-        nodes.put(node.variable(), new PatternVertex(node.variable(), known.bound(), node.label()));
-      } else if (known != null && node.label() != null && !node.label().equals(known.label())) {
-        conditions.add(new Expr.HasLabel(node.variable(), node.label()));
-      }
-    }
-    return new Clause.Match(
-            second.stage(),
-            List.copyOf(nodes.values()),
-            Trees.concat(first.hops(), second.hops()),
-            List.copyOf(conditions))
-        .with(Trees.joined(first, second));
-  }
 }

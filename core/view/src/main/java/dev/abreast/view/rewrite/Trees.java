@@ -343,17 +343,6 @@ final class Trees {
     return aggregations.stream().anyMatch(each -> each.kind() == kind);
   }
 
-  /** Whether two hops could take the same edge. */
-  static boolean mayShareEdge(List<Hop> some, List<Hop> others) {
-    return some.stream()
-        .anyMatch(one ->
-            others.stream()
-                .anyMatch(other ->
-                    one.types().isEmpty()
-                        || other.types().isEmpty()
-                        || !Collections.disjoint(one.types(), other.types())));
-  }
-
   static boolean searches(Clause.Match match) {
     return match.hops().stream().anyMatch(hop -> hop.search() != null);
   }
