@@ -47,6 +47,9 @@ final class MoveOrder {
 
   private static final int MOST_STARTS = 6;
 
+  /** A longer pattern gets no rivals, since planning it once takes all that its text pays for. */
+  private static final int MOST_RACED_NODES = 16;
+
   /** In a rival plan, its start and the vertices that it has come to from there. */
   private final Set<Variable> reached = new HashSet<>();
 
@@ -102,6 +105,7 @@ final class MoveOrder {
     if (!edition.atLeast(Edition.SIXTH)
         || permission.isNeeded()
         || !match.barrier().equals(Barrier.NONE)
+        || match.nodes().size() > MOST_RACED_NODES
         || walks(written)) {
       return List.of(written);
     }
