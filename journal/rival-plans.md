@@ -28,8 +28,28 @@ These are single runs on one voter of a busy machine, in µs for each pipelined 
 | a bounded chain, written from the root | refused | 35 |
 | three forms with a common value before a rare one | refused | 29 to 32 |
 
-The random tests' graphs are too small for a rival to win. So we also ran them once with allowances of four steps that favoured the rivals.
+`RandomHubsTest` holds commits to the naive evaluator on a graph that is large enough for rivals to win.
+
+## What the first version got wrong
+
+- Lost attempts took steps, so a statement or a guard that had fitted could be refused. A commit that runs out after trying a rival now runs once more without rivals, and pays for both runs.
+- A rival that won once stayed first for as long as it took under 256 steps, even where the written plan took 20. Its allowance now sinks until it loses.
+- Rows were sorted only if some plan won, so their order could depend on earlier commits.
+- An attempt was forgiven what it had overrun its allowance by.
+
+## Counts, and ids that come later
+
+Where a pattern's last edge is only counted, one row with a weight stands for a list of over 48 edges, which is counted leaf by leaf. Such a count can't name the far ends that it rests on, so it conflicts with any deletion of their label, or of any vertex if it names none.
+
+A match that would scan takes in the next matches and filters. The scan stays the first plan, because a small label beats a hub. The rules that rewrite reads do more, but they go by a query's arguments and know no writes, so only the joining of two patterns is shared.
+
+| Pattern, measured as above | Before | After |
+| --- | ---: | ---: |
+| `COUNT` of a city's residents | 146,000 | 82 |
+| the same with a label, compared with a number | 169,000 | 79 |
+| `OPTIONAL MATCH` and `count()` of a company's staff | 8,400 | 42 |
+| an id in a later `MATCH` or `WITH`, an `OR` of ids, or a label in `WHERE` | refused | 42 to 78 |
 
 ## What is left
 
-Counting a hub's edges lists them. A vertex with no label, an `OR` of ids, and an id that comes only in a later clause each scan. Under a permission only the written plan runs, because the barrier fixes its order.
+A count with a condition lists its edges. A vertex with no label, or one named by `elementId`, is not looked up. A rival that needs over 2,048 steps for a row can't take the lead. Under a permission only the written plan runs, because the barrier fixes its order.

@@ -50,7 +50,7 @@ final class QueryMemoryTest {
         "UNWIND range(1, 8) AS a WITH range(1, 500000) AS c RETURN count(*), min(size(c))",
         "UNWIND range(1, 20) AS a WITH $padding + a AS c RETURN count(c)",
         "WITH split($padding + $padding + $padding, '') AS c RETURN size(c)",
-        "UNWIND range(1, 500) AS a MATCH (:Truck {id: 1})-[e:SAW]->(p) RETURN count(*)",
+        "UNWIND range(1, 500) AS a MATCH (:Truck {id: 1})-[e:SAW]->(p) RETURN max(a)",
         "UNWIND range(1, 500) AS a MATCH (p:Page) RETURN count(*)",
         "UNWIND range(1, 50) AS a MATCH (t:Truck {id: 1}) WITH t.words AS w RETURN count(w)",
         "UNWIND range(1, 500) AS a RETURN count('' =~ '[a-z]{999}' + a)",

@@ -70,7 +70,8 @@ final class RivalPlansTest {
   void aSmallLabelIsStillScannedIfALaterMatchNamesAHub() {
     store.run("MATCH (j:Job {id: 0}) CREATE (:Agent)-[:FOR]->(j)");
 
-    assertThat(store.run(OFTEN + "MATCH (a:Agent) MATCH (a)-[:FOR]->(:Job {id: 0}) RETURN count(*)"))
+    assertThat(
+            store.run(OFTEN + "MATCH (a:Agent) MATCH (a)-[:FOR]->(:Job {id: 0}) RETURN count(*)"))
         .containsExactly(200L);
   }
 

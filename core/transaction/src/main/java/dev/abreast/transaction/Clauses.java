@@ -225,7 +225,8 @@ final class Clauses {
     void extend(Run run, Row row, List<Row> output) {
       try {
         for (Row inner : run.sorted(pipeline.rowsFor(run, row), block.order())) {
-          output.add(row.copy(run.budget).set(columns, inner.get(block.columns())).withWeightOf(inner));
+          output.add(
+              row.copy(run.budget).set(columns, inner.get(block.columns())).withWeightOf(inner));
         }
       } catch (QueryError error) {
         run.fail(clause, error);

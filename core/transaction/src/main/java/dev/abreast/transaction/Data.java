@@ -183,7 +183,8 @@ public interface Data {
    * How many of those there are, at a price that it charges itself. It gives {@link #UNCOUNTED} if
    * they are few enough to list, or if any may lead to a vertex without the label.
    */
-  default long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+  default long countMany(
+      Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
     throw new UnsupportedOperationException("only the newest edition counts edges unseen");
   }
 

@@ -228,8 +228,8 @@ final class MoveOrder {
 
   static boolean drawsUuid(Expr expr) {
     return Parts.of(expr)
-            .anyMatch(part ->
-                part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID);
+        .anyMatch(part ->
+            part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID);
   }
 
   /** A barrier's ranks, and within each the cheap conditions first. */

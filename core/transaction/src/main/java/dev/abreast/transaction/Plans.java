@@ -2,10 +2,10 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;

@@ -47,7 +47,9 @@ public final class Matches {
             List.copyOf(nodes.values()),
             concat(first.hops(), second.hops()),
             List.copyOf(conditions))
-        .with(Barrier.rejecting(concat(first.barrier().permissions(), second.barrier().permissions())));
+        .with(
+            Barrier.rejecting(
+                concat(first.barrier().permissions(), second.barrier().permissions())));
   }
 
   private static <T> List<T> concat(List<T> some, List<T> others) {

@@ -320,7 +320,8 @@ final class Draft implements Data {
   }
 
   @Override
-  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+  public long countMany(
+      Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
     long count = layer.countMany(near, type, outgoing, label);
     if (count != UNCOUNTED) {
       reads.readEdges(near.id(), type, outgoing);

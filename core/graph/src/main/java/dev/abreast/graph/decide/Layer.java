@@ -460,7 +460,8 @@ final class Layer implements Source {
   }
 
   @Override
-  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+  public long countMany(
+      Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
     long count =
         wasDeleted(near.id()) ? Data.UNCOUNTED : base.countMany(near, type, outgoing, label);
     Collection<VertexEdit> mayBeDeleted = hasDeleted ? vertices.values() : List.of();

@@ -1,6 +1,5 @@
 package dev.abreast.graph.decide;
 
-import dev.abreast.graph.memory.Scale;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
@@ -11,6 +10,7 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
@@ -207,7 +207,8 @@ final class SnapshotSource implements Source {
   }
 
   @Override
-  public long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
+  public long countMany(
+      Vertex near, @Nullable String type, boolean outgoing, @Nullable String label) {
     Name name = type == null ? null : Name.ofAny(type);
     Direction direction = outgoing ? Direction.OUT : Direction.IN;
     if (near.handle() < 0

@@ -3,7 +3,6 @@ package dev.abreast.graph.decide;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.model.EdgePattern;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.apply.QueryShare;
@@ -11,6 +10,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;

@@ -1,11 +1,11 @@
 package dev.abreast.view.rewrite;
 
-import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;

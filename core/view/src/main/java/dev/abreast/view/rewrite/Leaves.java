@@ -2,11 +2,11 @@ package dev.abreast.view.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;

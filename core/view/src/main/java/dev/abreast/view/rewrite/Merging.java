@@ -1,17 +1,12 @@
 package dev.abreast.view.rewrite;
 
-import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Matches;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,5 +86,4 @@ final class Merging {
         && Collections.disjoint(Trees.reads(second), Trees.binds(between))
         && (between.stream().allMatch(Clause.Let.class::isInstance) || !facts.canFail(second));
   }
-
 }
