@@ -6,6 +6,7 @@ import { closeSync, openSync, readFileSync, watch } from "node:fs";
 import { cp, open, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import { Network, PEER } from "./network.js";
 import { note, now } from "./record.js";
 import { below, json, pick, times } from "./values.js";
 import { http } from "./wire.js";
@@ -38,8 +39,13 @@ export const dial = ({ certificate }, url) => [
 export class Node {
   #child;
 
-  constructor(target, name, port, voterPorts = [port]) {
-    const voters = voterPorts.map((voter) => `127.0.0.1:${voter}`).join();
+  /** With a `network`, its peers reach it through that. */
+  constructor(target, name, port, voterPorts = [port], network = null) {
+    const host = network ? PEER : "127.0.0.1";
+    const voters = voterPorts.map((voter) => `${host}:${voter}`).join();
+    this.port = port;
+    this.address = `${host}:${port}`;
+    this.env = { ...ENV };
     this.program = target.program;
     this.token = target.token;
     this.url = `${target.tlsKey ? "https" : "http"}://127.0.0.1:${port}`;
@@ -47,6 +53,10 @@ export class Node {
     this.args = ["node", "--name", name, "--data", this.data, "--listen", `127.0.0.1:${port}`];
     this.args.push("--voters", voters, "--secret-file", target.secretFile);
     if (target.tlsKey) this.args.push("--tls-cert", target.certificate, "--tls-key", target.tlsKey);
+    if (network) {
+      this.args.push("--advertise", this.address, "--client-url", this.url);
+      this.env.ABREAST_JAVA_OPTS += ` ${network.javaOption(port, `${this.data}.hosts`)}`;
+    }
   }
 
   /** How many incremental checkpoints its log tells of. */
@@ -85,7 +95,7 @@ export class Node {
 
   start() {
     const log = openSync(`${this.data}.log`, "a");
-    const child = spawn(this.program, this.args, { env: ENV, stdio: ["ignore", log, log] });
+    const child = spawn(this.program, this.args, { env: this.env, stdio: ["ignore", log, log] });
     closeSync(log);
     this.#child = child;
     children.add(child);
@@ -171,9 +181,8 @@ const MINORITY_FAULTS = {
   "stop the leader and a replica gently": ({ leader, replicas }) =>
     all([leader, pick(replicas)], (node) => node.restart("SIGTERM")),
   "remove the leader from the voters, and add it again": async ({ leader, followers, target }) => {
-    const address = new URL(leader.url).host;
     for (const verb of ["remove", "add"]) {
-      await abreast(target, "voters", verb, address, ...dial(target, pick(followers).url));
+      await abreast(target, "voters", verb, leader.address, ...dial(target, pick(followers).url));
     }
   },
   "empty a follower's disk, and pause a replica": ({ followers, replicas }) =>
@@ -215,6 +224,36 @@ const MAJORITY_FAULTS = {
   },
 };
 
+/** Cuts nodes off for 6 s, and until `meanwhile` is done. */
+async function cutOff(network, nodes, meanwhile) {
+  await network.cutOff(nodes);
+  note("cut", { urls: nodes.map((node) => node.url), until: now() + 6000 });
+  await Promise.all([sleep(6000), meanwhile?.()]);
+  await network.heal();
+}
+
+const MINORITY_CUTS = {
+  "cut off the leader and a replica": ({ network, minority, replicas }) =>
+    cutOff(network, [...minority, pick(replicas)]),
+  "cut off a follower, and stop the leader and a replica gently": (cluster) =>
+    cutOff(cluster.network, [pick(cluster.followers)], () =>
+      sleep(2000).then(() => MINORITY_FAULTS["stop the leader and a replica gently"](cluster)),
+    ),
+};
+
+const MAJORITY_CUTS = {
+  "cut off the only full copies": async ({ network, minority, followers }) => {
+    const [forgetful, ...absent] = followers.filter((node) => !minority.includes(node));
+    await network.cutOff(absent);
+    await sleep(2000);
+    await forgetful.restart("SIGKILL", pick([rollBack, empty]));
+    await network.cutOff(minority);
+    note("outage", { until: now() + 10_000 });
+    await sleep(10_000);
+    await network.heal();
+  },
+};
+
 /** Abreast says that it can't survive this, so the audit must report breaches after it. */
 const rollBackAll = async ({ nodes }) => {
   await all(nodes, (node) => node.stop());
@@ -230,19 +269,23 @@ export class Cluster {
     const args = ["token", "--secret-file", target.secretFile, "--role", "admin"];
     target.token = (await abreast(target, ...args)).stdout.trim();
     const ports = times(target.voters + 2, (i) => target.port + 3 * i);
-    const nodes = ports.map((port, i) => new Node(target, `node-${i}`, port, ports.slice(0, -2)));
+    const network = target.cuts ? await Network.start(ports) : null;
+    const nodes = ports.map(
+      (port, i) => new Node(target, `node-${i}`, port, ports.slice(0, -2), network),
+    );
     target.urls = nodes.map((node) => node.url);
     // A short history brings on `compacted`, and snapshots in place of deltas.
     nodes.at(-1).args.push("--history-seconds", "2");
     note("forgetful", { url: nodes.at(-1).url });
     for (const node of nodes) node.start();
-    return Object.assign(new Cluster(), { nodes, target });
+    return Object.assign(new Cluster(), { nodes, target, network });
   }
 
   /** Every fault, again and again in a new order, for at least `seconds` and at least once. */
   async suffer(seconds) {
     const end = now() + 1000 * seconds;
     const faults = { ...MINORITY_FAULTS, ...MAJORITY_FAULTS };
+    if (this.network) Object.assign(faults, MINORITY_CUTS, MAJORITY_CUTS);
     const shuffled = () =>
       Object.keys(faults)
         .map((name) => [Math.random(), name])
@@ -270,7 +313,7 @@ export class Cluster {
     await fault({ ...this, leader, followers, minority, replicas: this.nodes.slice(-2) });
     await sleep(300);
     await untilReady(this.target.urls);
-    note("fault", { name, from, isMinority: name in MINORITY_FAULTS });
+    note("fault", { name, from, isMinority: name in MINORITY_FAULTS || name in MINORITY_CUTS });
   }
 
   stop() {

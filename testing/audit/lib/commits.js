@@ -95,14 +95,3 @@ export function randomBody() {
 export const bulkyBody = () => ({
   do: [{ put: ["Blob", below(2)], set: { text: randomBytes(150_000).toString("base64") } }],
 });
-
-let tickets = 0;
-
-/** Makes a commit leave a mark, so that its loss or its repeat shows in all later revisions. */
-export function marked(body, writer, seq) {
-  const ticket = ++tickets;
-  const mark = { put: ["Writer", writer], set: { ticket }, add: { commits: 1, tickets: ticket } };
-  return { writer, seq, ...body, do: [...body.do, mark] };
-}
-
-export const ticketOf = (body) => body.do.findLast((c) => c.put?.[0] === "Writer")?.set?.ticket;

@@ -1,6 +1,7 @@
 // The data model of docs/protocol.md, written the plainest way.
 import { CHANGES, FINDS } from "./statements.js";
 import { Table } from "./table.js";
+import { breaksConstraint, NAMED_WRITES, touchesJob, visibility } from "./tenants.js";
 import { json, same } from "./values.js";
 
 const always = () => true;
@@ -9,10 +10,19 @@ const isEdge = (thing) => Array.isArray(thing[0]) || thing[0] === null;
 
 /** One revision's graph. It never changes: a commit makes a new one, which shares its tables. */
 export class Graph {
-  /** Both arguments map a label or a type to a Table of its vertices or edges. */
-  constructor(labels = {}, types = {}) {
+  /**
+   * The first two map a label or a type to a Table of its vertices or edges. `publicFrom` tells which
+   * policies are in force.
+   */
+  constructor(labels = {}, types = {}, publicFrom = undefined) {
     this.labels = labels;
     this.types = types;
+    this.publicFrom = publicFrom;
+  }
+
+  /** What a console with these claims sees of it. Any other token sees it all. */
+  seenBy(auth) {
+    return auth ? new Seen(this, auth) : this;
   }
 
   vertices(label, test = always) {
@@ -54,21 +64,27 @@ export class Graph {
     return sameTables(this.labels, other.labels) && sameTables(this.types, other.types);
   }
 
-  /** Gives `{graph}` if the commit is accepted, and else `{code, index}`. */
+  /**
+   * Gives `{graph}` if the commit is accepted, and else `{code, blamed}`. Those are the indexes that
+   * the refusal may name, since several changes may share the blame for a constraint.
+   */
   commit(body) {
-    const failed = (body.if ?? []).findIndex((guard) => !this.#holds(guard));
-    if (failed >= 0) return { code: "guard_failed", index: failed };
-    const graph = new Graph({ ...this.labels }, { ...this.types });
-    for (const [index, change] of (body.do ?? []).entries()) {
-      const code = graph.#change(change);
-      if (code) return { code, index };
+    const { if: guards = [], do: changes = [] } = NAMED_WRITES[body.name] ?? body;
+    const failed = guards.findIndex((guard) => !this.#holds(guard, body));
+    if (failed >= 0) return { code: "guard_failed", blamed: [failed] };
+    const graph = new Graph({ ...this.labels }, { ...this.types }, this.publicFrom);
+    for (const [index, change] of changes.entries()) {
+      const code = graph.#change(change, body);
+      if (code) return { code, blamed: [index] };
     }
-    return { graph };
+    const blamed = [...changes.keys()].filter((index) => touchesJob(changes[index]));
+    return blamed.length && breaksConstraint(graph) ? { code: "bad_value", blamed } : { graph };
   }
 
-  #holds(guard) {
+  #holds(guard, { auth, params = guard.params }) {
     const finds = FINDS.get(guard.some ?? guard.none);
-    if (finds) return finds(this, guard.params).length > 0 === Boolean(guard.some);
+    const seen = guard.sees ? this : this.seenBy(auth);
+    if (finds) return finds(seen, params).length > 0 === Boolean(guard.some);
     const thing = guard.exists ?? guard.absent;
     const found = isEdge(thing) ? this.matches(thing) : [this.vertex(thing)].filter(Boolean);
     const wanted = Object.entries(guard.with ?? {});
@@ -78,10 +94,11 @@ export class Graph {
     return exists === Boolean(guard.exists);
   }
 
-  #change(change) {
+  #change(change, { auth, params = change.params } = {}) {
     if (change.cypher) {
-      for (const plain of CHANGES.get(change.cypher)(this, change.params)) this.#change(plain);
-      return null;
+      const changes = CHANGES.get(change.cypher)(this.seenBy(auth), params);
+      for (const plain of changes ?? []) this.#change(plain);
+      return changes ? null : "query_failed";
     }
     if (change.put) {
       const [label, id] = change.put;
@@ -99,6 +116,31 @@ export class Graph {
     }
     if (vertex) write(this.labels, ...vertex);
     return null;
+  }
+}
+
+/** The part of a graph that the policies show to a console. */
+class Seen extends Graph {
+  #shows;
+
+  constructor(whole, auth) {
+    super(whole.labels, whole.types);
+    this.whole = whole;
+    this.auth = auth;
+    this.#shows = visibility(whole, auth);
+  }
+
+  vertices(label, test = always) {
+    return this.whole.vertices(label, (vertex) => this.#shows(vertex) && test(vertex));
+  }
+
+  edges(type, test = always) {
+    return this.whole.edges(type, (e) => test(e) && this.vertex(e.from) && this.vertex(e.to));
+  }
+
+  vertex(wanted) {
+    const found = this.whole.vertex(wanted);
+    return found && this.#shows(found) ? found : undefined;
   }
 }
 

@@ -3,6 +3,7 @@
 import { Graph } from "./graph.js";
 import { isOutcome, modified } from "./load.js";
 import { isPanel } from "./panels.js";
+import { claimsOf } from "./tenants.js";
 import { json } from "./values.js";
 
 export class History {
@@ -43,7 +44,9 @@ export class History {
   /** The graph at a revision. One that no client's commit took must be empty. */
   graph(revision) {
     for (let next = this.#graphs.length; next <= revision; next++) {
-      const before = this.#graphs[next - 1];
+      let before = this.#graphs[next - 1];
+      const defined = this.notes("defined").find((note) => note.revision === next);
+      if (defined) before = new Graph(before.labels, before.types, defined.publicFrom);
       this.#graphs.push(
         (this.owners[next] && before.commit(this.owners[next].body).graph) ?? before,
       );
@@ -64,6 +67,11 @@ export class History {
 
   #sent(connection, { t, message }) {
     const { op, id, ...body } = message;
+    // The model finds a console's claims on each of its commits and members.
+    const auth = claimsOf(connection.who);
+    for (const part of auth ? [body, ...Object.values(body.members ?? body.set ?? {})] : []) {
+      part.auth = auth;
+    }
     // `floor` is the newest revision that was acknowledged, anywhere, before this was sent.
     const request = { t, op, body, connection, floor: this.acks.at(-1).revision };
     const subscription = connection.requests.get(id);
@@ -73,6 +81,7 @@ export class History {
       subscription.modifies.push(request);
     else if (op === "modify") subscription.faulty.push(request);
     else if (op === "unsubscribe") subscription.leaving = request;
+    else if (op === "leave") connection.left ??= t;
     else connection.requests.set(id, request);
     if (op === "commit") this.#attempt(request);
     if (op === "subscribe") this.#subscribe(request);
@@ -100,6 +109,7 @@ export class History {
 
   #received(connection, { t, message }) {
     connection.heard.push(t);
+    if (message.op === "stopping") connection.stopping ??= t;
     // The time in a greeting is the node's clock, which a probe checks.
     if (message.time !== undefined && message.op !== "hello") this.stamps.push(message);
     const request = connection.requests.get(message.id);

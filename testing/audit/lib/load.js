@@ -1,17 +1,21 @@
 // The clients. They make traffic and judge nothing: the checks read the record afterwards.
 import { setTimeout as sleep } from "node:timers/promises";
-import { bulkyBody, marked, randomBody } from "./commits.js";
+import { bulkyBody, randomBody } from "./commits.js";
+import { marked } from "./marks.js";
 import {
   freightMember,
   longMember,
   member,
   randomGroup,
   rangeMember,
+  tenantMember,
   WHOLE_GRAPH,
 } from "./panels.js";
 import { note, now } from "./record.js";
 import { archiveBody, stockBody } from "./stock.js";
-import { below, chance, pick, times } from "./values.js";
+import { agentBody, claimsOf, foremanBody, policies } from "./tenants.js";
+import { mint } from "./tokens.js";
+import { below, chance, json, pick, times } from "./values.js";
 import { Connection, http, post } from "./wire.js";
 
 export const NOT_APPLIED = ["overloaded", "unavailable", "behind"];
@@ -24,8 +28,14 @@ export const isStalling = (who) => who.startsWith("stalling");
 
 export const watchesRanges = (who) => who.startsWith("ranges");
 export const watchesLong = (who) => who.startsWith("long");
-const memberMaker = (who) =>
-  watchesRanges(who) ? rangeMember : watchesLong(who) ? longMember : freightMember;
+
+/** Whether a connection only readies another node for a console whose own is stopping. */
+export const isScout = (who) => who.endsWith("scout");
+
+function memberMaker(who) {
+  if (claimsOf(who)) return tenantMember;
+  return watchesRanges(who) ? rangeMember : watchesLong(who) ? longMember : freightMember;
+}
 
 const CLERKS = 8;
 
@@ -39,9 +49,10 @@ export class Load {
   #writers;
   #others;
 
-  constructor({ urls, token, rate, consoles }) {
+  constructor({ urls, token, consoleKey, rate, consoles, tenants }) {
     this.urls = urls;
     this.token = token;
+    this.consoleKey = consoleKey;
     this.#writers = [
       ...times(8, (i) => this.#write(`writer-${i}`, randomBody, 120)),
       this.#write("bulky", bulkyBody, 90),
@@ -61,6 +72,42 @@ export class Load {
       ...urls.flatMap((url) => [this.#poll(url), this.#keepSpare(url)]),
       ...times(2, (i) => this.#follow(`feed-${i}`)),
     ];
+    if (tenants) this.#addTenants(tenants);
+  }
+
+  #addTenants(count) {
+    const { urls } = this;
+    this.#writers.push(
+      ...times(6, (i) => this.#write(`agent-${i}-writer`, agentBody, 200)),
+      this.#write("foreman", foremanBody, 40),
+      this.#redefine(),
+    );
+    this.#others.push(
+      ...times(count, (i) => this.#watch(`agent-${i}`, urls[i % urls.length], i % 2 === 0)),
+      this.#read("agent-0-reader"),
+    );
+  }
+
+  #tokenOf(who) {
+    const claims = claimsOf(who);
+    if (!claims) return this.token;
+    return mint(this.consoleKey, "console", 86_400, { ...claims, abreast_queries: true });
+  }
+
+  /** Changes a policy every few seconds, and tries each change until it has its revision. */
+  async #redefine() {
+    for (let turn = 0; this.#isWriting; turn++) {
+      const publicFrom = 5 + (turn % 5);
+      const body = json({ jobs: policies(publicFrom).jobs });
+      const key = { "abreast-retry-key": `policy-${turn}` };
+      let answer;
+      do {
+        answer = await http(`${pick(this.urls)}/v1/definitions`, this.token, body, 5000, key);
+        await sleep(200);
+      } while (answer.status !== 200 && this.#isRunning);
+      note("defined", { revision: answer.revision, publicFrom });
+      await sleep(below(5000));
+    }
   }
 
   /** Sends thousands of commits down one connection at once. */
@@ -94,7 +141,12 @@ export class Load {
   /** A connection to `url`, or to any node. It is already closed if the load has stopped. */
   async #connect(who, url, patienceMs) {
     for (;;) {
-      const connection = new Connection(url ?? pick(this.urls), who, this.token, patienceMs);
+      const connection = new Connection(
+        url ?? pick(this.urls),
+        who,
+        this.#tokenOf(who),
+        patienceMs,
+      );
       this.#open.add(connection);
       connection.closed.then(() => this.#open.delete(connection));
       if (this.#isRunning && (await connection.hello).op === "hello") return connection;
@@ -105,7 +157,9 @@ export class Load {
   }
 
   #post(who, op, body) {
-    return post(pick(this.urls), who, this.token, op, body);
+    // Only its own writer's token can repeat a named write.
+    const sender = body.name ? body.writer : who;
+    return post(pick(this.urls), sender, this.#tokenOf(sender), op, body);
   }
 
   async #write(writer, makeBody, meanGapMs) {
@@ -113,6 +167,7 @@ export class Load {
     let seq = 0;
     while (this.#isWriting) {
       const connection = await this.#connect(writer);
+      connection.onMessage = ({ op }) => op === "stopping" && connection.send({ op: "leave" });
       while (this.#isWriting && connection.isOpen) {
         const seqs = times(writer.startsWith("bulky") ? 1 : 1 + below(4), () => ++seq);
         for (const next of chance(0.2) ? seqs.reverse() : seqs) {
@@ -153,7 +208,7 @@ export class Load {
     if (!twin && NOT_APPLIED.includes(answer.code) && chance(0.5)) return;
     while (!isOutcome(answer) && this.#isRunning) {
       await sleep(100 + below(300));
-      const spare = chance(0.9) && this.#spares.get(pick(this.urls));
+      const spare = !body.name && chance(0.9) && this.#spares.get(pick(this.urls));
       answer = await (spare ? spare.request("commit", body) : this.#post("retry", "commit", body));
     }
     if (answer.op === "committed") this.#newest = Math.max(this.#newest, answer.revision);
@@ -187,9 +242,12 @@ export class Load {
       // Reads don't wait for each other, so a node that wakes from a pause finds some queued.
       while (connection.isOpen) {
         const old = Math.max(0, this.#newest - below(pick([5, 500, 6000, 120_000])));
-        const which = pick([{}, {}, { min: this.#newest + below(3) }, { min: 0 }, { at: old }]);
-        const body = { ...which, members: randomGroup() };
-        if (chance(0.5)) body.members.stock = chance(0.01) ? longMember() : rangeMember();
+        const recent = [{}, {}, { min: this.#newest + below(3) }, { min: 0 }];
+        const which = pick(claimsOf(who) ? recent : [...recent, { at: old }]);
+        const body = { ...which, members: randomGroup(memberMaker(who)) };
+        if (!claimsOf(who) && chance(0.5)) {
+          body.members.stock = chance(0.01) ? longMember() : rangeMember();
+        }
         if (chance(0.1)) this.#post(who, "query", body);
         else connection.request("query", body);
         await sleep(below(80));
@@ -213,14 +271,20 @@ export class Load {
     if (isStalling(who)) group.members.bulky = member("bulky");
     if (who === "costly") group.members.costly = member("costly");
     if (who === "idle" || who === "syncing") group.members = { m0: member("quiet") };
+    let readied;
     while (this.#isRunning) {
-      const connection = await this.#connect(who, stays ? home : null, stays ? 20_000 : 2000);
+      const connection = await this.#connect(who, stays ? home : readied, stays ? 20_000 : 2000);
+      readied = null;
       const id = connection.nextId();
       const modifies = [];
       let versions = 0;
       connection.onMessage = (message) => {
         if (message.op === "error" && message.request !== "modify") connection.close();
         if (message.op === "unsubscribed") setTimeout(() => connection.close(), 200);
+        if (message.op === "stopping" && !stays) {
+          readied = pick(this.urls.filter((url) => url !== connection.url));
+          this.#handOver(who, connection, readied, group.members);
+        }
         if (message.op !== "snapshot" && message.op !== "delta") return;
         while (versions < (message.version ?? 0)) {
           group.members = modified(group.members, modifies[versions++]);
@@ -233,10 +297,22 @@ export class Load {
       if ((await connection.request("subscribe", { ...start, ...min }, id)).op === "subscribed") {
         await this.#fidget(who, connection, id, modifies, stays);
       }
+      if (readied) continue;
       // A resume with other members must not be given a delta.
       if (!stays && chance(0.2)) group.members = randomGroup(memberMaker(who));
       await sleep(below(watchesLong(who) ? 2000 : pick([20, 200, 1500])));
     }
+  }
+
+  /** Leaves a stopping node once another has the group's views, or has failed to make them. */
+  async #handOver(who, old, url, members) {
+    const scout = new Connection(url, `${who}-scout`, this.#tokenOf(who));
+    await scout.hello;
+    const { op, id } = await scout.request("subscribe", { members });
+    if (op === "subscribed") await scout.answer(id);
+    old.send({ op: "leave" });
+    await sleep(1000);
+    scout.close();
   }
 
   async #fidget(who, connection, id, modifies, stays) {

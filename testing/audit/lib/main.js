@@ -7,10 +7,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { COMMITS } from "./checks/commits.js";
-import { FAILURES } from "./checks/failures.js";
+import { CUTS, FAILURES } from "./checks/failures.js";
 import { GROUPS } from "./checks/groups.js";
 import { PROBES } from "./checks/probes.js";
 import { READS } from "./checks/reads.js";
+import { TENANTS } from "./checks/tenants.js";
 import { Cluster, untilReady } from "./cluster.js";
 import { SEED } from "./commits.js";
 import { backUp, recover, restore } from "./copies.js";
@@ -19,6 +20,8 @@ import { Load } from "./load.js";
 import { DEFINITIONS } from "./panels.js";
 import { calmProbes, heavyRequests } from "./probes.js";
 import { note, readRecord, recordTo } from "./record.js";
+import { CONSTRAINTS, NAMED_WRITES, policies, WORKSHOP } from "./tenants.js";
+import { signingKey } from "./tokens.js";
 import { json } from "./values.js";
 import { COLD_START_MS, http, post } from "./wire.js";
 
@@ -32,6 +35,8 @@ const { values: options } = parseArgs({
     voters: { type: "string", default: "3" },
     rate: { type: "string", default: "2500" },
     consoles: { type: "string", default: "300" },
+    tenants: { type: "string", default: "0" },
+    cuts: { type: "boolean" },
     "tls-key": { type: "string" },
     port: { type: "string", default: "17000" },
     dir: { type: "string" },
@@ -44,6 +49,24 @@ const { values: options } = parseArgs({
   },
 });
 
+/** Makes a revision that changes the rules and no data. */
+async function define({ urls, token }, path, body, publicFrom) {
+  const defined = await http(`${urls[0]}/v1/${path}`, token, json(body), COLD_START_MS);
+  if (defined.status !== 200) throw new Error(`${json(body)} gave ${json(defined)}`);
+  note("defined", { revision: defined.revision, publicFrom });
+}
+
+async function admitTenants(target) {
+  target.consoleKey = await signingKey(target, "console");
+  await post(target.urls[0], "probe", target.token, "commit", { do: WORKSHOP }, COLD_START_MS);
+  for (const cypher of CONSTRAINTS) {
+    await define(target, "commit", { do: [{ cypher }] });
+    // On so few vertices, checking the stored data takes just one further revision.
+    note("trial");
+  }
+  await define(target, "definitions", { ...NAMED_WRITES, ...policies(10) }, 10);
+}
+
 async function exercise(target) {
   const cluster = target.urls ? null : await Cluster.start(target);
   const { urls, token } = target;
@@ -52,10 +75,9 @@ async function exercise(target) {
   if (seeded.revision !== 1) throw new Error(`the cluster must be new, but gave ${json(seeded)}`);
   const { cluster: id } = await http(`${urls[0]}/v1/status`, token);
   await calmProbes(target);
-  const defined = await http(`${urls[0]}/v1/definitions`, token, json(DEFINITIONS), COLD_START_MS);
-  if (defined.status !== 200) throw new Error(`the definitions gave ${json(defined)}`);
-  note("defined", { revision: defined.revision });
-  note("loading");
+  await define(target, "definitions", DEFINITIONS);
+  if (target.tenants) await admitTenants(target);
+  note("loading", { tenants: target.tenants, cuts: target.cuts });
   const load = new Load(target);
   await heavyRequests(target);
   console.error(`${new Date().toISOString()} faults may begin`);
@@ -92,8 +114,10 @@ function describe({ acks, commits, pushes, reads }) {
 function judge(events, mayLackCases) {
   const history = new History(events);
   console.log(describe(history));
+  const { tenants, cuts } = history.notes("loading")[0] ?? {};
+  const checks = { ...CHECKS, ...(tenants && TENANTS), ...(cuts && CUTS) };
   let failures = 0;
-  for (const [name, { promise, cases, breach, plant }] of Object.entries(CHECKS)) {
+  for (const [name, { promise, cases, breach, plant }] of Object.entries(checks)) {
     const all = cases(history);
     const judged = all.map((one) => [one, breach(one, history)]);
     const breaches = judged.filter(([, why]) => why);
@@ -141,6 +165,8 @@ async function run() {
     voters: Number(options.voters),
     rate: Number(options.rate),
     consoles: Number(options.consoles),
+    tenants: Number(options.tenants),
+    cuts: options.cuts,
     tlsKey: options["tls-key"],
     certificate:
       (options["tls-key"] || options.url?.startsWith("https")) && process.env.NODE_EXTRA_CA_CERTS,

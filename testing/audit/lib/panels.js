@@ -1,6 +1,7 @@
 // The queries that the audit reads and watches, each with its answer worked out in plain code.
 import { SEARCHES } from "./searches.js";
 import { BINS, PRICES } from "./stock.js";
+import { NAMED_PANELS, parameterOf, TENANT_PANELS } from "./tenants.js";
 import { ascending, below, pick, same, times } from "./values.js";
 
 const get = (vertex, name) => vertex?.properties[name] ?? null;
@@ -230,6 +231,7 @@ const PANELS = {
   ...FREIGHT,
   ...RANGES,
   ...LONG,
+  ...TENANT_PANELS,
   crateCount: ["MATCH (c:Crate) RETURN count(c) AS crates", (g) => [[g.vertices("Crate").length]]],
   costly: [
     `MATCH (a:Load), (b:Load), (c:Load), (d:Load)
@@ -267,7 +269,10 @@ const ANSWERS = new Map(
 
 /** The queries that are stored in the cluster, and asked for by name. */
 export const DEFINITIONS = Object.fromEntries(
-  ["cheapest", "optional", "aggregates"].map((name) => [name, { query: PANELS[name][0] }]),
+  ["cheapest", "optional", "aggregates", ...NAMED_PANELS].map((name) => [
+    name,
+    { query: PANELS[name][0] },
+  ]),
 );
 const textOf = ({ name, query }) => query ?? DEFINITIONS[name].query;
 
@@ -281,6 +286,10 @@ export function member(name, me = below(4)) {
 export const freightMember = () => member(pick(Object.keys(FREIGHT)));
 export const rangeMember = () => member(pick(Object.keys(RANGES)), below(PRICES));
 export const longMember = () => member(pick([...Object.keys(LONG), "crateCount"]));
+export function tenantMember() {
+  const name = pick(Object.keys(TENANT_PANELS));
+  return member(name, parameterOf(name));
+}
 export const randomGroup = (makeMember = freightMember) =>
   Object.fromEntries(
     times(2 + below(makeMember === freightMember ? 3 : 1), (i) => [`m${i}`, makeMember()]),
@@ -292,7 +301,7 @@ export const usesClock = (asked) => textOf(asked).includes("timestamp()");
 /** What a member must show on a graph at a time. */
 export function answer(asked, graph, time) {
   const { columns, rows } = ANSWERS.get(textOf(asked));
-  const found = rows(graph, asked.params?.me, time);
+  const found = rows(graph.seenBy(asked.auth), asked.params?.me, time);
   return found ? { columns, rows: found } : { error: { code: "query_failed" } };
 }
 

@@ -1,8 +1,7 @@
 // Requests with one right answer each. A probe records what it wanted beside what it got.
-import { createHmac } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { abreast } from "./cluster.js";
 import { note, now } from "./record.js";
+import { mint, signingKey } from "./tokens.js";
 import { json, times } from "./values.js";
 import { Connection, http, post } from "./wire.js";
 
@@ -244,15 +243,8 @@ async function stillGroups({ urls, token }) {
 
 async function tokens(target) {
   const [url] = target.urls;
-  const args = ["token", "--secret-file", target.secretFile, "--signing-key", "--role"];
-  const keyOf = async (role) => (await abreast(target, ...args, role)).stdout.trim();
+  const keyOf = (role) => signingKey(target, role);
   const [readKey, writeKey] = await Promise.all(["read", "write"].map(keyOf));
-  const mint = (key, role, seconds) => {
-    const claims = { role, sub: "audit", exp: Math.ceil(now() / 1000) + seconds };
-    const parts = [{ alg: "HS256", typ: "JWT" }, claims];
-    const text = parts.map((part) => Buffer.from(json(part)).toString("base64url")).join(".");
-    return `${text}.${createHmac("sha256", key).update(text).digest("base64url")}`;
-  };
   const reader = mint(readKey, "read", 60);
   const read = json({ min: 0, ...trivial(1) });
   const refused = json({ deadline: 1, ...put() });

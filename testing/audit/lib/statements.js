@@ -1,4 +1,5 @@
 // The queries that the audit's commits hold, each with its meaning worked out in plain code.
+import { TENANT_CHANGES, TENANT_FINDS } from "./tenants.js";
 
 const OVERLAP =
   "MATCH (:Desk)-[b:BOOKED]->(:Dock {id: $dock}) WHERE b.start < $end AND $start < b.end";
@@ -19,13 +20,11 @@ export const REOPEN = `MERGE (d:Depot {id: $depot}) ON CREATE SET d.open = false
 const carried = (g, { truck }) => g.into({ label: "Truck", id: truck }, "ON");
 
 /** For each guard's query, what it finds. */
-export const FINDS = new Map([
-  [CLASHES, overlapping],
-  [CARRIED, carried],
-]);
+export const FINDS = new Map([[CLASHES, overlapping], [CARRIED, carried], ...TENANT_FINDS]);
 
-/** For each Cypher write, the plain changes that it comes to. */
+/** For each Cypher write, the plain changes that it comes to, or null if it fails. */
 export const CHANGES = new Map([
+  ...TENANT_CHANGES,
   [
     CANCEL,
     (g, params) =>

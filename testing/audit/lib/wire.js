@@ -7,6 +7,7 @@ import { text as readText } from "node:stream/consumers";
 import { createSecureContext } from "node:tls";
 import WebSocket from "ws";
 import { note } from "./record.js";
+import { claimsOf } from "./tenants.js";
 import { json } from "./values.js";
 
 const LONG_STRING = /"[\w+/=]{10000,}"/g;
@@ -33,7 +34,9 @@ export class Connection {
   /** `hello` resolves to the first message. The connection is dropped after `patienceMs` of silence. */
   constructor(url, who, token, patienceMs = 2500) {
     this.conn = ++connections;
-    this.#socket = new WebSocket(`${url.replace("http", "ws")}/v1/ws`, { secureContext });
+    this.url = url;
+    const path = claimsOf(who) ? "/v1/ws?handover=1" : "/v1/ws";
+    this.#socket = new WebSocket(`${url.replace("http", "ws")}${path}`, { secureContext });
     this.hello = new Promise((resolve) => this.#waiting.set(undefined, resolve));
     note("open", { conn: this.conn, url, who });
     const silence = setTimeout(() => this.close(), patienceMs);
@@ -103,11 +106,11 @@ export class Connection {
 }
 
 /** One HTTP request, not recorded. Resolves to `{status, text}` and the answer's own fields. */
-export async function http(url, token, body, timeoutMs = 5000) {
+export async function http(url, token, body, timeoutMs = 5000, headers = {}) {
   try {
     const request = (url.startsWith("https") ? secure : plain).request(url, {
       method: body ? "POST" : "GET",
-      headers: token ? { authorization: `Bearer ${token}` } : {},
+      headers: token ? { ...headers, authorization: `Bearer ${token}` } : headers,
       secureContext,
       signal: AbortSignal.timeout(timeoutMs),
     });

@@ -1,6 +1,6 @@
 // What is promised of commits.
-import { ticketOf } from "../commits.js";
 import { isOutcome, NOT_APPLIED } from "../load.js";
+import { ticketOf } from "../marks.js";
 import { WHOLE_GRAPH } from "../panels.js";
 import { json, same } from "../values.js";
 import { commits, results, spoil, wrongRows } from "./common.js";
@@ -36,7 +36,7 @@ export const COMMITS = {
     cases: (h) => h.notes("status"),
     breach: ({ revision, emptyCommits }, h) => {
       const owned = h.owners.slice(0, revision + 1).filter(Boolean).length;
-      const gaps = revision - owned - h.notes("defined").length;
+      const gaps = revision - owned - h.notes("defined").length - h.notes("trial").length;
       return gaps !== emptyCommits && `${gaps} gaps up to ${revision}, ${emptyCommits} counted`;
     },
     plant: (status) => ({ ...status, emptyCommits: status.emptyCommits + 1 }),
@@ -68,9 +68,9 @@ export const COMMITS = {
     promise: "a commit is accepted or refused whole, as its guards and changes say",
     cases: (h) => commits(h).filter((c) => c.outcome?.revision !== undefined),
     breach: ({ body, outcome }, h) => {
-      const { code, index } = h.graph(outcome.revision - (outcome.code ? 0 : 1)).commit(body);
-      const isRight = code === outcome.code && index === outcome.index;
-      return !isRight && `${json(body)} got ${json(outcome)}, not ${code} ${index}`;
+      const { code, blamed } = h.graph(outcome.revision - (outcome.code ? 0 : 1)).commit(body);
+      const isRight = code === outcome.code && (!code || blamed.includes(outcome.index));
+      return !isRight && `${json(body)} got ${json(outcome)}, not ${code} ${blamed}`;
     },
     plant: spoil("outcome", () => ({ code: "guard_failed", index: 9 })),
   },

@@ -12,6 +12,22 @@ export const results = (h) => h.reads.filter((read) => read.answer.op === "resul
 export const spoil = (field, change) => (c) => ({ ...c, [field]: { ...c[field], ...change(c) } });
 export const isPlain = ({ body }) => (body.min ?? body.at) === undefined;
 
+/** The connections that a node closed after it got SIGTERM. */
+export const drained = (h) =>
+  h
+    .notes("signal")
+    .filter(({ signal }) => signal === "SIGTERM")
+    .flatMap(({ t, url }) =>
+      [...h.connections.values()].filter(
+        (c) =>
+          c.url === url &&
+          c.heard[0] < t &&
+          c.closed?.t >= t &&
+          !c.closed.byClient &&
+          !isStalling(c.who),
+      ),
+    );
+
 export function wrongRows(h, members, state, { revision, time }) {
   for (const name of Object.keys({ ...members, ...state })) {
     const want = members[name] && answer(members[name], h.graph(revision), time);

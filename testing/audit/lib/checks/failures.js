@@ -1,7 +1,7 @@
 // What is promised of a cluster in trouble.
-import { isStalling, NOT_APPLIED } from "../load.js";
+import { isScout, NOT_APPLIED } from "../load.js";
 import { json } from "../values.js";
-import { commits, isPlain, SLACK_MS, spoil, wasLive } from "./common.js";
+import { commits, drained, isPlain, SLACK_MS, spoil, wasLive } from "./common.js";
 
 /** The spans of over `ms` in which no new commit was acknowledged. */
 const stalls = (h, ms) =>
@@ -10,15 +10,20 @@ const stalls = (h, ms) =>
     return t - from > ms && from > h.notes("loading")[0].t ? [{ from, to: t }] : [];
   });
 
+/** The new commits and the plain reads that were sent and answered within a span. */
+const needingQuorum = (h, { t, until }) =>
+  [...commits(h).map((commit) => commit.attempts[0]), ...h.reads].filter(
+    (r) => r.t > t && r.answered < until && isPlain(r) && !r.commit?.original,
+  );
+
+/** The groups that ran at a time, and for a while after it. */
+const runningAt = (h, t) =>
+  h.subscriptions.filter((s) => wasLive(s, t, t + 2500)).map((s) => ({ ...s, t }));
+
 export const FAILURES = {
   unavailable: {
     promise: "a node with no confirmed leader for 3 s ends its groups",
-    cases: (h) =>
-      stalls(h, 5000 + SLACK_MS).flatMap(({ from }) =>
-        h.subscriptions
-          .filter((s) => wasLive(s, from, from + 2500))
-          .map((subscription) => ({ ...subscription, t: from })),
-      ),
+    cases: (h) => stalls(h, 5000 + SLACK_MS).flatMap(({ from }) => runningAt(h, from)),
     breach: (s) => wasLive(s, s.t, s.t + 3000 + SLACK_MS) && "the group ran on",
     plant: (s) => ({
       ...s,
@@ -29,14 +34,7 @@ export const FAILURES = {
   },
   quorum: {
     promise: "without a majority that has caught up, no commit or plain read succeeds",
-    cases: (h) =>
-      h
-        .notes("outage")
-        .flatMap(({ t, until }) =>
-          [...commits(h).map((commit) => commit.attempts[0]), ...h.reads].filter(
-            (r) => r.t > t && r.answered < until && isPlain(r) && !r.commit?.original,
-          ),
-        ),
+    cases: (h) => h.notes("outage").flatMap((outage) => needingQuorum(h, outage)),
     breach: ({ answer: got }) => got.op !== "error" && `${got.op} at ${got.revision}`,
     plant: spoil("answer", () => ({ op: "committed" })),
   },
@@ -83,27 +81,18 @@ export const FAILURES = {
   },
   drain: {
     promise: "on SIGTERM a node closes its consoles with code 1001",
-    cases: (h) =>
-      h
-        .notes("signal")
-        .filter(({ signal }) => signal === "SIGTERM")
-        .flatMap(({ t, url }) =>
-          [...h.connections.values()].filter(
-            (c) =>
-              c.url === url &&
-              c.heard[0] < t &&
-              c.closed?.t >= t &&
-              !c.closed.byClient &&
-              !isStalling(c.who),
-          ),
-        ),
+    cases: drained,
     breach: ({ who, closed }) => closed.code !== 1001 && `${who} got ${closed.code}`,
     plant: spoil("closed", () => ({ code: 1006 })),
   },
   converge: {
     promise: "no node exits unasked, and at the end each commit and console has caught up",
     cases: (h) => [
-      ...new Map(h.pushes.map((push) => [push.connection.who, push])).values(),
+      ...new Map(
+        h.pushes
+          .filter((push) => !isScout(push.connection.who))
+          .map((push) => [push.connection.who, push]),
+      ).values(),
       ...commits(h).filter(
         (c) => !c.original && !c.attempts.every((a) => NOT_APPLIED.includes(a.answer?.code)),
       ),
@@ -116,5 +105,25 @@ export const FAILURES = {
       return c.message.revision < h.acks.at(-1).revision && `ended at ${c.message.revision}`;
     },
     plant: spoil("message", () => ({ revision: 0 })),
+  },
+};
+
+/** A run has these cases only with `--cuts`. */
+export const CUTS = {
+  "cut-quorum": {
+    ...FAILURES.quorum,
+    promise: "nodes that are cut off from the majority serve no commit and no plain read",
+    cases: (h) =>
+      h
+        .notes("cut")
+        .flatMap((cut) => needingQuorum(h, cut).filter((r) => cut.urls.includes(r.connection.url))),
+  },
+  "cut-groups": {
+    ...FAILURES.unavailable,
+    promise: "and they end their groups after 3 s",
+    cases: (h) =>
+      h
+        .notes("cut")
+        .flatMap(({ t, urls }) => runningAt(h, t).filter((s) => urls.includes(s.connection.url))),
   },
 };

@@ -2,6 +2,7 @@
 import { stateAfter } from "../history.js";
 import { isStalling, NOT_APPLIED, watchesRanges } from "../load.js";
 import { agree, answer, usesClock } from "../panels.js";
+import { claimsOf } from "../tenants.js";
 import { ascending, json, same } from "../values.js";
 import { SLACK_MS, spoil, wasLive, wrongRows } from "./common.js";
 
@@ -123,14 +124,18 @@ export const GROUPS = {
       return h.pushes
         .filter(({ message }) => message.op === "snapshot" || message.fingerprint)
         .map((push) => {
-          const text = json(Object.entries(push.members).sort(([a], [b]) => ascending(a, b)));
-          if (!seen.has(text)) seen.set(text, push.fingerprint);
+          const members = Object.entries(push.members).sort(([a], [b]) => ascending(a, b));
+          const text = json(members.map(([name, { auth, ...member }]) => [name, member]));
+          // A console's claims and policies decide its rows too, so they may change it.
+          const claims = claimsOf(push.connection.who);
+          const terms = json([text, claims, claims && h.graph(push.message.revision).publicFrom]);
+          if (!seen.has(terms)) seen.set(terms, push.fingerprint);
           if (!seen.has(push.fingerprint)) seen.set(push.fingerprint, text);
-          return { ...push, text, seen };
+          return { ...push, text, terms, seen };
         });
     },
-    breach: ({ message: { fingerprint }, text, seen }) =>
-      (seen.get(text) !== fingerprint || seen.get(fingerprint) !== text) &&
+    breach: ({ message: { fingerprint }, text, terms, seen }) =>
+      (seen.get(terms) !== fingerprint || seen.get(fingerprint) !== text) &&
       `${fingerprint}: ${text}`,
     plant: spoil("message", () => ({ fingerprint: "0" })),
   },
