@@ -136,6 +136,7 @@ and [the manual](../README.md#manual) describes today's.
 
 - [The simulation](simulation.md): what it runs, and what it found.
 - [The fault suite](fault-suite.md): checking every push while nodes fail.
+- [The audit of 0.9.0](audit-0.9.0.md): each promise, its check and its result.
 - [The soak](soak.md): finding what fills up over time.
 - [The known issues' suite](known-issues.md): a failing script for each open bug.
 - [Test rigs](test-rigs.md): which of them share code.

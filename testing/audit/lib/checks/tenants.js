@@ -56,9 +56,12 @@ export const TENANTS = {
     plant: (push) => ({ ...push, state: push.before.state }),
   },
   "no-past": {
-    promise: "the first push of a console's resumed group is a snapshot",
+    promise: "a console that resumes from an older revision than its node's gets a snapshot",
     cases: (h) => h.pushes.filter((push) => isAgent(push) && push.isFirst && push.before),
-    breach: ({ message }) => message.op !== "snapshot" && `a delta at ${message.revision}`,
+    breach: ({ message, subscription: { answer: subscribed, body, floor } }) => {
+      const wasCurrent = subscribed.revision === undefined && body.after >= (body.min ?? floor);
+      return message.op !== "snapshot" && !wasCurrent && `a delta at ${message.revision}`;
+    },
     plant: spoil("message", () => ({ op: "delta" })),
   },
   search: {
