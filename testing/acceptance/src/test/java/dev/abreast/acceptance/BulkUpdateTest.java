@@ -59,6 +59,19 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
+  void itCountsEachVertexOnceWhateverIdsAndLabelsTheyShare() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run(
+        "UNWIND range(1, 100) AS i CREATE (:Truck {id: i}), (:Van:Truck {id: i, small: true}), (:Cart:Truck {id: i, small: true})");
+
+    assertThat(update("MATCH (t:Truck)", COUNT_UP).result()).contains("for 300 vertices");
+    assertThat(update("MATCH (t:Truck) WHERE t.small", COUNT_UP).result())
+        .contains("for 200 vertices");
+    assertThat(update("MATCH (t) WHERE t.small", COUNT_UP).result()).contains("for 200 vertices");
+    assertThat(row("MATCH (t) RETURN sum(t.n)")).containsExactly(700L);
+  }
+
+  @Test
   void itStopsBeforeAVertexThatIsRefusedAndGoesOnWithACorrectedStatement() throws Exception {
     shell.cluster(port, "--voters", 1, "--replicas", 0);
     run("UNWIND range(1, 500) AS i CREATE (:Truck {id: i, axles: 333 - i})");

@@ -109,15 +109,19 @@ public final class BulkUpdate {
     UpdateBookmark at = start;
     for (var page = pages.after(at.place()); !page.isEmpty(); page = pages.after(at.place())) {
       for (int next = 0; next < page.size(); ) {
-        int first = next;
+        int passed = 0;
+        int matched = 0;
         List<Object> ids = new ArrayList<>();
         for (; next < page.size() && ids.size() < size; next++) {
-          if (page.get(next).matches()) {
-            ids.add(page.get(next).id());
+          UpdatePages.Entry entry = page.get(next);
+          passed += entry.vertices();
+          matched += entry.matches();
+          if (entry.matches() > 0) {
+            ids.add(entry.id());
           }
         }
         UpdatePages.Entry last = page.get(next - 1);
-        UpdateBookmark moved = at.after(last.place(), next - first, ids.size());
+        UpdateBookmark moved = at.after(last.place(), passed, matched);
         inFlight.add(
             new Sent(
                 client.commit(at.moveTo(moved, pages.changesFor(last.label(), ids))), moved, ids));

@@ -27,8 +27,18 @@ final class UpdatePages {
   private static final long PAGE = 10_000;
   private static final List<Object> LEAST_IDS = List.of(Long.MIN_VALUE, "");
 
-  /** An id, and whether the statement's first MATCH clauses found it when its page was read. */
-  record Entry(String label, Object id, boolean matches) {
+  /**
+   * An id, which vertices with different first labels may share.
+   *
+   * @param vertices how many of those may lead under this label
+   * @param matches how many of these the statement's first MATCH clauses found when its page was
+   *     read
+   */
+  record Entry(String label, Object id, int vertices, int matches) {
+    Entry plus(Entry twin) {
+      return new Entry(label, id, vertices + twin.vertices, matches + twin.matches);
+    }
+
     List<?> place() {
       return List.of(label, id);
     }
@@ -97,16 +107,19 @@ final class UpdatePages {
 
   private List<Entry> read(String label, String comparison, Object bound, String test) {
     String query =
-        "MATCH (%1$s:%2$s) WHERE %1$s.id %3$s $`the bound` WITH %1$s ORDER BY %1$s.id LIMIT %4$s RETURN %1$s.id AS `the id`, %5$s AS `it matches`"
+        "MATCH (%1$s:%2$s) WHERE %1$s.id %3$s $`the bound` WITH %1$s ORDER BY %1$s.id LIMIT %4$s RETURN %1$s.id AS `the id`, %5$s AS `it matches`, labels(%1$s)[0] AS `its label`"
             .formatted(statement.variable(), Literals.backquote(label), comparison, PAGE, test);
-    // Vertices with different first labels may share an id, and the last may have such a twin.
-    Map<Object, Boolean> matches = new LinkedHashMap<>();
+    Map<Object, Entry> byId = new LinkedHashMap<>();
     List<List<@Nullable Object>> rows = Loader.rows(client, query, with("the bound", bound));
-    rows.forEach(row ->
-        matches.merge(
-            requireNonNull(row.get(0)), (Boolean) requireNonNull(row.get(1)), Boolean::logicalOr));
-    List<Entry> entries = new ArrayList<>();
-    matches.forEach((id, isFound) -> entries.add(new Entry(label, id, isFound)));
+    for (var row : rows) {
+      Object id = requireNonNull(row.get(0));
+      // With no label in the statement, each vertex comes under its first.
+      int vertices = statement.label() != null || label.equals(row.get(2)) ? 1 : 0;
+      int matches = (Boolean) requireNonNull(row.get(1)) ? vertices : 0;
+      byId.merge(id, new Entry(label, id, vertices, matches), Entry::plus);
+    }
+    List<Entry> entries = List.copyOf(byId.values());
+    // The last vertex of a full page may have a twin on the next.
     return rows.size() == PAGE && entries.size() > 1
         ? entries.subList(0, entries.size() - 1)
         : entries;
