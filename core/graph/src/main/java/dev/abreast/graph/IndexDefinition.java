@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an index files the vertices of a label by. One field on {@link Axis#HASH} finds equal
- * values. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
+ * What an index files the vertices of a label by. Fields on {@link Axis#HASH} find equal
+ * values, and leave out a vertex that lacks any. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
  * last. Fields on {@link Axis#GROUP} before that one keep an order for each set of their values.
  * Any other two find the vertices in a box.
  *
@@ -74,6 +74,11 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
     return fields.getFirst().axis == Axis.HASH;
   }
 
+  /** Whether it finds vertices by a list of values, one for each field. */
+  public boolean isOfTuples() {
+    return isOfValues() && fields.size() > 1;
+  }
+
   public boolean isOfOrder() {
     return !isOfValues() && !isOfBoxes();
   }
@@ -83,6 +88,6 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
   }
 
   public boolean isOfBoxes() {
-    return fields.size() == 2 && !isOfGroups();
+    return fields.size() == 2 && !isOfGroups() && !isOfValues();
   }
 }

@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -32,6 +33,7 @@ final class ConstraintsTest {
   private static final Constraint PLATE =
       ConstrainedCommits.parse("(t:Truck) REQUIRE t.plate IS UNIQUE");
   private static final Add ADD = new Add("plate", PLATE, false, 0, "");
+  private static final long VANS = 200_000;
 
   private Graph graph = new Graph();
   private long nowMillis;
@@ -131,6 +133,23 @@ final class ConstraintsTest {
   }
 
   @Test
+  void verticesWithoutTheLabelTakeNoRoomInItsIndex() {
+    adopt(ADD);
+    long before = memoryWithVans();
+    commit(new Change.Put(van(0), Update.NONE.addingLabels(List.of("Truck"))));
+    assertThat(messageOf(commit(put(truck(1), "plate", 0L)))).contains("as another Truck does");
+    assertThat(memory() - before).isLessThan(VANS);
+  }
+
+  @Test
+  void aKeyOfSeveralPropertiesTakesAboutTheRoomThatItIsAdmittedFor() {
+    long before = memoryWithVans();
+    Constraint pair = ConstrainedCommits.parse("(v:Van) REQUIRE (v.country, v.plate) IS UNIQUE");
+    assertThat(adopt(new Add("pair", pair, false, 0, ""))).isInstanceOf(Committed.class);
+    assertThat(memory() - before).isBetween(VANS, 2 * VANS * Indexes.BYTES_PER_VERTEX);
+  }
+
+  @Test
   void noCommitTakesTheIndexesPastTheirLimit() {
     adopt(ADD);
     for (int kind = 1; kind < 128; kind++) {
@@ -177,6 +196,21 @@ final class ConstraintsTest {
       assertThat(outcomes.toString()).contains("the constraint \"one\"");
       assertThat(leader.sequencer.counts.voids.sum()).isLessThan(30);
     }
+  }
+
+  private static VertexId van(long number) {
+    return new VertexId("Van", new UUID(number, number).toString());
+  }
+
+  private long memoryWithVans() {
+    for (long number = 0; number < VANS; number++) {
+      commit(new Change.Put(van(number), Update.setting(Map.of("country", "D", "plate", number))));
+    }
+    return memory();
+  }
+
+  private long memory() {
+    return graph.stats().memoryBytes() - graph.stats().historyBytes();
   }
 
   private static Change truckOfKind(int kind) {

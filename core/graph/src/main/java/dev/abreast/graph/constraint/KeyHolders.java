@@ -2,7 +2,6 @@ package dev.abreast.graph.constraint;
 
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.IndexDefinition;
-import dev.abreast.graph.Interval;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.constraint.Rule.Home;
 import dev.abreast.graph.layout.Values;
@@ -71,12 +70,10 @@ public final class KeyHolders {
     if (index.isOfEdges()) {
       return data.indexes().edgesWith(index, key.getFirst());
     }
-    List<Object> group =
+    List<Object> tuple =
         home.mark() == null ? key : Stream.concat(key.stream(), Stream.of(true)).toList();
     Cursor found =
-        index.isOfValues()
-            ? data.indexes().verticesWith(index, key.getFirst(), cursor)
-            : data.indexes().verticesWithin(index, group, Interval.ALL, false, cursor);
+        data.indexes().verticesWith(index, index.isOfTuples() ? tuple : key.getFirst(), cursor);
     return () -> found.next() ? found.vertex() : Snapshot.NONE;
   }
 }

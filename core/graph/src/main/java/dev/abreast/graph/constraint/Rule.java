@@ -61,23 +61,18 @@ public final class Rule {
   }
 
   /**
-   * It files by the mark too, or a search would pass every vertex that lacks it and has the key.
+   * It files by the mark too, so that the vertices without it take no room and slow no search.
    */
   private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
     if (!isUnique() || idAt >= 0) {
       return null;
     }
-    if (properties.size() == 1 && mark == null) {
-      return new IndexDefinition(
-          home, List.of(new Field(properties.getFirst(), Axis.HASH)), constraint.isOfEdges());
-    }
     List<Field> fields = new ArrayList<>();
-    properties.forEach(name -> fields.add(new Field(name, Axis.GROUP)));
+    properties.forEach(name -> fields.add(new Field(name, Axis.HASH)));
     if (mark != null) {
-      fields.add(new Field(mark, Axis.GROUP));
+      fields.add(new Field(mark, Axis.HASH));
     }
-    fields.add(new Field(null, Axis.RANK));
-    return new IndexDefinition(home, List.copyOf(fields));
+    return new IndexDefinition(home, List.copyOf(fields), constraint.isOfEdges());
   }
 
   private boolean isUnique() {

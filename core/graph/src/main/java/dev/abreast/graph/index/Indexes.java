@@ -250,8 +250,8 @@ public final class Indexes {
     List<PropertyIndex> indexes = of(label);
     for (int i = 0; i < indexes.size(); i++) {
       PropertyIndex index = indexes.get(i);
-      if (index.definition.isOfGroups()) {
-        changedInGroups(index, vertex, mask, before, after);
+      if (index.definition.isOfGroups() || index.definition.isOfTuples()) {
+        changedInAnyField(index, vertex, mask, before, after);
         continue;
       }
       List<Field> fields = index.definition.fields();
@@ -280,7 +280,7 @@ public final class Indexes {
     }
   }
 
-  private void changedInGroups(
+  private void changedInAnyField(
       PropertyIndex index, int vertex, long mask, Properties before, Properties after) {
     long filed = Keys.EXISTENCE;
     for (Field field : index.definition.fields()) {
@@ -289,19 +289,19 @@ public final class Indexes {
     if ((mask & filed) == 0) {
       return;
     }
-    boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0;
+    boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
     if (comesOrGoes && !newest.hasVertex(vertex)) {
       note(index, vertex, COMES_OR_GOES);
       return;
     }
-    index.fileInGroup(
+    boolean had = index.fileByAll(
         field ->
             field.property() == null
                 ? newest.id(vertex)
                 : oldValue(nameOf(field), vertex, before, after),
         vertex,
         from);
-    note(index, vertex, HAD_ENTRY | (comesOrGoes ? COMES_OR_GOES : 0));
+    note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
   }
 
   /** As {@link #changed}, for an edge whose type has this number. */

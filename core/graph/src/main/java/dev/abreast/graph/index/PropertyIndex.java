@@ -151,20 +151,23 @@ public final class PropertyIndex {
   /** Fills in the entry of a vertex that exists, or returns false if it has none. */
   boolean file(Snapshot graph, int vertex, IndexEntry out) {
     Field last = definition.fields().getLast();
-    if (definition.isOfGroups()) {
-      fileInGroup(field -> field.read(graph, vertex), vertex, out);
-      return true;
+    if (definition.isOfGroups() || definition.isOfTuples()) {
+      return fileByAll(field -> field.read(graph, vertex), vertex, out);
     }
     Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
     return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
   }
 
-  /** The same in an index of groups, for a vertex with these values. */
-  void fileInGroup(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
+  /** The same in an index of groups or tuples, for a vertex with these values. */
+  boolean fileByAll(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
     List<@Nullable Object> values = new ArrayList<>();
     definition.fields().forEach(field -> values.add(valueOf.apply(field)));
+    if (definition.isOfTuples()) {
+      return keyLayout.file(values.contains(null) ? null : values, null, vertex, out);
+    }
     keyLayout.file(values.removeLast(), null, vertex, out);
     IndexKeyLayout.InOrder.group(values, out);
+    return true;
   }
 
   /** Fills in the entry of an edge with a value, or returns false if it has none. */

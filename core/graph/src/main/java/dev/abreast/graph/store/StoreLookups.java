@@ -30,7 +30,8 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
     if (hasNoValues(index)) {
       return cursor.openNothing();
     }
-    cursor.openIndex(at, index.fields().getFirst(), value).openValue(required(index), value);
+    Object checked = index.isOfTuples() ? null : value;
+    cursor.openIndex(at, index.fields().getFirst(), checked).openValue(required(index), value);
     return cursor;
   }
 
