@@ -6,10 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an index files the vertices of a label by. Fields on {@link Axis#HASH} find equal
- * values, and leave out a vertex that lacks any. One on {@link Axis#RANK} has every vertex in order, with those that lack the property
- * last. Fields on {@link Axis#GROUP} before that one keep an order for each set of their values.
- * Any other two find the vertices in a box.
+ * What an index files the vertices of a label by. Fields on {@link Axis#HASH} find equal values,
+ * and leave out a vertex that lacks any. One on {@link Axis#RANK} has every vertex in order, with
+ * those that lack the property last. Fields on {@link Axis#GROUP} before that one keep an order for
+ * each set of their values. Any other two find the vertices in a box.
  *
  * @param isOfEdges whether it files the edges of a type instead, which it does only by equal values
  */

@@ -21,7 +21,8 @@ public interface IndexLookups {
   /**
    * Points {@code cursor} at the vertices of a label whose property equals {@code value} as in
    * Cypher, so 5 finds 5.0, or has it among its {@link Terms}. It needs an {@linkplain
-   * IndexDefinition#ofValues index of values}. One {@linkplain IndexDefinition#isOfTuples of tuples} takes a list, and may give a few others too.
+   * IndexDefinition#ofValues index of values}. One {@linkplain IndexDefinition#isOfTuples of
+   * tuples} takes a list, and may give a few others too.
    */
   Cursor verticesWith(IndexDefinition index, Object value, Cursor cursor);
 

@@ -7,6 +7,7 @@ import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -30,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +237,37 @@ class CostTest {
       assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(8L * length);
     }
     apply(cypher("MATCH (d:Depot) SET d.n = size(d.short)"));
+  }
+
+  @Test
+  void aCommitThatCannotUseALongTextDoesNotCopyIt() {
+    apply(put(HUB, "body", "é".repeat(7_500_000)));
+    // A new thread has no room for a copy yet.
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      assertThat(CompletableFuture.supplyAsync(() -> allocatedToWeigh(HUB), thread).join())
+          .isLessThan(1 << 20);
+    }
+  }
+
+  @Test
+  void aThreadCopiesTheLongListsOfAllVerticesToOnePlace() {
+    List<String> body = Collections.nCopies(7500, "é".repeat(1000));
+    List<VertexId> trucks = List.of(truck(0), truck(1), truck(2), truck(3));
+    trucks.forEach(truck -> apply(put(truck, "body", body)));
+    var _ = allocatedToWeigh(truck(0));
+    assertThat(trucks.stream().mapToLong(this::allocatedToWeigh).sum()).isLessThan(1 << 20);
+  }
+
+  /** The heap that it takes to find a vertex's body too long for a commit's first run. */
+  private long allocatedToWeigh(VertexId id) {
+    var now = (StoreSnapshot) graph.pinNewest();
+    int vertex = now.findVertex(Name.of(id.label()), id.id());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    boolean isTooLong = now.hasMoreElements(now.propertiesOfVertex(vertex), "body", 200_000, 56);
+    long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+    assertThat(isTooLong).isTrue();
+    return allocated;
   }
 
   @Test

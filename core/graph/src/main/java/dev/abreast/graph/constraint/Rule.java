@@ -60,9 +60,7 @@ public final class Rule {
     }
   }
 
-  /**
-   * It files by the mark too, so that the vertices without it take no room and slow no search.
-   */
+  /** It files by the mark too, so that the vertices without it take no room and slow no search. */
   private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
     if (!isUnique() || idAt >= 0) {
       return null;

@@ -294,13 +294,14 @@ public final class Indexes {
       note(index, vertex, COMES_OR_GOES);
       return;
     }
-    boolean had = index.fileByAll(
-        field ->
-            field.property() == null
-                ? newest.id(vertex)
-                : oldValue(nameOf(field), vertex, before, after),
-        vertex,
-        from);
+    boolean had =
+        index.fileByAll(
+            field ->
+                field.property() == null
+                    ? newest.id(vertex)
+                    : oldValue(nameOf(field), vertex, before, after),
+            vertex,
+            from);
     note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
   }
 

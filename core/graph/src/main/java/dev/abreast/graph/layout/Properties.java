@@ -171,6 +171,13 @@ public final class Properties {
     }
   }
 
+  /** Takes over the room for long values from others, which are not used again. */
+  public void inheritRoom(Properties discarded) {
+    if (tree != null && discarded.tree != null && discarded.tree.parts == tree.parts) {
+      tree = discarded.tree;
+    }
+  }
+
   public @Nullable Object get(int number) {
     if (root != 0) {
       PropertyTree found = inTree(number, number);
@@ -242,7 +249,7 @@ public final class Properties {
         count +=
             least > most - count
                 ? least
-                : some.read().countElements(first, last, most - count, textBytes);
+                : readToCount(some).countElements(first, last, most - count, textBytes);
       }
     }
     for (Bytes in = first(); count <= most && in.at < end; ) {
@@ -261,6 +268,12 @@ public final class Properties {
       }
     }
     return count;
+  }
+
+  /** A text starts with its length, so only a list has to be copied whole. */
+  private static Properties readToCount(PropertyTree current) {
+    Properties start = current.readStart(2 * MOST_ELEMENT_BYTES);
+    return (start.first().readVarint() & Values.TAG_MASK) == Values.LIST ? current.read() : start;
   }
 
   /** Passes over a payload, and returns its length if it is a text, or else 0. */

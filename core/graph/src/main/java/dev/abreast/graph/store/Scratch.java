@@ -70,6 +70,9 @@ final class Scratch {
   @SuppressWarnings("ReferenceEquality") // A copy is equal only to itself.
   void noteOpened(VertexCopy copy) {
     if (copy.properties.length() > BULKY_BYTES && copy != bulky) {
+      if (bulky != null) {
+        copy.properties.inheritRoom(bulky.properties);
+      }
       Arrays.setAll(copies, i -> copies[i] == bulky ? new VertexCopy() : copies[i]);
       spare = spare == bulky ? new VertexCopy() : spare;
       bulky = copy;
