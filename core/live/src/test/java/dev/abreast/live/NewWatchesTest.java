@@ -106,6 +106,43 @@ final class NewWatchesTest {
     }
   }
 
+  @Test
+  void aSmallFirstEvaluationThatEndsLateWaitsForNoScanAndDoesNotStartOverForEver() {
+    var pacing = new LiveOptions.Pacing(500, 4_000, 5_000, 16, 1 << 8, 128, 10, Tuning.DEFAULT);
+    try (var node = new TestNode(TestNode.OPTIONS.withPacing(pacing))) {
+      fill(node);
+      node.commit(truck(2, 0));
+      Screen screen = node.connect();
+      String query = "MATCH (:Truck {id: 1})<-[:ON]-(l:Load) RETURN l.kg";
+      screen.subscribe(1, Map.of("m", new Member(query)));
+      while (node.engine.stats().viewsAway() == 0) {
+        assertThat(node.threads.step()).isTrue();
+      }
+
+      giveTheSlowLaneALateTurn(node);
+      assertThat(node.engine.stats().groupsStarting()).isZero();
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(10L));
+
+      for (int turn = 0; turn < 20; turn++) {
+        giveTheSlowLaneALateTurn(node);
+      }
+      node.commit(load(1, 20, 1));
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(20L));
+    }
+  }
+
+  /** It does only the tasks that it has, after more changes than are kept as recent. */
+  private static void giveTheSlowLaneALateTurn(TestNode node) {
+    node.slowLane.paused = true;
+    for (int kg = 1; kg <= 1000; kg++) {
+      node.commit(load(2, kg, 2));
+    }
+    node.threads.pools().forEach(pool -> pool.paused = pool != node.slowLane);
+    node.settle();
+    node.threads.pools().forEach(pool -> pool.paused = pool == node.slowLane);
+    node.settle();
+  }
+
   /** A truck with several loads keeps that hop out of a chain, so each truck needs a new watch. */
   private static void fill(TestNode node) {
     node.commit(driver("Ann"), truck(1, 0), load(1, 10, 1));

@@ -69,29 +69,29 @@ final class HistoryScan {
 
   /**
    * Sorts advances, the furthest behind first, and returns how many had better start over. A scan
-   * goes back as far as any of them needs, and all of them wait for its end. One that has just
-   * started over is never counted, or it might do so for ever.
+   * goes back as far as any of them needs, and all of them wait for its end. Starting over
+   * counts double for each time in a row that it was in vain, so no view does so for ever.
    */
   static int countStragglers(
       List<? extends Latecomer> advances, Snapshot newest, LiveOptions.Pacing pacing) {
     advances.sort(Comparator.comparingLong(advance -> advance.checkedThrough));
     long freeFrom = newest.revision() - (long) FREE_BATCHES * pacing.mergedRevisions();
     long graphSize = Growth.sizeOf(newest);
-    long workToStartOver = 0;
-    long leastWork = Long.MAX_VALUE;
+    double workToStartOver = 0;
+    double leastWork = Double.POSITIVE_INFINITY;
     int best = 0;
     for (int count = 0; ; count++) {
       Latecomer next = count < advances.size() ? advances.get(count) : null;
       long revisions = next == null ? 0 : Math.max(0, freeFrom - next.checkedThrough);
-      long work = workToStartOver + revisions * WORK_A_REVISION;
+      double work = workToStartOver + revisions * WORK_A_REVISION;
       if (work < leastWork) {
         leastWork = work;
         best = count;
       }
-      if (next == null || revisions == 0 || next.startsOver()) {
+      if (next == null || revisions == 0) {
         return best;
       }
-      workToStartOver += next.workToStartOver(newest, graphSize);
+      workToStartOver += Math.scalb(1.0 + next.workToStartOver(newest, graphSize), next.giveUps());
     }
   }
 

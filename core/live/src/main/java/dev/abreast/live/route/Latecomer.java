@@ -44,8 +44,8 @@ public abstract class Latecomer {
 
   protected abstract boolean hasFailed();
 
-  /** Whether it evaluates its view from nothing. */
-  protected abstract boolean startsOver();
+  /** How many of its view's advances in a row, just before this one, were given up. */
+  protected abstract int giveUps();
 
   /** As {@link Watchers#workToStartOver}, once this has ended. */
   protected abstract long workToStartOver(Snapshot graph, long graphSize);

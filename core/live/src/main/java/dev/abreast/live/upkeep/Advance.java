@@ -180,8 +180,8 @@ final class Advance extends Latecomer {
   }
 
   @Override
-  protected boolean startsOver() {
-    return from == null;
+  protected int giveUps() {
+    return shared.giveUps;
   }
 
   @Override

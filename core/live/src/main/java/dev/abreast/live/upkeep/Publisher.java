@@ -194,6 +194,7 @@ final class Publisher {
     SharedView view = advance.shared;
     Inbox missed = view.state() == ViewState.FOLLOWING ? advance.missed : null;
     view.savesRouting |= advance.wasGivenUp;
+    view.giveUps = advance.wasGivenUp ? view.giveUps + 1 : 0;
     if (advance.lostTrack || (missed != null && !backlog.inboxes.addAll(view, missed))) {
       backlog.loseTrack(view);
     }

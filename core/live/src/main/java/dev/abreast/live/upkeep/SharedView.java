@@ -110,6 +110,9 @@ final class SharedView extends Standing {
   /** How many advances in a row ended because their revision left history. */
   int setbacks;
 
+  /** How often in a row the search for what it had missed was given up. */
+  int giveUps;
+
   /** The work of its last evaluation from nothing, and of the advances that may have grown it. */
   long workSinceStart;
 
