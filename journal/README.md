@@ -111,6 +111,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Opening a group](opening-a-group.md): what it costs, and why it is only a little cheaper.
 - [From a cut to the wire](cut-to-wire.md): sockets, TLS and heartbeats.
 - [One core](one-core.md): putting pushes first on a small replica.
+- [Many small nodes](many-small-nodes.md): 10 and 100 one-core machines, and why the hundred hold only 500 consoles each.
 - [The collector and the compiler](collector.md): how the JVM is set up.
 - [Warming up](warm-up.md): compiling the code before a crowd comes.
 

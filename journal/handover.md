@@ -33,3 +33,12 @@ A kill gets no warning, so none of this helps it. With 10,000 consoles on those 
 We also read the early readiness, the noted indexes and the later checkpoints of 0.8.0 for faults. The likeliest was an index that a restart and a query build at once, while the log is replayed.
 Three voters with 260,000 vertices and two indexes were killed or stopped six times under writes, alone, in a pair and all together. None of 15,410 commits was lost.
 All 631 reads by index equalled a scan at the same revision, and 211 of them were asked of a node that was not yet ready.
+
+## A second look
+
+A tester had 36 JavaScript clients make 14,777 commits and 38,971 modifies while three voters stopped: in turn, beside a frozen one, as the next was killed, and all at once.
+No revision went back, no group was torn or stuck, nothing was lost, and no socket stayed open. The slowest stop took 4.3 s.
+Under `--subject-connections 1`, consoles were stale for 1.1 to 1.5 s in a rolling restart, against 0.1 to 0.5 for other clients. The forerunner probably holds their one connection.
+
+The `crowd` of `ShortRunTest` refuses and sheds nothing, since its nodes have about 50 groups each. One on six cores with `--voters=3 --replicas=0 --rate=800 --consoles=450 --overload-seconds=20`,
+and `-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1` for the nodes, ended 1,167 groups and refused 5,676. No promise was broken.
