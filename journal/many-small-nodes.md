@@ -43,7 +43,7 @@ These are mean percentages of a core, in the first warm run, for the ninety repl
 - A full core loses a further sixth to its host. Feeding ten others takes about 7 points more. The tunnel took 13 points in the run of ten, where one machine held all consoles.
 - Most of the cost doesn't fall when consoles leave. So a replica that was 1.5 s late stayed so until it had told nearly all of its clients, and was then up to half idle.
 - A replica that is only a few hundred milliseconds late sends nobody away. Placement goes by cores, and doesn't know that one core is slower than another.
-- A cold replica compiled for 18% of its core as the load began, and nearly every core was full. Its rehearsal gets through only about 3 of its 30 rounds in 15 s.
+- A cold replica compiled for 18% of its core as the load began, and nearly every core was full. Its rehearsal gets through only one or two of its 30 rounds in 15 s.
 
 We changed none of those. The likeliest gain is to move a few consoles from a node whose core is full, well before it is 1.5 s late.
 

@@ -18,7 +18,8 @@ One that had itself started from nothing could not, lest it do so for ever, and 
 
 Any advance may start over. Its cost counts double for each time in a row that it has, so a view that always ends late gets its scan in the end.
 
-A pinned replica with 715 consoles took 710 more from one that was killed, under 30,000 commits/s and beside a busy loop. ABFIG
+A pinned replica with 715 consoles took 710 more from one that was killed, under 30,000 commits/s and beside a busy loop. Without the fix, all were fresh after 45, 45 and 46 s, shortly before the load ended.
+With it, they were after 10 and 15 s. The builds took turns, and only the last run without it was otherwise the same build. The p99 of all pushes was 92 to 120 ms before, and 87 and 268 after.
 
 Shortcuts into the lists of old versions were weighed and not built. They would cost every commit, or megabytes of heap, and a scan would still route all that history again.
 

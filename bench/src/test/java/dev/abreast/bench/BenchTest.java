@@ -105,6 +105,16 @@ class BenchTest {
     }
   }
 
+  @Test
+  void keepsAConsoleWhoseSyncCrossesTheEndOfItsGroup() throws Exception {
+    try (FakeCluster cluster = new FakeCluster(Fault.SHED_BEFORE_SYNC)) {
+      Report report = run(cluster, STEADY);
+
+      assertThat(report.lostExamples()).isEmpty();
+      assertThat(report.moves()).containsEntry("overloaded: busy", 1L);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"DROPPED_CONNECTIONS", "OVERLOADED_ONCE"})
   void appliesEachCommitOnceAndKeepsEveryConsoleThroughAFailure(Fault fault) throws Exception {

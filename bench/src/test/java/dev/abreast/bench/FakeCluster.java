@@ -60,6 +60,7 @@ final class FakeCluster implements AutoCloseable {
     UNSENT_PANEL,
     REFUSED_CHANGE,
     ENDED_GROUP,
+    SHED_BEFORE_SYNC,
     DROPPED_CONNECTIONS,
     OVERLOADED_ONCE
   }
@@ -136,7 +137,20 @@ final class FakeCluster implements AutoCloseable {
       if (event instanceof HandshakeComplete) {
         channel = context.channel();
         connections.add(this);
-        send(new Response.Hello(Protocol.VERSION, "fake", "fake", revision, List.of()));
+        List<String> features = fault == Fault.SHED_BEFORE_SYNC ? List.of("placement") : List.of();
+        send(
+            new Response.Hello(
+                Protocol.VERSION,
+                "fake",
+                "fake",
+                revision,
+                List.of(),
+                features,
+                Protocol.NONE,
+                0,
+                1,
+                false,
+                false));
         var _ =
             context
                 .executor()
@@ -178,6 +192,11 @@ final class FakeCluster implements AutoCloseable {
         case Request.Query(long id, var members, Freshness.Exactly(long at), _, _) ->
             send(new Response.Result(id, at, at, results(members, at)));
         case Request.Subscribe subscribe -> subscribe(subscribe);
+        case Request.Sync sync when strikes(Fault.SHED_BEFORE_SYNC) -> {
+          Failure shed = new Failure(ErrorCode.OVERLOADED, "busy").retryAfter(500);
+          send(new Response.Refused(sync.id(), shed));
+          send(new Response.Refused(sync.id(), new Failure(ErrorCode.BAD_REQUEST, "no group")));
+        }
         case Request.Sync _ -> push();
         case Request.Modify asked when fault == Fault.REFUSED_CHANGE ->
             send(Response.Refused.modify(asked.id(), new Failure(ErrorCode.OVERLOADED, "busy")));

@@ -6,6 +6,7 @@ import dev.abreast.bench.net.Link;
 import dev.abreast.bench.net.LinkOwner;
 import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Tag;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.MemberUpdate;
@@ -53,6 +54,10 @@ final class Console implements Link.Owner {
   private boolean started;
   private boolean lost;
   private boolean subscribed;
+
+  /** Its group has ended, so a sync or a modify that was on its way finds none. */
+  private boolean awaitsRetry;
+
   private boolean throttled;
   private boolean auditNext;
   private boolean hasMoved;
@@ -170,6 +175,7 @@ final class Console implements Link.Owner {
       subscribedNanos = Clock.nanos();
     }
     changesSinceSubscribing = 0;
+    awaitsRetry = false;
     requestsToOpen(state.revision(), state.fingerprint()).forEach(link::write);
     link.flush();
   }
@@ -223,11 +229,15 @@ final class Console implements Link.Owner {
     } else if (response instanceof Response.Refused refused) {
       Failure failure = refused.failure();
       String reason = failure.code().wireName() + ": " + failure.message();
+      if (awaitsRetry && failure.code() == ErrorCode.BAD_REQUEST) {
+        return;
+      }
       if (refused.isModify()) {
         change = null;
         samples.accept(new Sample.ChangeRefused(number, reason));
       } else if (failure.code().isTransient()) {
-        if (!link.retryHere(refused, this::onUp)) {
+        awaitsRetry = link.retryHere(refused, this::onUp);
+        if (!awaitsRetry) {
           link.leave(reason);
         } else if (subscribed || state.isEmpty()) {
           onDown(readNanos);

@@ -69,8 +69,8 @@ final class HistoryScan {
 
   /**
    * Sorts advances, the furthest behind first, and returns how many had better start over. A scan
-   * goes back as far as any of them needs, and all of them wait for its end. Starting over
-   * counts double for each time in a row that it was in vain, so no view does so for ever.
+   * goes back as far as any of them needs, and all of them wait for its end. Starting over counts
+   * double for each time in a row that it was in vain, so no view does so for ever.
    */
   static int countStragglers(
       List<? extends Latecomer> advances, Snapshot newest, LiveOptions.Pacing pacing) {
