@@ -184,9 +184,9 @@ final class PlannedView implements View {
       @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
       fanOuts = Map.of();
-      restart(planner.plans(key, to));
+      restart(planner.plans(key, to), to);
     } else if (from == null && hasStoppedSharing && !isAlone) {
-      restart(planning);
+      restart(planning, to);
     }
     if (wasteOnKeys > PATIENCE + pipeline.fullWork()
         || (from == null && watches != null && planning.variants.expectsBusyKeys())) {
@@ -379,7 +379,7 @@ final class PlannedView implements View {
     if (other != null && (isSmall || planOf(other).hasScreen())) {
       fanOuts = met;
       planning.variants.noteBusyKeys();
-      restart(other);
+      restart(other, graph);
     } else {
       mayCoarsenKeys = false;
     }
@@ -409,14 +409,19 @@ final class PlannedView implements View {
   }
 
   private void startOver(Planning next, Pipeline.Target target) {
-    restart(next);
+    restart(next, target.graph());
     pipeline.begin(null, target.graph(), target.clockMillis(), NO_TOUCHES, target.parts());
   }
 
-  private void restart(Planning next) {
+  private void restart(Planning next, Snapshot graph) {
     close();
     earlierWork += pipeline.work();
     planning = next;
+    // A write may have spoiled it since it was chosen, when only the old plan could be asked.
+    while (!isRightFor(graph)) {
+      fanOuts = Map.of();
+      planning = planner.plans(key, graph);
+    }
     Pipeline old = pipeline;
     pipeline = start();
     pipeline.succeed(old);

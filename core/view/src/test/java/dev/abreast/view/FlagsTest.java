@@ -9,6 +9,7 @@ import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
@@ -16,6 +17,8 @@ import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.view.terms.ViewLimits;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +99,32 @@ final class FlagsTest {
       assertThat(view.catchUp().toMemberResult())
           .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
     }
+  }
+
+  /** A node asks only once whether a view is right, and until then the view has its old plan. */
+  @Test
+  void aViewTakesNoPlanThatAWriteHasSpoiledWhileItWasMade() {
+    var planner = new Planner(ViewLimits.DEFAULT);
+    String query = "MATCH (u:User) WHERE u.active AND u.new RETURN u.id";
+    apply(Commit.of(put(LAST_AUTHOR, Map.of("new", true))));
+    View view = new Watched(planner, planner.key(new Member(query)), graph).view;
+    apply(Commit.of(put(LAST_AUTHOR, Map.of("new", "yes"))));
+    Snapshot newest = graph.pinNewest();
+    InvocationHandler racing =
+        (_, method, arguments) -> {
+          Object answer = method.invoke(newest, arguments);
+          if (method.getName().equals("holdsOnly") && answer.equals(true)) {
+            apply(Commit.of(put(LAST_AUTHOR, Map.of("active", "yes"))));
+          }
+          return answer;
+        };
+    Class<?>[] types = {Snapshot.class};
+    var to = (Snapshot) Proxy.newProxyInstance(getClass().getClassLoader(), types, racing);
+
+    view.begin(null, to, 0, Map.of());
+
+    assertThat(newest.holdsOnly(Name.of("active"), Types.BOOLEAN)).isFalse();
+    assertThat(view.isRightFor(graph.pinNewest())).isTrue();
   }
 
   /** By their length, the properties are in the vertex's record, in a cell or in a tree. */
