@@ -131,6 +131,22 @@ final class LeewayTest {
     assertThat(view.view.parts()).isEmpty();
   }
 
+  @Test
+  void aPageMayEndWhereAMapOfArgumentsSays() {
+    var member =
+        new Member(
+            EACH + "ORDER BY n DESC RETURN collect(b.id)[0..$page.size]",
+            Map.of("page", Map.of("size", 2L)));
+    Planner planner = planner(0);
+    var view = new Watched(planner, planner.key(member), graph);
+    for (int song = 0; song < SONGS; song++) {
+      raise(song, 1);
+      assertThat(view.catchUp().toMemberResult())
+          .isEqualTo(NaiveEvaluator.evaluate(member, naive.newest()));
+    }
+    assertThat(view.view.leeway()).isNotNull();
+  }
+
   private void addFans() {
     for (int i = SONGS; i < 100; i++) {
       VertexId fan = new VertexId("Fan", i);
