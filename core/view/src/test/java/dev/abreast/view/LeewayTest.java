@@ -135,7 +135,8 @@ final class LeewayTest {
   void aPageMayEndWhereAMapOfArgumentsSays() {
     var member =
         new Member(
-            EACH + "ORDER BY n DESC RETURN collect(b.id)[0..$page.size]",
+            "MATCH (b:Band)<-[:BY]-(s) WITH b, sum(s.plays) AS n MATCH (:Fan {id: 0})-->(b)"
+                + " WITH b ORDER BY n - b.goal RETURN collect(b.id)[0..$page.size]",
             Map.of("page", Map.of("size", 2L)));
     Planner planner = planner(0);
     var view = new Watched(planner, planner.key(member), graph);
