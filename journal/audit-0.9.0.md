@@ -45,12 +45,13 @@ A full run has five voters and two replicas under TLS, over 100 consoles, and 15
 | --- | --- | --- | --- |
 | full | 51a42d48 | 88,794, 154,172 | **two checks failed**, `own-commits` and `fingerprint`, as explained below |
 | full | 8b0e0e11 | 88,503, 155,041 | all 59 held |
+| full | aaa9364c | 93,563, 127,891 | all 59 held |
 | CI's, on 4 cores | efc99c12 | 40,657, 61,756 | all 50 held |
 | three voters, and at the end every disk rolled back (`--sabotage`) | efc99c12 | | 27 checks reported the sabotage. **`no-past` failed twice before it**, as explained below. A time limit ended the run before its restore, and its record was checked afterwards |
 
 Two scripts, which are not kept, put the JavaScript client through the same faults:
 
-- Beside each full run, 21 clients changed their panels and moved between nodes some 700 times. From the second run on, their tokens also changed claims every 10 s.
+- Beside the first two full runs, 21 clients changed their panels and moved between nodes some 700 times. In the second, their tokens also changed claims every 10 s.
   Each of the 37,021 and 38,467 states that they showed was the model's at its revision, and no revision went back.
 - On 8b0e0e11, a unique constraint was created and dropped 260 times, and refused 306 times, while writers raced to break it. It held at every revision between its creation and its drop.
   Seven clients pipelined 222,676 commits, each guarded on the one before, and none was lost, repeated or out of order.
@@ -68,7 +69,7 @@ Two scripts, which are not kept, put the JavaScript client through the same faul
 
 CI's run failed two checks on 56049fbc, at a load average of 150. Neither was a regression, and neither check was changed.
 
-- **`converge`:** the costly group ended 472 revisions behind, or about 8 s. Each of its pushes took up to 10 s there, and the audit waits 6.5 s at the end.
+- **`converge`:** the costly group ended 472 revisions behind, or about 8 s. Each of its pushes took up to 13 s there, and the audit waits 6.5 s at the end.
   Its notices said 57 s, but that was the age of the oldest modify in its queue: the one sent at 20:19:48.3 gave `ms` 47,696 at 20:20:36.1.
   With 20 loads on one node, timed in turn after a warm-up, that member took 55, 51, 54 and 59 ms of CPU a commit on 0.8.0, and 53, 58, 54 and 64 ms on 51a42d48.
 - **`lagging`:** during a flood, the audit read nothing on one connection for 1.97 s, and then four messages in one millisecond. They were the delta that it lacked, an `alive`, and two more.
