@@ -95,6 +95,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Ways and alarms](ways-and-alarms.md): two causes of hot commits that took seconds.
 - [Sharing parts of views](sharing-views.md): what unequal views have in common.
 - [Sharing by key](sharing-by-key.md): one total or ranking for all who reach a hub.
+- [Leaving oneself out](leaving-oneself-out.md): sharing the totals and rankings of one's teammates.
 - [Starting over](rerun-or-delta.md): when a fresh evaluation beats a delta.
 - [Shortcuts](shortcuts.md): what each one has to be sure of.
 

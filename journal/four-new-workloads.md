@@ -54,7 +54,7 @@ Knowing all types would let a ranking skip `a.title + b.name` too. That was not 
 
 | Form | Cost | Cause |
 | --- | --- | --- |
-| `(me)-[:IN]->(hub)<-[:IN]-(other)` with an aggregate, in one `MATCH` | 5 to 22 ms and up to 230 KB a view | each view leaves out its own edge, so none shares. Two `MATCH`es do |
+| `(me)-[:IN]->(hub)<-[:IN]-(other)` with an aggregate, in one `MATCH` | 5 to 22 ms and up to 230 KB a view | each view leaves out its own edge, so none shares. Two `MATCH`es do. See [what came of it](leaving-oneself-out.md) |
 | a subquery tied to its row by values, and not by a vertex | 38 ms a view | a part is keyed only by a vertex |
 | a ranked list whose columns may fail on a later hop | 120 to 430 KB a view | every row has to be computed |
 | `head(collect({title: t.title}))` for each friend | 37 KB a view | the title breaks ties, so each is watched |

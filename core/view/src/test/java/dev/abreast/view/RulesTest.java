@@ -76,6 +76,7 @@ final class RulesTest {
     "SHARED_SUBQUERIES, from the shared part",
     "SHARED_VALUES, from the shared part",
     "SHARED_RANKINGS, from the shared part",
+    "EXCLUSIONS, from the shared part",
     "COMMON_RANKINGS, from the shared part"
   })
   void norDoesAWayToPlan(String section, String step) {

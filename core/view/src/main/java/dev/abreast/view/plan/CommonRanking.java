@@ -9,6 +9,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.view.rewrite.Facts;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * followed artists that I don't follow". No lookup can drop a row by such a key, so each view would
  * keep them all. The part ranks the rows without the user's tests, and gives more than the view
  * shows. A view whose tests leave too few goes back to a plan of its own.
+ *
+ * <p>A ranking by any other key is shared likewise where the tests are {@link Exclusions}.
  */
 final class CommonRanking {
   private final Facts facts;
@@ -64,7 +67,7 @@ final class CommonRanking {
     if (!split.isRight
         || split.later.isEmpty()
         || keys.isEmpty()
-        || !split.totals.contains(keys.getFirst().variable())
+        || !(split.totals.contains(keys.getFirst().variable()) || split.onlyExcludes(cut, own))
         || split.isPersonal(Syntax.within(split.shared).toList())
         || Syntax.within(split.shared).anyMatch(limit::equals)) {
       return null;
@@ -88,7 +91,26 @@ final class CommonRanking {
         ranked.properties(),
         List.of(),
         ranking,
-        keys);
+        keys,
+        true);
+  }
+
+  /** Whether the views of a hub leave out themselves, and at most what they are tied to. */
+  private boolean onlyExcludes(CutVertices.Cut cut, Set<Variable> own) {
+    List<Expr> tests =
+        later.stream()
+            .flatMap(each ->
+                each instanceof Clause.Filter filter
+                    ? filter.conditions().stream()
+                    : Stream.empty())
+            .filter(test ->
+                !(test instanceof Expr.Unary(var operator, Expr.Exists _)
+                    && operator == UnaryOperator.NOT))
+            .toList();
+    return cut.vertex() != null
+        && cut.isCommon()
+        && !tests.isEmpty()
+        && tests.stream().allMatch(test -> Exclusions.subject(test, own, facts) != null);
   }
 
   private void take(Clause clause) {

@@ -69,7 +69,11 @@ final class CutVertices {
       double rows,
       boolean isCommon,
       boolean endsOnItsOwn,
-      boolean isSmall) {}
+      boolean isSmall) {
+    Cut with(List<Clause> newHead, List<Clause> newTail) {
+      return new Cut(newHead, vertex, newTail, rows, isCommon, endsOnItsOwn, isSmall);
+    }
+  }
 
   /** How many anchors lead to a vertex, and how many such vertices one anchor leads to. */
   private record Reach(double anchors, double rows, boolean isAnchor) {}
@@ -91,11 +95,16 @@ final class CutVertices {
     this.statistics = statistics;
   }
 
-  /** The cuts, earliest first. */
+  /** The cuts, earliest first. Those that lie a hop short of a hub follow all others. */
   static List<Cut> of(Block query, Statistics statistics) {
     var finder = new CutVertices(query, statistics);
     for (int i = 0; i < query.clauses().size(); i++) {
       finder.visit(i);
+    }
+    for (int i = 0; i < query.clauses().size(); i++) {
+      if (query.clauses().get(i) instanceof Clause.Match match && !searches(match)) {
+        finder.cutShortOfHubs(i, match);
+      }
     }
     return finder.cuts;
   }
@@ -151,7 +160,7 @@ final class CutVertices {
             if ((isWorthSharing(node.variable(), hop, match)
                     || isPopular(node.variable(), hop, match))
                 && !searches(match)) {
-              cutWithin(index, match, node, hop);
+              cutWithin(index, match, node, hop, !isWorthSharing(node.variable(), hop, match));
             }
           }
         }
@@ -174,6 +183,27 @@ final class CutVertices {
       }
       case Clause.Unwind(_, Expr.Parameter _, var element, _) -> listed.add(element);
       default -> {}
+    }
+  }
+
+  /** What depends on the way to a hub is still the same for all who come the same way. */
+  private void cutShortOfHubs(int index, Clause.Match match) {
+    for (PatternVertex node : match.nodes()) {
+      Variable vertex = node.variable();
+      Reach reach = reached.get(vertex);
+      for (Hop hop : match.hops()) {
+        if (reach != null
+            && !reach.isAnchor
+            && isPopular(reach)
+            && (reach.rows <= KeyedSplit.ONE_ROW)
+            && hop.variables().contains(vertex)
+            && !isWorthSharing(vertex, hop, match)
+            && match.hops().stream()
+                .anyMatch(next ->
+                    !next.equals(hop) && isWorthSharing(farEnd(hop, vertex), next, match))) {
+          cutWithin(index, match, node, hop, false);
+        }
+      }
     }
   }
 
@@ -284,6 +314,10 @@ final class CutVertices {
                 isWorthSharing(vertex, hop, match) || (isCalm && isPopular(vertex, hop, match)));
   }
 
+  private boolean isPopular(Reach reach) {
+    return reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0;
+  }
+
   private boolean isPopular(Variable vertex, Hop hop, Clause.Match match) {
     Reach reach = reached.get(vertex);
     int many = statistics.tuning.sharedEdges();
@@ -374,7 +408,8 @@ final class CutVertices {
   }
 
   /** Cuts a pattern so that all that lies beyond one hop from a node is in the tail. */
-  private void cutWithin(int index, Clause.Match match, PatternVertex node, Hop first) {
+  private void cutWithin(
+      int index, Clause.Match match, PatternVertex node, Hop first, boolean isSmall) {
     Variable vertex = node.variable();
     Set<Variable> beyond = new HashSet<>(Set.of(farEnd(first, vertex), first.edge()));
     beyond.remove(vertex);
@@ -418,7 +453,7 @@ final class CutVertices {
       head.add(match.with(nodes.head, hops.head, conditions.head));
       List<Clause> tail = new ArrayList<>(clauses.subList(index, clauses.size()));
       tail.set(0, match.with(nodes.tail, hops.tail, conditions.tail));
-      add(head, vertex, tail, !isWorthSharing(vertex, first, match));
+      add(head, vertex, Exclusions.withoutArguments(head, vertex, tail), isSmall);
     }
   }
 
@@ -439,9 +474,7 @@ final class CutVertices {
     own.andNot(Syntax.parameters(Syntax.within(tail)));
     boolean endsOnItsOwn = reach.isAnchor && comesBackToItsOwn(head, tail);
     boolean isCommon =
-        reach.isAnchor
-            ? own.cardinality() > 1 || endsOnItsOwn
-            : !own.isEmpty() && (reach.anchors >= POPULAR || statistics.tuning.sharedEdges() == 0);
+        reach.isAnchor ? own.cardinality() > 1 || endsOnItsOwn : !own.isEmpty() && isPopular(reach);
     cuts.add(new Cut(head, vertex, tail, reach.rows, isCommon, endsOnItsOwn, isSmall));
   }
 
@@ -485,7 +518,7 @@ final class CutVertices {
         || !Collections.disjoint(one.types(), other.types());
   }
 
-  private static Variable farEnd(Hop hop, Variable near) {
+  static Variable farEnd(Hop hop, Variable near) {
     return hop.left().equals(near) ? hop.right() : hop.left();
   }
 

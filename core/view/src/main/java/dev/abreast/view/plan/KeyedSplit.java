@@ -1,5 +1,6 @@
 package dev.abreast.view.plan;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyedSplit {
   /** A head that is expected to give no more rows than this is taken to give one. */
-  private static final double ONE_ROW = 1.2;
+  static final double ONE_ROW = 1.2;
 
   /** A query with more parts than this is not looked at. */
   private static final int MOST_EXPRESSIONS = 512;
@@ -66,10 +67,10 @@ public final class KeyedSplit {
 
   private int madeUp;
 
-  private KeyedSplit(Rewritten query, CutVertices.Cut cut, Statistics statistics) {
+  private KeyedSplit(Block query, Facts facts, CutVertices.Cut cut, Statistics statistics) {
     this.statistics = statistics;
-    this.query = query.tree();
-    facts = query.facts();
+    this.query = query;
+    this.facts = facts;
     unit = cut.vertex() == null ? NO_VERTEX : cut.vertex();
     this.cut = cut;
     own = Syntax.variables(Syntax.within(cut.head()));
@@ -81,13 +82,18 @@ public final class KeyedSplit {
     if (Syntax.within(query.tree()).count() > MOST_EXPRESSIONS) {
       return null;
     }
-    for (CutVertices.Cut cut : CutVertices.of(query.tree(), statistics)) {
-      var split = new KeyedSplit(query, cut, statistics);
-      for (Supplier<@Nullable Sharing> way : split.ways()) {
-        Sharing sharing = way.get();
-        if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
-          return PartValues.of(sharing, split.facts).orderingLast();
-        }
+    Facts facts = query.facts();
+    List<KeyedSplit> splits =
+        CutVertices.of(query.tree(), statistics).stream()
+            .map(cut -> new KeyedSplit(query.tree(), facts, cut, statistics))
+            .toList();
+    List<Supplier<@Nullable Sharing>> ways = new ArrayList<>();
+    splits.forEach(split -> ways.addAll(split.ways()));
+    splits.forEach(split -> ways.add(split::ofOthersTotals));
+    for (Supplier<@Nullable Sharing> way : ways) {
+      Sharing sharing = way.get();
+      if (sharing != null && !Plans.readsClock(sharing.part()) && !hasWindow(sharing.part())) {
+        return PartValues.of(sharing, facts).orderingLast();
       }
     }
     return null;
@@ -102,11 +108,12 @@ public final class KeyedSplit {
           ? List.of(this::ofFirstRanking, this::ofCommonRanking, this::ofAggregation)
           : List.of(this::ofSubqueries);
     }
+    var ofOneRow = new KeyedSplit(query, facts, Exclusions.forOneRow(cut, statistics), statistics);
     return cut.isCommon() && !cut.isSmall()
         ? List.of(
-            this::ofAllTheRest,
-            this::ofFirstRanking,
-            this::ofCommonRanking,
+            ofOneRow::ofAllTheRest,
+            ofOneRow::ofFirstRanking,
+            ofOneRow::ofCommonRanking,
             this::ofAggregation,
             this::ofRanking,
             this::ofSubqueries)
@@ -235,7 +242,8 @@ public final class KeyedSplit {
         Map.of(),
         null,
         ranking,
-        List.of());
+        List.of(),
+        false);
   }
 
   private @Nullable Sharing ofSubqueries() {
@@ -283,7 +291,36 @@ public final class KeyedSplit {
     return clause instanceof Clause.Aggregate || Split.isRanking(clause);
   }
 
+  /** The part has totals for each neighbor of the vertex, and a view adds up all but its own. */
+  private @Nullable Sharing ofOthersTotals() {
+    if (!(cut.tail().getFirst() instanceof Clause.Match match)
+        || !match.barrier().equals(Barrier.NONE)
+        || !cut.isCommon()
+        || (cut.rows() > ONE_ROW && statistics.tuning.sharedEdges() > 0)) {
+      return null;
+    }
+    Set<Variable> near = new HashSet<>();
+    match.hops().stream()
+        .filter(hop -> hop.length() == null && hop.variables().contains(unit))
+        .forEach(hop -> near.addAll(hop.variables()));
+    List<Expr> exclusions =
+        match.conditions().stream()
+            .filter(test -> near.contains(Exclusions.subject(test, own, facts)))
+            .toList();
+    List<Expr> others = new ArrayList<>(match.conditions());
+    others.removeAll(exclusions);
+    CutVertices.Cut wider = cut.with(cut.head(), Exclusions.withTests(cut.tail(), others));
+    return exclusions.isEmpty()
+        ? null
+        : new KeyedSplit(query, facts, wider, statistics).ofAggregation(exclusions);
+  }
+
   private @Nullable Sharing ofAggregation() {
+    return ofAggregation(List.of());
+  }
+
+  /** Each view applies the exclusions, which belong to the tail's first clause, to the part. */
+  private @Nullable Sharing ofAggregation(List<Expr> exclusions) {
     List<Clause> tail = cut.tail();
     int end = 0;
     while (end < tail.size() && !needsAllRows(tail.get(end))) {
@@ -312,6 +349,12 @@ public final class KeyedSplit {
     // Even for one view: a write to such a property would otherwise redo every row of the total.
     boolean pays = cut.isCommon() || later.stream().anyMatch(KeyedSplit::readsProperty);
     List<Variable> columns = new ArrayList<>(total.keys());
+    if (!exclusions.isEmpty()) {
+      rest.addFirst(new Clause.Filter(tail.getFirst().stage(), exclusions, Barrier.NONE));
+      Set<Variable> tested = Syntax.variables(exclusions.stream().flatMap(Syntax::within));
+      columns.forEach(tested::remove);
+      columns.addAll(tested);
+    }
     columns.removeIf(key -> unshared.contains(key) || key.equals(cut.vertex()));
     List<Variable> keys = Stream.concat(Stream.of(unit), columns.stream()).toList();
     Halves halves =
@@ -325,7 +368,9 @@ public final class KeyedSplit {
             without(total.collectOrder(), unshared),
             without(total.firstOrder(), unshared)));
     Sharing whole =
-        !cut.isCommon() || Syntax.within(grouped).anyMatch(unshared::contains)
+        !cut.isCommon()
+                || !exclusions.isEmpty()
+                || Syntax.within(grouped).anyMatch(unshared::contains)
             ? null
             : ofWholeGroups(later, grouped, new ArrayList<>(columns));
     boolean isCalm = cut.isCommon() && CalmTotals.areIn(List.of(total), query);
@@ -347,7 +392,10 @@ public final class KeyedSplit {
             Sharing.partOf(withUnit(shared), columns),
             new Block(List.of(), rest, query.columns(), query.order()),
             Map.of(),
-            null);
+            null,
+            null,
+            List.of(),
+            !exclusions.isEmpty());
   }
 
   /** Whether the views would take only what the part makes of its totals. */

@@ -63,7 +63,7 @@ public final class Plans {
     Map<Variable, Binding> own = plans.flow.bindings();
     plans.takePart(sharing, keys);
     Planned planned = plans.finish(sharing.rest(), rowLimit, null);
-    if (sharing.end() != null) {
+    if (!sharing.commonKeys().isEmpty()) {
       // Its rows also depend on where the part ends, which its clauses don't say.
       return planned;
     }

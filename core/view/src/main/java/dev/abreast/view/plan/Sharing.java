@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param ranking the ranking that merges those of the parts, if there is one
  * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks
  *     by too
+ * @param rejectsRows whether some of the query's tests have been put off until after the part
  */
 public record Sharing(
     List<Clause> before,
@@ -41,7 +42,8 @@ public record Sharing(
     Map<Variable, Expr.Property> properties,
     @Nullable List<Variable> apart,
     Clause.@Nullable Slice ranking,
-    List<SortKey> commonKeys) {
+    List<SortKey> commonKeys,
+    boolean rejectsRows) {
 
   /** A common ranking has twice the rows that a view shows, and so many more. */
   private static final int SPARE_ROWS = Scale.of(24, 1);
@@ -56,7 +58,7 @@ public record Sharing(
       Block rest,
       Map<Variable, Expr.Property> properties,
       @Nullable List<Variable> apart) {
-    this(before, vertex, part, rest, properties, apart, null, List.of());
+    this(before, vertex, part, rest, properties, apart, null, List.of(), false);
   }
 
   /** Whether the first groups that the query forms each come whole from the part of one vertex. */
@@ -92,7 +94,7 @@ public record Sharing(
 
   @Nullable PartEnd end() {
     return ranking == null || commonKeys.isEmpty()
-        ? null
+        ? (rejectsRows ? PartEnd.ONLY_BY_ERROR : null)
         : new PartEnd(
             arguments -> partLimit(ranking, arguments),
             commonKeys.stream().map(key -> part.columns().indexOf(key.variable())).toList(),
@@ -124,7 +126,8 @@ public record Sharing(
   }
 
   Sharing with(Block newPart, Block newRest, Map<Variable, Expr.Property> newProperties) {
-    return new Sharing(before, vertex, newPart, newRest, newProperties, apart, ranking, commonKeys);
+    return new Sharing(
+        before, vertex, newPart, newRest, newProperties, apart, ranking, commonKeys, rejectsRows);
   }
 
   /** The indexes of the arguments that the part reads, ascending. */

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartEnd(
     ToLongFunction<@Nullable Object[]> limit, List<Integer> columns, List<Order> orders) {
+  /** That of a part which has all of its rows, unless it fails. */
+  public static final PartEnd ONLY_BY_ERROR =
+      new PartEnd(_ -> Long.MAX_VALUE, List.of(), List.of());
+
   /** How many more rows than it shows the view must have left. */
   long surplusNeeded(Output part, @Nullable Object[] arguments) {
     if (part.error() != null) {
