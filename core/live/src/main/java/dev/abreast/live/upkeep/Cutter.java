@@ -146,30 +146,26 @@ final class Cutter {
    *
    * <p>Groups that came at different times would each make a slow view stop at a revision of their
    * own, for ever. So where cuts differ, they move to the node's revision; but each only once, so
-   * that a group with two slow members still gets both to meet. None moves until it is the turn
-   * of one that still may, so that all which have opened meanwhile come to the same revision.
+   * that a group with two slow members still gets both to meet.
    */
   @Nullable Group oldestAwaiting(SharedView view) {
     if (!view.awaited) {
       return null;
     }
     long least = Long.MAX_VALUE;
-    long leastMoved = Long.MAX_VALUE;
     long most = -1;
     for (Group group : view.groups) {
       if (group.awaits(view)) {
         least = Math.min(least, group.openRevision());
-        leastMoved = group.moved ? Math.min(leastMoved, group.openRevision()) : leastMoved;
         most = Math.max(most, group.openRevision());
       }
     }
-    boolean gathers = least < most && least < leastMoved;
     Group oldest = null;
     // Opening a cut may lay a group out again, which reorders the list.
     for (Group group :
-        gathers || least < view.admittedAt ? List.copyOf(view.groups) : view.groups) {
+        least < most || least < view.admittedAt ? List.copyOf(view.groups) : view.groups) {
       if (group.awaits(view)) {
-        boolean merge = gathers && !group.moved && group.openRevision() < frontier.revision();
+        boolean merge = least < most && !group.moved && group.openRevision() < frontier.revision();
         if (merge || group.openRevision() < view.admittedAt) {
           group.moved = true;
           openCut(group);
