@@ -3,6 +3,34 @@
 The machine and the sizes are [those of 0.8.0](figures-0.8.0.md). Times are in ms, and no run that gave a report had a violation. Hiring, drive, tunes and solar were
 [written by a model from the manual alone](four-new-workloads.md), and the engine has been tuned on them since.
 
+## `1f9fd559` in turn with 0.7.0
+
+These ran at `WARMUP=12 MEASURE=18 PATIENCE=30`. The host took 1,645 s of CPU from 0.7.0's first round and 918 from the new build's, and at most 37 from the others. The help desk and tunes ran in that first round.
+
+| Workload | Build | `fresh` p50 | `fresh` p99 | `ack` p99 | Worst hot | Untouched p99 | Connecting, s | Cores | GiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| freight | 0.7.0 | 1761, 4.4, 4.6 | 9019, 16, 19 | 2814, 11, 11 | 26083, 123, 162 | 9052, 113, 104 | 22, 7.6, 8.5 | 13.7, 10.3, 10.7 | 3.8, 3.2, 3.2 |
+| | new | 52, 4.4, 4.3 | 194, 11, 11 | 135, 9.0, 8.9 | 651, 148, 143 | 320, 28, 30 | 18, 6.9, 7.3 | 10.6, 9.6, 9.5 | 3.2 |
+| control room, Cypher, with names and TLS | 0.7.0 | | no report in 70 s | | | | over 30 | | 7.4, 8.7, 8.7 |
+| | new | 12, 11, 16 | 58, 73, 188 | 50, 71, 177 | 263, 193, 261 | 127, 120, 160 | 10.5, 10.3, 10.4 | 17.9, 18.9, 19.2 | 5.4, 5.3, 5.4 |
+| help desk | new | 7.6 | 37 | 14 | 609 | 108 | 19 | 14.6 | 5.8 |
+| hiring | new | 9.1 | 71 | 59 | 189 | 127 | 16 | 17.2 | 6.8 |
+| solar | new | 24 | 118 | 35 | 357 | 203 | 11 | 21.2 | 6.8 |
+| tunes | new | 564 | **10,985** | 145 | 41,124 | 12,943 | 13 | 22.8 | 7.1 |
+
+**Tunes still collapses on four nodes.** It shed 24,957 consoles, which were all fresh again after 29 s. Both its runs were on a busy host, but on one node its best p99 was 560.
+The arena and drive were not timed on this build, nor was anything at 200M edges, and the comparison with other systems was not repeated.
+
+| Target | Result | Cause of the miss |
+| --- | --- | --- |
+| p99 of 15, on 10 cores or 13 with Cypher, in 4.5 GiB | met only on freight | [an advance's cost is flat](cost-of-an-advance.md), so the others leave few cores for a burst. [Room for garbage](collector.md) adds memory |
+| peaks of 45,000 and 80,000 Cypher commits a second | [met](settling-on-slices.md) | |
+| hot commit of 75, and 25 for untouched groups | missed | [its views and sockets need more CPU than is spare](slowest-pushes.md) |
+| with churn, 100 for a changed panel and 25 for others | 72 and 54 | the cores are nearly full |
+| all connected in 4 s | 7 to 19 | [first evaluations](opening-a-group.md) |
+| fresh 1 s after a kill or in a rolling restart | 1.4 and 3.0 s | the same, on the nodes that take the consoles |
+| p99 of 100 on 100 one-core replicas with 1,000 consoles each | 270 | [the slowest machines fill their core](many-small-nodes.md) |
+
 ## A survey of `9188b4d0`
 
 These are single runs, from before most of the work on rankings and totals. The host took 95 s of CPU from the first four, 320 from the next four and 7 from the rest.
@@ -45,6 +73,10 @@ Then we looked at the generator. It holds 4,000 consoles in one process, whose o
 
 With `--hosts 3`, two pairs in turn on a slower machine gave a p99 of 93 and 116, against 146 and 86 for 0.8.0. **So retail is no faster than before, and still misses its 50.**
 No user gains from this, and all earlier figures for retail are in doubt. We left the generator's default alone, so that figures stay comparable.
+
+## The closing check
+
+On `96a7a8b1`, `testing/audit/full` saw no breach in 83,059 revisions and 142,956 pushes, and each check caught its planted bug. The soak stayed level for 30 minutes on the same code.
 
 ## The tests under starvation
 
