@@ -1,6 +1,5 @@
 package dev.abreast.client;
 
-import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Response;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class Connection implements Environment.SocketListener {
     this.link = link;
     this.node = node;
     heardAtMillis = environment.monotonicMillis();
-    socket = environment.open(NodeDirectory.withKey(node, link.near), this);
+    socket = environment.open(link.urlAt(node), this);
     watchSilence(helloMillis);
   }
 
@@ -66,9 +65,18 @@ final class Connection implements Environment.SocketListener {
     link.onOpen(this);
   }
 
+  /** Only a program that stood still outlasts a silence, and what it then reads may be as old. */
+  private void hear() {
+    long silentMillis = environment.monotonicMillis() - heardAtMillis;
+    heardAtMillis += silentMillis;
+    if (silentMillis > Link.SILENCE_MILLIS) {
+      link.onSlowMessage(this, silentMillis);
+    }
+  }
+
   @Override
   public void onProgress() {
-    heardAtMillis = environment.monotonicMillis();
+    hear();
     if (firstPartAtMillis == null) {
       firstPartAtMillis = heardAtMillis;
     }
@@ -87,7 +95,7 @@ final class Connection implements Environment.SocketListener {
       return;
     }
     isWithinMessage = true;
-    heardAtMillis = environment.monotonicMillis();
+    hear();
     if (firstPartAtMillis != null) {
       onProgress();
       firstPartAtMillis = null;

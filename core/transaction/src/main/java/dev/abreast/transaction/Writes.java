@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -228,7 +229,11 @@ final class Writes {
     }
     Write.Sight sight = delete.sight();
     if (sight != null && sees != null) {
-      vertices.stream().distinct().forEach(vertex -> requireNoHiddenEdge(vertex, sight, sees));
+      for (Vertex vertex : new LinkedHashSet<>(vertices)) {
+        if (!reader.isDeleted(vertex) && run.veiled(() -> hasHiddenEdge(vertex, sight, sees))) {
+          throw new QueryError(vertex.id() + " has an edge that a policy hides");
+        }
+      }
     }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
@@ -248,19 +253,17 @@ final class Writes {
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
   }
 
-  private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight, Term sees) {
-    if (reader.isDeleted(vertex)) {
-      return;
-    }
+  private boolean hasHiddenEdge(Vertex vertex, Write.Sight sight, Term sees) {
     Row row = new Row(run.program.query.slots());
     for (boolean outgoing : new boolean[] {true, false}) {
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
         if (!Logic.accepts(Logic.tentative(() -> sees.eval(run, row), () -> false))) {
-          throw new QueryError(vertex.id() + " has an edge that a policy hides");
+          return true;
         }
       }
     }
+    return false;
   }
 
   private static QueryError stillHasEdges(Vertex vertex) {

@@ -32,22 +32,23 @@ final class PartKeys implements PartStep.Keys {
   }
 
   @Override
-  public ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex) {
+  public ViewKey of(@Nullable Object[] arguments, @Nullable Object key) {
     int used = parameters.isEmpty() ? 0 : parameters.getLast() + 1;
     @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
     parameters.forEach(index -> shared[index] = arguments[index]);
     sharing.widenLimit(arguments, shared);
-    if (vertex != null) {
-      shared[used] = vertex.id();
+    if (sharing.vertex() != null) {
+      shared[used] =
+          key instanceof VertexId vertex ? vertex.id() : sharing.isByValue() ? key : null;
     }
     Shape shape =
         shapes.computeIfAbsent(
-            vertex == null ? NO_LABEL : vertex.label(),
+            key instanceof VertexId vertex ? vertex.label() : NO_LABEL,
             label ->
                 interner.apply(
                     Shape.ofPart(
                         query.piece(sharing.partFrom(label), parameters),
                         sharing.orderingColumns())));
-    return new ShapeKey(shape, List.of(), shared);
+    return new ShapeKey(shape, List.of(), shared, false);
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.view;
 
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.Query;
+import dev.abreast.cypher.Dither;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
@@ -28,12 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private final ViewLimits limits;
   private final Setting setting;
+  private final Setting hidingSetting;
   private final Interest interest;
   private final Samples samples = new Samples();
   private final Censuses censuses = new Censuses();
-
-  /** Binding copies lists and maps, and no request is charged for a definition's or a token's. */
-  private final Interner<Object> collections = new Interner<>();
 
   private final PlannedShapes planned;
   private final Rewriter rewriter;
@@ -45,12 +42,21 @@ public final class Planner {
   }
 
   public Planner(ViewLimits limits, Tuning tuning, Interest interest) {
-    this(limits, tuning, interest, Rewriter.ALL_RULES);
+    this(limits, tuning, interest, Dither.NONE);
+  }
+
+  public Planner(ViewLimits limits, Tuning tuning, Interest interest, Dither dither) {
+    this(limits, tuning, interest, dither, Rewriter.ALL_RULES);
   }
 
   Planner(ViewLimits limits, Tuning tuning, Interest interest, Rewriter rewriter) {
+    this(limits, tuning, interest, Dither.NONE, rewriter);
+  }
+
+  private Planner(
+      ViewLimits limits, Tuning tuning, Interest interest, Dither dither, Rewriter rewriter) {
     this.rewriter = rewriter;
-    this.shapes = new Shapes(rewriter);
+    this.shapes = new Shapes(rewriter, limits.memoryBytes() / 32);
     this.limits = limits;
     this.interest = interest;
     setting =
@@ -59,7 +65,9 @@ public final class Planner {
             tuning,
             new Hubs(limits.memoryBytes() / 2),
             new Surges(limits.memoryBytes()),
-            new Scratch(limits.memoryBytes()));
+            new Scratch(limits.memoryBytes()),
+            null);
+    hidingSetting = setting.with(dither);
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
@@ -69,16 +77,7 @@ public final class Planner {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public ViewKey key(Member member) {
-    Query query = Cypher.parse(member);
-    @Nullable Object[] arguments = query.arguments(member.params()).toArray();
-    for (int i = 0; i < arguments.length; i++) {
-      Object value = arguments[i];
-      if (value instanceof List || value instanceof Map) {
-        arguments[i] = collections.intern(value);
-      }
-    }
-    int chars = member.query().length() + query.repeatedChars();
-    return new ShapeKey(shapes.of(query.shape(), chars, arguments), query.columns(), arguments);
+    return shapes.keyOf(member);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -106,7 +105,7 @@ public final class Planner {
 
   /** The indexes that a view of this key would start from. */
   public List<IndexDefinition> indexes(ViewKey key, Snapshot statistics) {
-    return plans(key, statistics).alone.plan().indexes();
+    return plans(key, statistics).indexes;
   }
 
   /** The memory of the copies that speed up first evaluations. */
@@ -140,7 +139,7 @@ public final class Planner {
       Planning fresh = plans(old.shape, newest);
       old.basis = fresh.basis;
       if (!fresh.sharing.explanation().equals(old.sharing.explanation())) {
-        better.add(new Replan(fresh.alone.plan().indexes(), () -> old.isOutdated = true));
+        better.add(new Replan(fresh.indexes, () -> old.isOutdated = true));
       }
     }
     return better;
@@ -148,6 +147,15 @@ public final class Planner {
 
   Planning plans(ViewKey key, Snapshot graph) {
     return plans(((ShapeKey) key).shape, graph);
+  }
+
+  /** The same, for a view that shares nothing. */
+  Planning plansAlone(ViewKey key, Snapshot graph) {
+    Planning known = plans(key, graph);
+    while (known.takeAlone() == null) {
+      known = planAnew(known.shape, graph);
+    }
+    return known;
   }
 
   /**
@@ -168,8 +176,8 @@ public final class Planner {
                     current.variants));
     boolean isBetter =
         other != null
-            && !other.alone.explanation().equals(current.alone.explanation())
-            && current.alone.plan().indexes().containsAll(other.alone.plan().indexes());
+            && !other.stepsAlone.equals(current.stepsAlone)
+            && current.indexes.containsAll(other.indexes);
     return isBetter ? other : null;
   }
 
@@ -182,19 +190,27 @@ public final class Planner {
     return new Statistics(graph, samples, interest, setting.tuning(), censuses);
   }
 
+  Setting settingOf(ShapeKey key) {
+    return key.mayHide ? hidingSetting : setting;
+  }
+
   Setting setting() {
     return setting;
   }
 
   private Planning plans(Shape shape, Snapshot graph) {
     Planning known = shape.known();
-    if (known == null
-        || known.isOutdated
-        || !known.isRightFor(graph)
-        || !known.basis.holds(graph, interest)) {
-      known = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
-      planned.add(known);
-    }
-    return known;
+    return known == null
+            || known.isOutdated
+            || !known.isRightFor(graph)
+            || !known.basis.holds(graph, interest)
+        ? planAnew(shape, graph)
+        : known;
+  }
+
+  private Planning planAnew(Shape shape, Snapshot graph) {
+    Planning made = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
+    planned.add(made);
+    return made;
   }
 }

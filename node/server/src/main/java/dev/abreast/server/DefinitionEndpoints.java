@@ -6,10 +6,12 @@ import dev.abreast.cypher.Query;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Author;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
@@ -68,8 +70,9 @@ record DefinitionEndpoints(Backend backend) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
+    Author author = new Author(body.grant().subject(), "");
     return CompletableFuture.completedFuture(file)
-        .thenComposeAsync(json -> commitOf(json, mode), backend.background())
+        .thenComposeAsync(json -> commitOf(json, mode, author), backend.background())
         .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
         .thenCompose(bytes ->
             body.unchangedSince() == Long.MAX_VALUE
@@ -80,13 +83,14 @@ record DefinitionEndpoints(Backend backend) {
   }
 
   /** Only a node that has seen every definition so far refuses a file for what is there already. */
-  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode) {
+  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode, Author author) {
     Map<String, @Nullable Definition> given = checked(file);
     Graph graph = backend.engine().context.graph;
     Supplier<byte[]> commit =
         () -> {
           new DefinitionChange(graph.definitions(), given, mode).check(graph.level());
-          return CommitCodec.defining(given, mode == Mode.REPLACE);
+          return Envelope.withAuthor(
+              CommitCodec.defining(given, mode == Mode.REPLACE), author, graph.level());
         };
     try {
       return CompletableFuture.completedFuture(commit.get());

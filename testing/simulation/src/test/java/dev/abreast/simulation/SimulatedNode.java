@@ -96,7 +96,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
           new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
     }
     process.acceptor = feed::accept;
-    port.acceptor = link -> accept(link, null);
+    port.acceptor = link -> accept(link, "");
     feedThread.execute(feed::start);
     tick();
   }
@@ -105,19 +105,30 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     return new Address(host, 80);
   }
 
-  /** The simulated network has no URLs, so each key by which clients are placed has a port. */
-  Address portFor(String near) {
+  /** The simulated network has no URLs, so each query by which clients are placed has a port. */
+  Address portFor(String query) {
     return keyedPorts.computeIfAbsent(
-            near,
+            query,
             _ -> {
               var keyed =
                   cluster.network
                   .new Program(
                       new Address(address.host(), port.address.port() + 1 + keyedPorts.size()));
-              keyed.acceptor = link -> accept(link, near);
+              keyed.acceptor = link -> accept(link, query);
+              if (port.isDead()) {
+                keyed.kill();
+              } else if (!port.isRunning()) {
+                keyed.pause();
+              }
               return keyed;
             })
         .address;
+  }
+
+  /** Nodes take the zones in turn. */
+  String zone() {
+    int zones = cluster.settings.zones();
+    return zones == 0 ? "" : "z" + Integer.parseInt(address.host().substring(1)) % zones;
   }
 
   /** What it tells the other nodes. */
@@ -142,11 +153,13 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   void pause() {
     process.pause();
     port.pause();
+    keyedPorts.values().forEach(SimNetwork.Program::pause);
   }
 
   void resume() {
     process.resume();
     port.resume();
+    keyedPorts.values().forEach(SimNetwork.Program::resume);
   }
 
   /** Stops it at once, and returns a disk with all that it had applied. */
@@ -154,12 +167,16 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     if (!process.isDead()) {
       lastDisk = applier.save();
       process.kill();
-      port.kill();
-      keyedPorts.values().forEach(SimNetwork.Program::kill);
+      closePorts();
       sockets.clear();
       applier.graph().close();
     }
     return lastDisk;
+  }
+
+  void closePorts() {
+    port.kill();
+    keyedPorts.values().forEach(SimNetwork.Program::kill);
   }
 
   private Feed newFeed(Disk disk) {
@@ -168,6 +185,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
         new FeedOptions(
             address.host(),
             url(),
+            zone(),
             address,
             cluster.voters,
             1,
@@ -198,7 +216,8 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
         SLOW_LANE_THREADS,
         () -> NANOSECONDS.toMillis(process.nanoTime()),
         () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis,
-        () -> 0);
+        () -> 0,
+        0);
   }
 
   private void tick() {
@@ -207,9 +226,9 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     engine.onTimer(new Room.Effort(Math.min(1, busy), false));
   }
 
-  private Link.Listener accept(Link link, String near) {
+  private Link.Listener accept(Link link, String query) {
     SimulatedSocketThread thread = sessionThreads.get(process.random().nextInt(SOCKET_THREADS));
-    sockets.add(new SimulatedSocket(thread, link, this, near));
+    sockets.add(new SimulatedSocket(thread, link, this, query));
     return sockets.getLast();
   }
 

@@ -1,6 +1,8 @@
 package dev.abreast.live.console;
 
+import static dev.abreast.live.console.Notices.CLOSE_GAP_MILLIS;
 import static dev.abreast.live.console.Notices.LAGGING_MILLIS;
+import static dev.abreast.live.console.Notices.USUAL_GAP_MILLIS;
 
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.budget.Account;
@@ -75,6 +77,9 @@ final class Subscription {
 
   private long reservedBytes;
   private long pushedMillis;
+
+  /** Whether it has asked for one since its last cut. A late group must not fill the queue. */
+  private boolean awaitsHeartbeat;
 
   /** When the last push could have gone out. Its revision may be as old as that. */
   private long pushDueMillis;
@@ -152,7 +157,7 @@ final class Subscription {
     long due = Math.max(context.graph.revision(), start.revision() + (start.isOwedPush() ? 1 : 0));
     boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < due;
     console.send(new Response.Subscribed(id, isOutOfDate ? due : Protocol.NONE));
-    tellOfLag(lane.services.lagMillis());
+    tellOfLag(lane.services.lagMillis(), USUAL_GAP_MILLIS);
     if (modifies != null) {
       modifies.startNext();
     }
@@ -399,11 +404,12 @@ final class Subscription {
     }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
     owedSinceMillis = NOT_OWED;
-    tellOfLag(console.lagMillis(ownLagMillis(from)));
+    tellOfLag(console.lagMillis(ownLagMillis(from)), CLOSE_GAP_MILLIS);
     if (starting && !ended) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
     }
+    awaitsHeartbeat = false;
     if (cut.revision() > at.revision()) {
       push(cut, bodies, at);
       pushDueMillis = throttle == null ? from.takenSinceMillis() : pushedMillis;
@@ -435,7 +441,7 @@ final class Subscription {
 
   /** Does what is due with time: a notice of lag, or a push that nothing else would cause. */
   void sweep(long nodeRevision) {
-    checkLag();
+    checkLag(USUAL_GAP_MILLIS);
     console.endLagIfDue();
     noteArrearsIfWaiting();
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
@@ -451,8 +457,10 @@ final class Subscription {
   }
 
   private void askForHeartbeatIfDue(Cursor at, Mailbox<Subscription> from) {
-    if (lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
+    if (!awaitsHeartbeat
+        && lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
         && context.graph.revision() > at.revision()) {
+      awaitsHeartbeat = true;
       coordinator.want(from, at.revision() + 1);
     }
   }
@@ -480,13 +488,18 @@ final class Subscription {
     }
   }
 
-  /** Sends a notice if the group lags, and one is due. */
-  void checkLag() {
+  /** What its group has lately cost the node, in units of work. */
+  long upkeepAt(long nowMillis) {
+    return mailbox == null ? 0 : mailbox.upkeep.applyAsLong(nowMillis);
+  }
+
+  /** Sends a notice if the group lags, and has had none for so long. */
+  void checkLag(long gapMillis) {
     long lagMillis = lagMillis();
     if (lagMillis <= LAGGING_MILLIS && notices != null) {
       notices.mayLookLive();
     }
-    tellOfLag(lagMillis);
+    tellOfLag(lagMillis, gapMillis);
   }
 
   /** Sends a notice if the group lags, due or not, and says whether it did. */
@@ -517,9 +530,9 @@ final class Subscription {
     return Math.max(from.behindMillis(nowMillis), waitingMillis);
   }
 
-  private void tellOfLag(long lagMillis) {
+  private void tellOfLag(long lagMillis, long gapMillis) {
     if (lagMillis > LAGGING_MILLIS) {
-      notices().tellIfDue(lagMillis);
+      notices().tellIfDue(lagMillis, gapMillis);
     }
   }
 

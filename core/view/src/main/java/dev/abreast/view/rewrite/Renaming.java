@@ -116,8 +116,7 @@ final class Renaming {
   }
 
   private Aggregation aggregation(Aggregation old) {
-    return new Aggregation(
-        variable(old.result()), old.kind(), orNull(old.argument()), old.distinct());
+    return old.with(variable(old.result()), orNull(old.argument()));
   }
 
   private PatternVertex node(PatternVertex old) {
@@ -140,6 +139,6 @@ final class Renaming {
   private Search search(Search old) {
     Map<Variable, Search.Role> roles = new LinkedHashMap<>();
     old.roles().forEach((variable, role) -> roles.put(variable(variable), role));
-    return new Search(old.goal(), old.count(), roles, old.tests(), old.cost());
+    return old.with(roles, old.tests(), old.cost());
   }
 }

@@ -85,7 +85,7 @@ class RestartRulesTest {
               "id",
               !voters(emptied).contains(voter),
               false,
-              Capabilities.UNREPORTED,
+              PlayedVotersTestBase.FIRST_LEVEL,
               Peers.majorityOf(members.staying()),
               2,
               0,
