@@ -22,8 +22,6 @@ and [the manual](../README.md#manual) describes today's.
 - [The order of commits](commit-order.md): keeping a writer's order through retries.
 - [What a commit costs](commit-cost.md): where a cluster's cores go.
 - [The way of a commit](commit-way.md): where the time to an acknowledgement goes.
-- [Where a control room's cores go](cores-of-a-commit.md): an account by thread and cause, and premises that spare a second run.
-- [Where the slowest commits wait](slowest-commits.md): malloc's lock, safepoints, and the run queue during a hot commit.
 - [Commits across sites](distant-voters.md): committing in one round trip.
 
 ## Failures and recovery
@@ -39,16 +37,13 @@ and [the manual](../README.md#manual) describes today's.
 - [Setting an entry aside](set-aside.md): getting past an entry that halts every voter.
 - [A slow leader](slow-leader.md): yielding when its link is bad.
 - [Failover](failover.md): when consoles move, and what they pay.
-- [Zones](zones.md): keeping the feed and consoles within one, and losing one.
 - [Handing consoles over](handover.md): keeping them live while their node stops.
 - [A failure at peak](failure-at-peak.md): kills, freezes and restarts at full size.
-- [Restarting a large voter](restarting-a-large-voter.md): keeping the log for it, and loading on several threads.
 
 ## The graph
 
 - [The store](store.md): versioned cells and an undo log.
 - [Bounds in the store](store-bounds.md): keeping any commit from halting the voters.
-- [Large commits and bulk loads](large-commits.md): deleting a hub on several cores, and what limits a load.
 - [Indexes](indexes.md): long keys, boxes, and fences for the clock.
 - [Searching by words](search-by-words.md): derived keys in order, and intersecting their ranges.
 - [Several labels](several-labels.md): storing further labels as hidden properties.
@@ -80,16 +75,11 @@ and [the manual](../README.md#manual) describes today's.
 - [Semi-joins](semi-joins.md): starting a subquery or a search from its narrower side.
 - [Subqueries and windows](subqueries-and-windows.md): doing once what is the same for many rows.
 - [Filtered lists](filtered-lists.md): inherited rights, pages with totals, and patterns in loops.
-- [Rights and values](rights-and-values.md): starting from a late test, sharing by value, and what policies cost.
-- [Rankings over unions](ranked-unions.md): an `OR` of rights, very common values, and the nearest by cost.
-- [Pages behind a DISTINCT](pages-behind-distinct.md): inherited rights, maps and the connections of GraphQL layers.
 - [Query cliffs](query-cliffs.md): queries that were far slower than their neighbours.
 - [Four new workloads](four-new-workloads.md): busy counters, rounded totals, trees and flags.
 - [Bounded paths](path-steps.md): reading each part where it is found.
-- [A supply chain](supply-chain.md): shorter walks in commits, and leaner paths in views.
 - [Listing paths](listing-paths.md): chains with no bound, and quantified steps.
 - [Searches](path-search.md): distances that show a change to be harmless.
-- [Nearest ends and meeting walks](nearest-and-meeting.md): the cliffs of a workload that is mainly paths.
 - [Many routes](many-routes.md): watching 10,000 cheapest paths.
 
 ## Views
@@ -99,49 +89,38 @@ and [the manual](../README.md#manual) describes today's.
 - [Registers](registers.md): passing rows without objects.
 - [Chains](chains.md): hops that keep nothing.
 - [Shelves](shelves.md): one array for each view.
-- [Where a node's memory goes](node-memory.md): the account, smaller plans, and what a smaller heap costs.
 - [The cost of an advance](cost-of-an-advance.md): nine attempts on a flat profile.
 - [Busy sort keys](busy-keys.md): following only their order.
 - [Busy totals](leeway.md): the ranges in which they change no row.
-- [Busy counters of a view's own](held-values.md): leeway for those too, round bounds, and subtracting oneself from a hub.
-- [Totals within windows, and several in one query](several-parts.md): parts that test the clock, and plans that take three.
-- [Deviations and percentiles](statistics-by-delta.md): following a change without the whole group, and where to read after a total.
 - [Ways and alarms](ways-and-alarms.md): two causes of hot commits that took seconds.
 - [Sharing parts of views](sharing-views.md): what unequal views have in common.
 - [Sharing by key](sharing-by-key.md): one total or ranking for all who reach a hub.
 - [Leaving oneself out](leaving-oneself-out.md): sharing the totals and rankings of one's teammates.
-- [The leaders of each hub](leaders.md): sharing the first rows of each group, and what a user's own tests leave of them.
 - [Starting over](rerun-or-delta.md): when a fresh evaluation beats a delta.
 - [Shortcuts](shortcuts.md): what each one has to be sure of.
 
 ## From a commit to its consoles
 
 - [Routing](routing.md): waking a view only when it will change.
-- [Floods](floods.md): merging a batch, or starting views over, when writes reach very many.
-- [Quiet loans](quiet-loans.md): busy shared parts, and an overload that fed itself.
 - [The slowest pushes](slowest-pushes.md): where they wait in a hot commit, and what priorities can and cannot do.
 - [The crew](crew.md): routing beside the coordinator, on one pool of threads.
 - [The hot commit](hot-commit.md): one commit that changes most groups.
 - [Bursts](bursts.md): taking such a commit in slices, without shards.
-- [Having a burst give way](giving-way.md): yielding, feedback and time slices, none of which was kept.
 - [The expensive member](expensive-member.md): keeping one costly query from delaying others.
 - [Slow consoles](slow-consoles.md): stalled readers and reconnect storms.
 - [Room](room.md): refusing groups, and placing consoles.
-- [After an overload](after-an-overload.md): letting refused groups back in, and why its test failed.
 - [Opening a group](opening-a-group.md): what it costs, and why it is only a little cheaper.
 - [From a cut to the wire](cut-to-wire.md): sockets, TLS and heartbeats.
 - [One core](one-core.md): putting pushes first on a small replica.
 - [Many small nodes](many-small-nodes.md): 10 and 100 one-core machines, and why the hundred hold only 500 consoles each.
 - [The collector and the compiler](collector.md): how the JVM is set up.
 - [Warming up](warm-up.md): compiling the code before a crowd comes.
-- [The first hot commit](cold-hot-commit.md): cold code on a small load, and rehearsing real bursts.
 
 ## Security and tenants
 
 - [Who may connect](client-port.md): secrets, tokens and safe defaults.
 - [Names and claims](names.md): giving each tenant its own rows.
 - [Policies](policies.md): declared permissions, and one barrier that protects them.
-- [Limits that tell no more than time](veiled-limits.md): why work on hidden elements has limits that are drawn at random.
 - [The permission comes first](permission-first.md): the earlier design, which old logs still replay.
 
 ## Clients and tools
@@ -153,8 +132,6 @@ and [the manual](../README.md#manual) describes today's.
 - [The node's page](node-page.md): the schema, and notices of unknown names.
 - [Import and export](import-and-export.md): going on after an interruption.
 - [Bulk updates](bulk-updates.md): each vertex once, in small commits.
-- [Authors and the archive](archive.md): who made each revision, and going back to any moment.
-- [Purging deleted data](purge.md): where deleted text stays, and removing it with no new format.
 - [Following PostgreSQL](following-postgres.md): showing only states that the database had.
 
 ## Testing
@@ -162,7 +139,6 @@ and [the manual](../README.md#manual) describes today's.
 - [The simulation](simulation.md): what it runs, and what it found.
 - [The fault suite](fault-suite.md): checking every push while nodes fail.
 - [The audit of 0.9.0](audit-0.9.0.md): each promise, its check and its result.
-- [The audit of 0.10.0](audit-0.10.0.md): the archive, purges and busy counters.
 - [The soak](soak.md): finding what fills up over time.
 - [The known issues' suite](known-issues.md): a failing script for each open bug.
 - [Test rigs](test-rigs.md): which of them share code.
@@ -170,7 +146,6 @@ and [the manual](../README.md#manual) describes today's.
 - [Testing the engine](testing-the-flat-engine.md): registers, chains and bursts.
 - [Testing the leader's decisions](testing-the-leaders-decisions.md): looking for missed conflicts.
 - [Testing the rewrites](testing-the-rewrites.md): checking code that reads and views share.
-- [Comparing with 0.9.0](comparing-with-0.9.0.md): the same commits and queries on real nodes of two releases.
 - [Replaced tests](checking-the-replaced-tests.md): whether those of 0.8.0 are as strict.
 
 ## Measuring
@@ -180,7 +155,5 @@ and [the manual](../README.md#manual) describes today's.
 - [Finding cliffs](cliff-finder.md): generated workloads.
 - [Peers](peers.md): the comparison with Zero and PostgreSQL.
 - [The baseline](baseline.md): the first build that ran the whole job.
-- The figures of [0.2.0](figures-0.2.0.md), [0.3.0](figures-0.3.0.md), [0.8.0](figures-0.8.0.md), [0.9.0](figures-0.9.0.md) and [0.10.0](figures-0.10.0.md).
+- The figures of [0.2.0](figures-0.2.0.md), [0.3.0](figures-0.3.0.md), [0.8.0](figures-0.8.0.md) and [0.9.0](figures-0.9.0.md).
 - What the changes of [0.4.0](cost-of-0.4.0.md), [0.5.0](cost-of-0.5.0.md), [0.6.0](cost-of-0.6.0.md) and [0.7.0](cost-of-0.7.0.md) cost.
-- [The length of the manual](the-manual.md): sorting it by task, since little could be cut.
-- [The whole target](the-whole-target.md): ten minutes at 200M edges, with churn and a killed leader.

@@ -39,11 +39,6 @@ All 631 reads by index equalled a scan at the same revision, and 211 of them wer
 A tester had 36 JavaScript clients make 14,777 commits and 38,971 modifies while three voters stopped: in turn, beside a frozen one, as the next was killed, and all at once.
 No revision went back, no group was torn or stuck, nothing was lost, and no socket stayed open. The slowest stop took 4.3 s.
 Under `--subject-connections 1`, consoles were stale for 1.1 to 1.5 s in a rolling restart, against 0.1 to 0.5 for other clients. The forerunner probably holds their one connection.
-A client that its forerunner's node refuses now closes the forerunner and dials again at once, where it used to wait a second. A protocol case tests that, and it was not timed again.
 
 The `crowd` of `ShortRunTest` refuses and sheds nothing, since its nodes have about 50 groups each. One on six cores with `--voters=3 --replicas=0 --rate=800 --consoles=450 --overload-seconds=20`,
 and `-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1` for the nodes, ended 1,167 groups and refused 5,676. No promise was broken.
-
-The fault `overload` therefore adds crowds until groups are shed. With those options, on six cores that a build and another cluster shared, six crowds shed 39 groups and the load ran out of files.
-That run also reported at least five breaches of `OLD_DATA_NEVER_LOOKS_LIVE`, within 0.7 s and on two nodes. We suspected the load's own reading thread, but [the nodes and clients were at fault](bugs/old-rows-looked-live.md).
-A lighter scene instead keeps the code of views from being compiled. It failed in both runs of all tests, and we wrongly took it out of them. [It is back](after-an-overload.md).

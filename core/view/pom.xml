@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.10.0</version>
+    <version>0.9.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>abreast-view</artifactId>
@@ -52,7 +52,6 @@
               <includes>
                 <include>AgreementTest</include>
                 <include>ListingsTest</include>
-                <include>LeewayTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

@@ -14,7 +14,7 @@ The manual now says to replace or remove a dead voter first, and how to go on if
 that the disk of the restarted voter is current.
 
 ## Test
-None, since only the manual changed. Its script went when 0.10.0 stopped running beside such releases.
+None, since only the manual changed. `testing/known-issues/upgrade/dead-voter-stops-upgrade.js` still shows the bug, and with `CONTROL=1` follows the new procedure.
 
 ## Cost
 None.

@@ -16,7 +16,7 @@ To hold back every comparison whose operands might be vertices would close this 
 That would stop all such commits for the length of an upgrade, and a node of 0.3.0 would still let them in.
 
 ## Test
-`testing/known-issues/upgrade/level-two-guard-disagrees-with-read.js`. Since 0.10.0 doesn't run beside 0.3.0, it upgrades by way of 0.7.0, and a dead voter holds the level down.
+`testing/known-issues/upgrade/level-two-guard-disagrees-with-read.js` shows it. It needs a build of 0.3.0.
 
 ## Cost
 None.

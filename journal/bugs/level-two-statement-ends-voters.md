@@ -15,7 +15,7 @@ The budget of a Cypher write counts memory only from level 3.
 The node that takes the commit can't tell either: the memory depends on the graph at the commit's place in the log, and a node of 0.3.0 passes it on unchecked.
 
 ## Test
-`testing/known-issues/upgrade/level-two-statement-ends-voters.js`. Since 0.10.0 doesn't run beside 0.3.0, it upgrades by way of 0.7.0, and a dead voter holds the level down.
+`testing/known-issues/upgrade/level-two-statement-ends-voters.js` shows it. It needs a build of 0.3.0.
 
 ## Cost
 None.

@@ -10,11 +10,10 @@ One tenant stores a route of negative length. Another's search for a cheapest pa
 A search fails if any step that its own tests allow has a negative cost, since such a step could make a path cheapest from any distance.
 
 ## Fix
-In a query that reads a claim, a search with no permission in its steps fails only if the negative step is on some walk between the ends. Other searches keep [the cheaper rule](../negative-costs.md#options), since their steps are the caller's own.
+**None; it is still a known issue.** To fail only if the step lies between the two ends, each view would search the whole graph twice after one bad write. [The other rules](../negative-costs.md#options) that were weighed give wrong routes, or fail where a user can't foresee it.
 
 ## Test
-`NegativeCostTest.besideAPermissionOnlyANegativeCostBetweenTheEndsFails` compares views and reads with the naive evaluator. `HiddenRowsTest` shows it on a real node.
+`testing/known-issues/tenants/negative-cost-fails-every-search.js` shows it.
 
 ## Cost
-None until some cost is negative. Until that is mended, each such search reads and watches all that its start can reach. So one whose own part of the graph has about a million vertices can still get `too_expensive`.
-A flood from the negative steps in turn would bound that by the smaller part, and was not built.
+None.

@@ -10,10 +10,10 @@ A console learns that another tenant's loads have grown, and roughly to how many
 A permission that no index serves is tested on every row of its label, and that work counts towards the limit.
 
 ## Fix
-Finding rows under a permission has [an account of its own](../veiled-limits.md), and a match that reads nothing of the incoming row runs once for all rows.
+**None; it is still a known issue.** Nothing but that test can tell that a row is hidden, and without the charge the work would have no bound.
 
 ## Test
-`HiddenRowsTest.aWriteIsServedHoweverManyHiddenRowsItPassesOver`.
+`testing/known-issues/tenants/work-tells-how-many-rows.js` shows it.
 
 ## Cost
-A console's write that runs away is stopped after 1 to 2 million steps, in place of 250,000.
+None.

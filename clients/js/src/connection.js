@@ -2,9 +2,6 @@
 /** @import { Socket } from "./types.js" */
 import { ProtocolViolation } from "./error.js";
 
-/** A node breaks a silence within a second. */
-export const SILENCE_MS = 2000;
-
 /** A timer that is this late shows that the program was busy, so messages may be waiting unread. */
 const BUSY_MS = 100;
 
@@ -33,33 +30,31 @@ export class Connection {
    * @param {(url: string) => Socket} openSocket
    * @param {{
    *   onOpen(): void,
-   *   onSlow(waitedMs: number): void,
+   *   onPart(sinceFirstMs: number): void,
    *   onText(text: string): void,
    *   onEnd(reason: string, wasSilent: boolean): void,
    * }} listener
-   * @param {Record<string, string>} [placement] what the node needs to place this client
+   * @param {string} [near] the key by which the node should place this client
    */
-  constructor(node, openSocket, { onOpen, onSlow, onText, onEnd }, placement) {
+  constructor(node, openSocket, { onOpen, onPart, onText, onEnd }, near) {
     this.node = node;
     this.#onEnd = onEnd;
-    const query = new URLSearchParams({ parts: "1", handover: "1", ...placement });
+    const query = new URLSearchParams({ parts: "1", handover: "1" });
+    if (near !== undefined) query.set("near", near);
     this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?${query}`);
     this.#socket.addEventListener("open", () => {
       this.#isOpen = true;
       if (!this.#ended) onOpen();
     });
     this.#socket.addEventListener("message", ({ data }) => {
-      const silentMs = performance.now() - this.heardAt;
-      this.heardAt += silentMs;
+      this.heardAt = performance.now();
       if (this.#ended) return;
-      // Only a program that stood still outlasts a silence, and what it then reads may be as old.
-      if (silentMs > SILENCE_MS) onSlow(silentMs);
       // A browser shows nothing of a message until it is whole, so a long one comes in parts.
       const text = String(data);
       if (text[0] === "+" || text[0] === ".") {
         this.#parts ??= { text: "", firstAt: this.heardAt };
         this.#parts.text += text.slice(1);
-        onSlow(this.heardAt - this.#parts.firstAt);
+        onPart(this.heardAt - this.#parts.firstAt);
       }
       if (text[0] === "+") return;
       const whole = this.#parts?.text ?? text;

@@ -1,7 +1,7 @@
 /** @import { Failure, Hello, Loss, Message, Timer } from "./messages.js" */
 /** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
-import { Connection, SILENCE_MS } from "./connection.js";
+import { Connection } from "./connection.js";
 import { isTransient } from "./error.js";
 import { Handover } from "./handover.js";
 import { decode, encode } from "./json.js";
@@ -11,6 +11,9 @@ import { Tokens } from "./tokens.js";
 
 const PROTOCOL = 1;
 const LONGEST_KEY = 200;
+
+/** A node breaks a silence within a second. */
+const SILENCE_MS = 2000;
 
 /** How long a new client waits for a hinted node before it stays where it is. */
 const SPREAD_MS = 500;
@@ -42,8 +45,7 @@ export class Link {
   /** The length of the message that is being received. */
   messageLength = 0;
   #nodes;
-  /** @type {Record<string, string>} */
-  #placement = {};
+  #near;
   #listener;
   #openSocket;
   #tokens;
@@ -78,7 +80,8 @@ export class Link {
     (to, reason) => this.#move(reason, { to }),
   );
   #handover = new Handover(
-    (node, onMessage, onLost) => this.#dialAside(node, onMessage, onLost),
+    (onMessage, onLost) =>
+      this.#dialAside(this.#nodes.besides(this.node, undefined, 1), onMessage, onLost),
     (request) => this.send(request),
   );
 
@@ -87,18 +90,13 @@ export class Link {
    * @param {ClientOptions & { timeoutMs: number }} options
    * @param {LinkListener} listener
    */
-  constructor(urls, options, listener) {
-    const { token, cluster, followHints = true, near, zone, openSocket, timeoutMs } = options;
-    for (const [name, value] of Object.entries({ near, zone })) {
-      if (value === undefined) continue;
-      if (typeof value !== "string" || value.length > LONGEST_KEY) {
-        throw new TypeError(`${name} takes a string of at most ${LONGEST_KEY} characters`);
-      }
-      this.#placement[name] = value;
+  constructor(urls, { token, cluster, followHints = true, near, openSocket, timeoutMs }, listener) {
+    if (near !== undefined && (typeof near !== "string" || near.length > LONGEST_KEY)) {
+      throw new TypeError(`near takes a string of at most ${LONGEST_KEY} characters`);
     }
+    this.#near = near;
     this.#timeoutMs = timeoutMs;
     this.#nodes = new Nodes(urls, followHints);
-    if (zone !== undefined) this.#nodes.expectZones();
     this.#listener = listener;
     this.cluster = cluster;
     this.#openSocket = openSocket ?? ((url) => new WebSocket(url));
@@ -178,18 +176,6 @@ export class Link {
   }
 
   /**
-   * A forerunner may hold the very room that its client is refused. If so, this closes it, connects
-   * to the same node again, and returns true.
-   * @param {Failure} refusal
-   */
-  replaceForerunner(refusal) {
-    const node = this.#current?.node;
-    if (refusal.code !== "overloaded" || !node || !this.#handover.giveWayAt(node)) return false;
-    this.leaveFor(node, refusal);
-    return true;
-  }
-
-  /**
    * Shows a refusal as the last trouble, and stays.
    * @param {Failure} refusal
    */
@@ -207,7 +193,7 @@ export class Link {
     /** @type {Connection} */
     const probe = new Connection(node, this.#openSocket, {
       onOpen: () => this.#present(probe),
-      onSlow: () => {},
+      onPart: () => {},
       onText: (text) => {
         const message = decode(text);
         if (message.op === "hello" && !this.#objection(message)) onGreeted();
@@ -260,7 +246,7 @@ export class Link {
       this.#openSocket,
       {
         onOpen: () => this.#present(),
-        onSlow: (ms) => {
+        onPart: (ms) => {
           if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
         },
         onText: (text) => {
@@ -279,7 +265,7 @@ export class Link {
           else if (connection === this.#spare) this.#spare = undefined;
         },
       },
-      this.#placement,
+      this.#near,
     );
     this.#current = connection;
     connection.watchSilence(helloMs);
@@ -309,7 +295,7 @@ export class Link {
     /** @type {Connection} */
     const side = new Connection(node, this.#openSocket, {
       onOpen: () => this.#present(side),
-      onSlow: () => {},
+      onPart: () => {},
       onText: (text) => {
         const message = decode(text);
         if (message.op === "error" || (message.op === "hello" && this.#objection(message))) {
@@ -363,16 +349,10 @@ export class Link {
     }
     // A move to a chosen address is no failure, and whoever chose it limits how often.
     const waitMs = leastWaitMs + backoffMs(50, 2000, chosen ? 0 : this.#failures++);
-    this.#redial = setTimeout(() => {
-      const node = chosen ?? this.#nodes.next();
-      // After a silence the whole zone may be lost, and the hint after this one is outside it.
-      const doubtsZone =
-        "zone" in this.#placement &&
-        this.#silences === 1 &&
-        this.#failures === 1 &&
-        node === this.#nodes.firstHint;
-      this.#dial(node, doubtsZone ? SPREAD_MS : this.#helloTimeoutMs);
-    }, waitMs);
+    this.#redial = setTimeout(
+      () => this.#dial(chosen ?? this.#nodes.next(), this.#helloTimeoutMs),
+      waitMs,
+    );
     const cause = `${left.node} ${reason}`;
     if (left.hello) this.#listener.onDisconnected(cause, loss);
     const status = this.#hasBeenGreeted ? "reconnecting" : "connecting";
@@ -384,19 +364,13 @@ export class Link {
    * @param {Message} message
    */
   #receive(connection, message) {
-    if (message.op === "error" || message.op === "alive" || message.op === "hints")
-      this.#nodes.learn(message.nodes);
+    if (message.op === "error" || message.op === "alive") this.#nodes.learn(message.nodes);
     if (message.op === "error" && (message.id === undefined || message.code === "unauthorized")) {
       this.#refuse(message);
     } else if (connection.hello) {
       if (message.op === "alive") this.#epoch = Math.max(this.#epoch, message.epoch ?? 0);
       if (message.op === "node_lag") this.#lookout.onLag(message.ms);
-      if (message.op === "stopping") {
-        const next = this.#nodes.besides(this.node, undefined, 1);
-        this.#handover.begin(next, this.#listener.servedGroups(), false);
-      } else if (message.op === "hints" && message.move) {
-        this.#handover.begin(this.#nodes.firstHint, this.#listener.servedGroups(), true);
-      }
+      if (message.op === "stopping") this.#handover.begin(this.#listener.servedGroups());
       this.#listener.onMessage(message);
     } else if (message.op === "hello") {
       this.#greet(connection, message);
@@ -408,7 +382,6 @@ export class Link {
    * @param {Failure} failure
    */
   #refuse(failure) {
-    if (this.replaceForerunner(failure)) return;
     const isAboutToken = failure.code === "unauthorized" && this.#tokens !== undefined;
     // A node that got no token has judged none.
     if (isTransient(failure) || (isAboutToken && !this.#current?.hasSentToken)) {

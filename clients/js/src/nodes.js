@@ -19,8 +19,7 @@ export class Nodes {
   /** @type {Map<string, number>} */
   #failedAt = new Map();
   #hintWorked = false;
-  #hintFailures = 0;
-  #hintFailuresToDoubt = 1;
+  #hintFailed = false;
   #seedFailedLast = false;
   /**
    * The time of the first failure since a node last did useful work.
@@ -64,14 +63,6 @@ export class Nodes {
     }
   }
 
-  /**
-   * The first hint is in the client's zone and may be lost with its node, so only a second failure
-   * casts doubt on hints.
-   */
-  expectZones() {
-    this.#hintFailuresToDoubt = 2;
-  }
-
   /** @param {string} node */
   reached(node) {
     this.#hintWorked ||= !this.#seeds.includes(node);
@@ -87,7 +78,7 @@ export class Nodes {
     this.#troubleAt ??= performance.now();
     this.#failedAt.set(node, performance.now());
     this.#seedFailedLast = this.#seeds.includes(node);
-    if (!this.#seedFailedLast) this.#hintFailures++;
+    this.#hintFailed ||= !this.#seedFailedLast;
   }
 
   next() {
@@ -113,13 +104,8 @@ export class Nodes {
     return draw(hints) ?? draw(this.#seeds.filter(isUntried));
   }
 
-  /** The best hint, unless it has failed lately. */
-  get firstHint() {
-    return this.#hints.slice(0, 1).find((node) => !this.#isShunned(node));
-  }
-
   get #doubtsHints() {
-    return this.#hintFailures >= this.#hintFailuresToDoubt && !this.#hintWorked;
+    return this.#hintFailed && !this.#hintWorked;
   }
 
   /**

@@ -250,7 +250,6 @@ export class Session {
       return;
     }
     const wantsToMove = operation.refused(failure) && !this.link.isLastResort(failure);
-    if (operation.lasts && this.link.replaceForerunner(failure)) return;
     if (wantsToMove && ![...this.#subscriptions].some(({ served }) => served)) {
       this.link.leave(failure);
       return;

@@ -24,7 +24,6 @@ beforeEach(() => {
   vi.spyOn(console, "warn").mockReturnValue();
 });
 afterEach(() => {
-  vi.unstubAllGlobals();
   vi.useRealTimers();
   vi.restoreAllMocks();
 });
@@ -48,7 +47,7 @@ function spoil(members) {
 }
 
 /** Plays one case. The README beside the cases gives their format. */
-async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
+async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   let random = seed * 104_729;
   vi.spyOn(Math, "random").mockImplementation(() => {
     random = (random * 48_271) % 2_147_483_647;
@@ -64,7 +63,6 @@ async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
   const tokensLeft = [...(tokens ?? [])];
   let lastState;
   let lastPlace;
-  let lastAuthor = ["", ""];
   let lastChanges;
   let handling;
   let isInParts = false;
@@ -73,7 +71,6 @@ async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
     tokensLeft.length > 0 ? tokensLeft.shift() : new Promise((give) => unanswered.push(give));
   const client = connect(urls, {
     token: tokens && nextToken,
-    zone,
     openSocket: (url) => sockets[sockets.push(new FakeSocket(url)) - 1],
   });
   let told = client.connection;
@@ -120,10 +117,9 @@ async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
     commit: (name, { body }) => track(name, client.commit(body)),
     guard: (name) => track(name, client.commit({ if: unchanged(lastState), do: [] })),
     changes(name, { after, slow }) {
-      function onRevision({ revision, place, subject = "", write = "", do: changes }) {
+      function onRevision({ revision, place, do: changes }) {
         fed.push(revision);
         lastPlace = place;
-        lastAuthor = [subject, write];
         lastChanges = changes.length;
         return slow && new Promise((resolve, reject) => (handling = { resolve, reject }));
       }
@@ -179,10 +175,6 @@ async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
     drop: () => socket().drop(),
     drain: () => socket().drop(1001),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
-    stall(ms) {
-      const now = performance.now.bind(performance);
-      vi.stubGlobal("performance", { now: () => now() + ms });
-    },
     async sent(message) {
       await until(() => socket().sent.length > 0, 500);
       match(message, socket().sent.shift());
@@ -198,9 +190,8 @@ async function play({ urls = ["http://a:1"], tokens, zone, steps }, seed) {
       }
       lastState = state;
     },
-    fed(_, { revisions, place = lastPlace, changes = lastChanges, author = lastAuthor }) {
+    fed(_, { revisions, place = lastPlace, changes = lastChanges }) {
       expect([fed.splice(0), lastPlace, lastChanges]).toEqual([revisions, place, changes]);
-      expect(lastAuthor).toEqual(author);
     },
     connection(status, { cause }) {
       expect(client.connection.status).toBe(status);

@@ -23,20 +23,11 @@ process.on("exit", () => {
 
 /** Runs a command of `abreast` to its end. */
 export function abreast({ program, token }, ...args) {
-  const running = promisify(execFile)(program, args, {
+  return promisify(execFile)(program, args, {
     env: { ...ENV, ABREAST_TOKEN: token },
     maxBuffer: 1 << 28,
   });
-  children.add(running.child.on("exit", () => children.delete(running.child)));
-  return running;
 }
-
-/** The output and the exit code of a command that may fail. One that was killed has the code null. */
-export const outcomeOf = (running) =>
-  running.then(
-    (output) => ({ ...output, code: 0 }),
-    (failure) => failure,
-  );
 
 /** The options with which a command reaches a node. */
 export const dial = ({ certificate }, url) => [
@@ -73,16 +64,12 @@ export class Node {
     return readFileSync(`${this.data}.log`, "utf8").split("Wrote an incremental").length - 1;
   }
 
-  /** Resolves as soon as the node touches a checkpoint's file, or after `ms`. */
-  async touchesCheckpoint(ms) {
+  /** Resolves as soon as the node touches a checkpoint's file, or after a minute. */
+  async untilCheckpoint() {
     const watcher = watch(`${this.data}/checkpoints`);
-    await Promise.race([once(watcher, "change"), sleep(ms, null, { ref: false })]);
+    const touched = Promise.race([once(watcher, "change"), sleep(60_000, null, { ref: false })]);
+    await this.#padLog(touched);
     watcher.close();
-  }
-
-  /** Brings that on, for up to a minute. */
-  untilCheckpoint() {
-    return this.#padLog(this.touchesCheckpoint(60_000));
   }
 
   /** Resolves once it has written another increment, or after a minute. */

@@ -103,26 +103,25 @@ async function olderVoters(variable, voters) {
     if (!(await ready(n))) throw Error(`the older build did not start: ${n.tail()}`);
   return ns;
 }
-// Upgrades three voters of release 0.3.0, by way of 0.7.0. If one is dead by then, it holds the feature level at 2.
-async function upgradedFromLevelTwo({ oneIsDead }) {
+// Stops a node of an older build, and starts this build on its folder.
+async function upgrade(old, voters = old.voters) {
+  await old.stop("SIGTERM");
+  return node(old.i, voters);
+}
+// Three voters of release 0.3.0 at feature level 2, of which the first few then run this build.
+async function halfUpgraded(upgraded) {
   const ns = await olderVoters("RELEASED_LAUNCHER", [0, 1, 2]);
-  if (!process.env.GROWING_LAUNCHER) throw Error("set GROWING_LAUNCHER");
   const reach = async (level) => {
     for (const end = now() + 30000; (await ns[0].status())?.feature_level < level; await sleep(100))
       if (now() > end) throw Error(`level ${level} was not reached`);
   };
-  const restart = async (i, launcher) => {
-    await ns[i].stop("SIGTERM");
-    ns[i] = node(i, ns[i].voters, undefined, [], launcher);
-    if (!(await ready(ns[i]))) throw Error(`the upgrade failed: ${ns[i].tail()}`);
-  };
   await reach(2);
-  const living = oneIsDead ? [0, 1] : [0, 1, 2];
-  for (const i of living) await restart(i, process.env.GROWING_LAUNCHER);
-  if (oneIsDead) await ns[2].stop();
-  for (const i of living) await restart(i, LAUNCHER);
-  if (!oneIsDead) await reach(3);
-  return living.map((i) => ns[i]);
+  for (let i = 0; i < upgraded; i++) {
+    ns[i] = await upgrade(ns[i]);
+    if (!(await ready(ns[i]))) throw Error(`the upgrade failed: ${ns[i].tail()}`);
+  }
+  if (upgraded === ns.length) await reach(3);
+  return ns;
 }
 function cli(...args) {
   let p;
@@ -239,7 +238,8 @@ module.exports = {
   at,
   node,
   olderVoters,
-  upgradedFromLevelTwo,
+  upgrade,
+  halfUpgraded,
   cli,
   leader,
   writer,

@@ -1,5 +1,5 @@
 // One console subject with tabs on each of three voters of 640 MiB gets 16 MiB on each, and so fills the leader's 20 MiB of room.
-// Good: others are served (docs/limits.md, A subject's share). CONTROL=1 puts all tabs on one node.
+// Good: others are served (docs/security.md, A subject's share). CONTROL=1 puts all tabs on one node.
 // Depends on timing.
 const {
   run,

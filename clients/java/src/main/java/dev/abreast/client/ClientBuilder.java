@@ -20,7 +20,6 @@ public final class ClientBuilder {
   private final HttpClient.Builder http = HttpClient.newBuilder();
   private boolean followHints = true;
   private @Nullable String near;
-  private @Nullable String zone;
   private @Nullable String cluster;
   private @Nullable Supplier<? extends CompletionStage<String>> tokens;
   private boolean renewsTokens;
@@ -88,21 +87,11 @@ public final class ClientBuilder {
    * Default: the claim {@code near} of the token, if it has one.
    */
   public ClientBuilder near(String key) {
-    near = requireShort("near", key);
-    return this;
-  }
-
-  /** Prefers the nodes that have this {@code --zone}, while any of them has room. */
-  public ClientBuilder zone(String name) {
-    zone = requireShort("zone", name);
-    return this;
-  }
-
-  private static String requireShort(String setting, String value) {
-    if (value.length() > LONGEST_KEY) {
-      throw new IllegalArgumentException(setting + " takes at most " + LONGEST_KEY + " characters");
+    if (key.length() > LONGEST_KEY) {
+      throw new IllegalArgumentException("near takes at most " + LONGEST_KEY + " characters");
     }
-    return value;
+    near = key;
+    return this;
   }
 
   /** How long a commit, a read or a sync keeps trying. Default: 30 s. Groups try for ever. */
@@ -127,7 +116,6 @@ public final class ClientBuilder {
             nodes,
             followHints,
             near,
-            zone,
             cluster,
             tokens,
             renewsTokens,

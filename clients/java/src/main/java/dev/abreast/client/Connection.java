@@ -1,5 +1,6 @@
 package dev.abreast.client;
 
+import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Response;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,7 @@ final class Connection implements Environment.SocketListener {
     this.link = link;
     this.node = node;
     heardAtMillis = environment.monotonicMillis();
-    socket = environment.open(link.urlAt(node), this);
+    socket = environment.open(NodeDirectory.withKey(node, link.near), this);
     watchSilence(helloMillis);
   }
 
@@ -65,18 +66,9 @@ final class Connection implements Environment.SocketListener {
     link.onOpen(this);
   }
 
-  /** Only a program that stood still outlasts a silence, and what it then reads may be as old. */
-  private void hear() {
-    long silentMillis = environment.monotonicMillis() - heardAtMillis;
-    heardAtMillis += silentMillis;
-    if (silentMillis > Link.SILENCE_MILLIS) {
-      link.onSlowMessage(this, silentMillis);
-    }
-  }
-
   @Override
   public void onProgress() {
-    hear();
+    heardAtMillis = environment.monotonicMillis();
     if (firstPartAtMillis == null) {
       firstPartAtMillis = heardAtMillis;
     }
@@ -95,7 +87,7 @@ final class Connection implements Environment.SocketListener {
       return;
     }
     isWithinMessage = true;
-    hear();
+    heardAtMillis = environment.monotonicMillis();
     if (firstPartAtMillis != null) {
       onProgress();
       firstPartAtMillis = null;

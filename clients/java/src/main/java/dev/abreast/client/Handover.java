@@ -12,9 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a link from a node that is stopping, or is outside its zone, to another. A
- * <b>forerunner</b> first opens the same groups there, while the old node still keeps them live.
- * The link then finds their views ready. Owned by the client's thread.
+ * Takes a link from a node that is stopping to another. A <b>forerunner</b> first opens the same
+ * groups there, while the old node still keeps them live. The link then finds their views ready.
+ * Owned by the client's thread.
  */
 final class Handover {
   /** After the link has left, the forerunner keeps the views in use for this long. */
@@ -42,16 +42,8 @@ final class Handover {
     if (next == null) {
       askToLeave();
     } else {
-      forerunner = new Forerunner(next, groups, false);
+      forerunner = new Forerunner(next, groups);
     }
-  }
-
-  /**
-   * Moves to the best hint if that node turns out to serve the groups well, and otherwise stays.
-   */
-  void attempt(List<Request> groups) {
-    close();
-    forerunner = nodes.firstHint().map(next -> new Forerunner(next, groups, true)).orElse(null);
   }
 
   /** The link has left its node. Returns where it should go, if a forerunner is there. */
@@ -65,17 +57,6 @@ final class Handover {
       overlap = environment.schedule(OVERLAP_MILLIS, this::close);
     }
     return to;
-  }
-
-  /**
-   * Closes a forerunner that the link has followed to this node, and says whether there was one.
-   */
-  boolean giveWayAt(URI node) {
-    boolean isThere = forerunner != null && forerunner.node.equals(node);
-    if (isThere) {
-      close();
-    }
-    return isThere;
   }
 
   void close() {
@@ -94,12 +75,10 @@ final class Handover {
   private final class Forerunner extends SideConnection {
     private final List<Request> groups;
     private final Set<Long> unready = new HashSet<>();
-    private final boolean isOptional;
     private boolean isAwaited = true;
 
-    Forerunner(URI node, List<Request> groups, boolean isOptional) {
+    Forerunner(URI node, List<Request> groups) {
       super(environment, link, node);
-      this.isOptional = isOptional;
       this.groups = groups;
     }
 
@@ -111,18 +90,11 @@ final class Handover {
         unready.add(group.id());
         send(group);
       }
-      if (groups.isEmpty()) {
-        endWait();
-      }
     }
 
     @Override
     void onOther(Response response) {
-      if (isOptional && isAwaited && response instanceof Response.NodeLag) {
-        onLost();
-      } else if (response instanceof Response.Push
-          && unready.remove(response.id())
-          && unready.isEmpty()) {
+      if (response instanceof Response.Push && unready.remove(response.id()) && unready.isEmpty()) {
         endWait();
       }
     }
@@ -131,9 +103,7 @@ final class Handover {
     void onLost() {
       nodes.failed(node);
       Handover.this.close();
-      if (!isOptional) {
-        endWait();
-      }
+      endWait();
     }
 
     private void endWait() {

@@ -14,7 +14,6 @@ import java.net.URI;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +55,7 @@ final class Link {
   }
 
   final Probes probes;
+  final @Nullable String near;
 
   /** The length of the message that is being received. */
   int messageBytes;
@@ -63,8 +63,6 @@ final class Link {
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Listener listener;
-  private final @Nullable String near;
-  private final @Nullable String zone;
   private final Scouting scouting;
   private final Handover handover;
   private final @Nullable Tokens tokens;
@@ -108,10 +106,6 @@ final class Link {
     probes = new Probes(environment, this);
     cluster = options.cluster();
     near = options.near();
-    zone = options.zone();
-    if (zone != null) {
-      nodes.expectZones();
-    }
     timeoutMillis = options.timeoutMillis();
     renewsTokens = options.renewsTokens();
     tokens =
@@ -177,20 +171,6 @@ final class Link {
   /** Leaves a node that has refused something. */
   void move(Failure refusal) {
     move(describe(refusal), refusal.retryAfterMillis(), null, null, false);
-  }
-
-  /**
-   * A forerunner may hold the very room that its client is refused. If so, this closes it, connects
-   * to the same node again, and returns true.
-   */
-  boolean replaceForerunner(Failure refusal) {
-    if (refusal.code() != ErrorCode.OVERLOADED
-        || current == null
-        || !handover.giveWayAt(current.node)) {
-      return false;
-    }
-    moveTo(current.node, refusal);
-    return true;
   }
 
   /** Shows a refusal as the last trouble, and stays. */
@@ -277,20 +257,7 @@ final class Link {
   }
 
   private void dial(URI node) {
-    // After a silence the whole zone may be lost, and the hint after this one is outside it.
-    boolean doubtsZone =
-        zone != null
-            && silences == 1
-            && failures == 1
-            && nodes.firstHint().equals(Optional.of(node));
-    current =
-        new Connection(environment, this, node, doubtsZone ? SPREAD_MILLIS : helloTimeoutMillis());
-  }
-
-  /** A node's URL, with what it needs to place this client. */
-  URI urlAt(URI node) {
-    return NodeDirectory.withParameter(
-        NodeDirectory.withParameter(node, Protocol.NEAR, near), Protocol.ZONE, zone);
+    current = new Connection(environment, this, node, helloTimeoutMillis());
   }
 
   /**
@@ -340,11 +307,6 @@ final class Link {
       if (response instanceof Response.Alive alive) {
         epoch = Math.max(epoch, alive.epoch());
         nodes.learn(alive.nodes());
-      } else if (response instanceof Response.Hints hints) {
-        nodes.learn(hints.nodes());
-        if (hints.move()) {
-          handover.attempt(listener.servedGroups());
-        }
       } else if (response instanceof Response.NodeLag lag) {
         scouting.onLag(lag.millis());
       } else if (response instanceof Response.Stopping) {
@@ -358,9 +320,6 @@ final class Link {
 
   /** Takes a refusal of the whole connection. Work is given up once there is nothing to try. */
   private void refuse(Connection connection, Failure failure) {
-    if (replaceForerunner(failure)) {
-      return;
-    }
     boolean isAboutToken = failure.code() == ErrorCode.UNAUTHORIZED && tokens != null;
     // A node that got no token has judged none.
     if (failure.code().isTransient() || (isAboutToken && !connection.hasSentToken)) {

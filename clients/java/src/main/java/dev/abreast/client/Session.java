@@ -306,9 +306,6 @@ final class Session implements Link.Listener {
       start(operation);
       return;
     }
-    if (operation instanceof Subscription && link.replaceForerunner(failure)) {
-      return;
-    }
     boolean wantsToMove = !(operation instanceof Call<?> call) || call.shouldMove(failure);
     Response.Hello hello = link.hello();
     boolean mayGain = hello == null || !hello.isLastResort(refusal);

@@ -86,7 +86,6 @@ class ProtocolCasesTest {
     final List<CompletableFuture<String>> unanswered = new ArrayList<>();
     GroupState lastState;
     String lastPlace;
-    List<String> lastAuthor = List.of();
     long lastChanges;
     CompletableFuture<Void> handling;
     ConnectionState told;
@@ -95,9 +94,6 @@ class ProtocolCasesTest {
       world = new FakeEnvironment(seed);
       var builder =
           Client.builder((List<String>) scenario.getOrDefault("urls", List.of("http://a:1")));
-      if (scenario.get("zone") instanceof String zone) {
-        builder.zone(zone);
-      }
       if (scenario.get("tokens") instanceof List<?> list) {
         var tokens = list.iterator();
         builder.tokens(() ->
@@ -218,7 +214,6 @@ class ProtocolCasesTest {
         case "drop" -> world.socket().listener.onClose((String) subject);
         case "drain" -> world.socket().listener.onDrain();
         case "wait" -> world.advance((Long) subject);
-        case "stall" -> world.stall((Long) subject);
         default -> expect(kind, subject, step);
       }
     }
@@ -226,7 +221,6 @@ class ProtocolCasesTest {
     void handle(Response.Revision next) {
       fed.add(next.revision());
       lastPlace = next.place();
-      lastAuthor = List.of(next.author().subject(), next.author().write());
       lastChanges = next.changes().size();
     }
 
@@ -262,7 +256,6 @@ class ProtocolCasesTest {
         case "fed" -> {
           assertThat(fed).isEqualTo(step.get("revisions"));
           assertThat(lastPlace).isEqualTo(step.getOrDefault("place", lastPlace));
-          assertThat(lastAuthor).isEqualTo(step.getOrDefault("author", lastAuthor));
           assertThat(lastChanges).isEqualTo(step.getOrDefault("changes", lastChanges));
           fed.clear();
         }
@@ -297,8 +290,6 @@ class ProtocolCasesTest {
     void expectState(GroupState state, Map<String, Object> step) {
       assertThat(state.revision()).isEqualTo(step.get("revision"));
       assertThat(state.isLive()).isEqualTo(step.get("live"));
-      assertThat(state.staleReason())
-          .isEqualTo(step.getOrDefault("staleReason", state.staleReason()));
       if (step.containsKey("members")) {
         var members = new HashMap<String, Object>();
         state

@@ -7,7 +7,6 @@ import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and checks queries. Any thread may call it. */
@@ -31,6 +30,9 @@ public final class Cypher {
             .thenComparing(source -> String.valueOf(source.policies))
             .thenComparing(Source::mayWrite)
             .thenComparing(Source::edition);
+
+    /** The characters of text that take as much memory as a variable of a policy does. */
+    private static final int CHARS_PER_SLOT = 16;
 
     public Source(Member member, boolean mayWrite, Edition edition) {
       this(member.query(), Policies.parameterOf(member), mayWrite, edition);
@@ -57,28 +59,14 @@ public final class Cypher {
 
     /** What its query weighs in a cache, in characters. */
     public int weight(Query checked) {
-      return text.length() + checked.repeatedChars();
+      return text.length()
+          + checked.repeatedChars()
+          + (policies == null ? 0 : CHARS_PER_SLOT * checked.slots());
     }
 
     @Override
     public int compareTo(Source other) {
       return ORDER.compare(this, other);
-    }
-
-    // These two are hot, and the generated ones go through method handles that often stay calls.
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Source that
-          && mayWrite == that.mayWrite
-          && edition == that.edition
-          && text.equals(that.text)
-          && Objects.equals(policies, that.policies);
-    }
-
-    @Override
-    public int hashCode() {
-      return 31 * text.hashCode() + Objects.hashCode(policies);
     }
   }
 

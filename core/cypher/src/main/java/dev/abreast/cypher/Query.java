@@ -1,7 +1,6 @@
 package dev.abreast.cypher;
 
 import dev.abreast.cypher.ast.Block;
-import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +29,7 @@ public interface Query {
 
   /**
    * How much longer the text would be if it spelled out each operand that the tree holds several
-   * times, as it does {@code b} of {@code a < b < c}. Nested, those double at each level. The
-   * policies that the tree has taken in count too.
+   * times, as it does {@code b} of {@code a < b < c}. Nested, those double at each level.
    */
   int repeatedChars();
 
@@ -47,20 +45,6 @@ public interface Query {
   /** The parameters that the text names, and the claims that its policies read. */
   List<String> parameterNames();
 
-  default boolean readsClaims() {
-    for (String name : parameterNames()) {
-      if (isClaim(name)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Whether, as this member, it may come to elements that its caller must learn nothing of. */
-  default boolean mayHide(Member member) {
-    return Policies.parameterOf(member) != null || readsClaims();
-  }
-
   /**
    * The value of each of the shape's parameters: lifted literals, and those given here.
    *
@@ -68,14 +52,4 @@ public interface Query {
    *     for SKIP or LIMIT
    */
   List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters);
-
-  /** Gives the same. That of a parsed query can be kept without keeping the tree. */
-  default Binder binder() {
-    return this::arguments;
-  }
-
-  /** See {@link Query#arguments}. */
-  interface Binder {
-    List<@Nullable Object> arguments(Map<String, @Nullable Object> parameters);
-  }
 }

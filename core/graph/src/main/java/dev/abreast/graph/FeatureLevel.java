@@ -29,14 +29,11 @@ public enum FeatureLevel {
   /** The rules of release 0.8.0. */
   SEVEN,
 
-  /** The rules of release 0.9.0. */
-  EIGHT,
-
-  /** The rules from release 0.10.0. */
-  NINE;
+  /** The rules from release 0.9.0. */
+  EIGHT;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = NINE;
+  public static final FeatureLevel NEWEST = EIGHT;
 
   /**
    * The level with this {@link #number}.

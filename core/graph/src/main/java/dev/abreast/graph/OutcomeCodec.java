@@ -2,6 +2,7 @@ package dev.abreast.graph;
 
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.StoredJson;
 import java.util.List;
@@ -15,6 +16,19 @@ public final class OutcomeCodec {
           "this commit uses a feature that the cluster gains once every voter has been upgraded");
 
   private OutcomeCodec() {}
+
+  /**
+   * A commit's outcome, in its own terms if a leader of release 0.2.0 answered for its envelope.
+   */
+  public static Outcome explain(byte[] commit, Outcome outcome) {
+    return outcome instanceof Failure failure
+            && failure.code() == ErrorCode.EXPIRED
+            && failure
+                .message()
+                .startsWith("the deadline was " + -Envelope.levelNeeded(commit) + ",")
+        ? LEVEL_TOO_LOW
+        : outcome;
+  }
 
   /** What a commit's Cypher changes returned, as it travels between nodes. */
   public static byte[] encodeResults(List<Rows> results) {

@@ -18,16 +18,13 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
-import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -69,41 +66,6 @@ final class ConstraintsTest {
     assertThat(commit(put(truck(1), "axles", List.of()))).isInstanceOf(Committed.class);
     assertThat(messageOf(commit(put(truck(1), "axles", List.of(1L, "2")))))
         .endsWith("has axles = [1,\"2\"], which is not LIST<INTEGER>");
-  }
-
-  @Test
-  void aStageWithMoreKeysThanTheHeapAllowsIsRefusedFromLevelNine() {
-    Failure refusal = (Failure) stagePlates(FeatureLevel.NINE, 12_000, 10_000);
-    assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_LARGE);
-    assertThat(refusal.message()).contains("at most 10000 keys of unique constraints");
-    assertThat(graph.stats().vertices()).isZero();
-
-    assertThat(stagePlates(FeatureLevel.NINE, 10_000, 10_000)).isInstanceOf(Committed.class);
-    assertThat(stagePlates(FeatureLevel.EIGHT, 12_000, 10_000)).isInstanceOf(Committed.class);
-  }
-
-  /** Stages trucks with 20 keys each in a new graph, in two parts. */
-  private Outcome stagePlates(FeatureLevel level, int keys, long mostKeys) {
-    graph = new Graph(GraphOptions.DEFAULT, level);
-    List<String> plates = IntStream.range(0, 21).mapToObj(i -> "p" + i).toList();
-    for (String plate : plates) {
-      Constraint unique = ConstrainedCommits.parse("(t:Truck) REQUIRE t." + plate + " IS UNIQUE");
-      assertThat(adopt(new Add(plate, unique, false, 0, ""))).isInstanceOf(Committed.class);
-    }
-    List<Change> trucks = new ArrayList<>();
-    for (long id = 0; id < keys / 20; id++) {
-      Map<String, Object> values = new HashMap<>();
-      for (String plate : plates.subList(0, 20)) {
-        values.put(plate, id);
-      }
-      trucks.add(new Change.Put(truck(id), Update.setting(values)));
-    }
-    List<byte[]> parts =
-        List.of(
-            CommitCodec.encode(new Commit(List.of(), trucks).asPart(new Stage("s", 0, false))),
-            CommitCodec.encode(Commit.of().asPart(new Stage("s", 1, true))));
-    Stamp stamp = new Stamp(level, nowMillis, 0, Stamp.NO_LIMIT, 128 * mostKeys);
-    return graph.apply(stamp, parts, () -> {}).outcomes().getLast();
   }
 
   @Test

@@ -160,8 +160,7 @@ class NamesTest {
               2,
               () -> millis,
               () -> TestNode.START_MILLIS,
-              () -> cpuNanos += NANOS_A_READING,
-              0);
+              () -> cpuNanos += NANOS_A_READING);
       engine = new LiveEngine(graph, TestNode.OPTIONS, host, cluster);
       console = engine.lane(threads.pool(1)).open(this);
     }

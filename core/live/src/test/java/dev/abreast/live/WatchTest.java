@@ -196,27 +196,6 @@ final class WatchTest {
   }
 
   @Test
-  void whateverCouldMakeALaggingGroupLiveComesRightAfterANotice() {
-    screen.delayMillis = 1500;
-    node.commit(truck(1, 2));
-    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
-
-    node.pass(600);
-    screen.onSilence();
-    assertThat(screen.read())
-        .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Alive.class);
-
-    node.pass(600);
-    screen.send(new Request.Unsubscribe(99));
-    assertThat(screen.read())
-        .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Unsubscribed.class);
-
-    node.pass(600);
-    node.commit(truck(1, 3));
-    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
-  }
-
-  @Test
   void aGroupThatHasCaughtUpIsToldAliveThoughItsConnectionIsNeverSilent() {
     screen.delayMillis = 1500;
     node.pass(4000);

@@ -38,8 +38,7 @@ public final class NodeDirectory {
   private final Map<URI, Long> failedAtMillis = new HashMap<>();
   private List<URI> hints = List.of();
   private boolean hintWorked;
-  private int hintFailures;
-  private int hintFailuresToDoubt = 1;
+  private boolean hintFailed;
   private boolean seedFailedLast;
 
   /** The time of the first failure since a node last did useful work. */
@@ -72,16 +71,12 @@ public final class NodeDirectory {
     }
   }
 
-  /** The URL of a node with one more parameter, unless its value is null. */
-  public static URI withParameter(URI node, String name, @Nullable String value) {
-    return value == null
+  /** The URL of a node for a client with this key, which brings clients to the same nodes. */
+  public static URI withKey(URI node, @Nullable String key) {
+    return key == null
         ? node
         : URI.create(
-            node
-                + (node.getRawQuery() == null ? "?" : "&")
-                + name
-                + "="
-                + URLEncoder.encode(value, StandardCharsets.UTF_8));
+            node + "?" + Protocol.NEAR + "=" + URLEncoder.encode(key, StandardCharsets.UTF_8));
   }
 
   /** The address of the WebSocket at a node's URL, whose query it keeps. */
@@ -111,14 +106,6 @@ public final class NodeDirectory {
     return node.getScheme().equals("https");
   }
 
-  /**
-   * The first hint is in the client's zone and may be lost with its node, so only a second failure
-   * casts doubt on hints.
-   */
-  public void expectZones() {
-    hintFailuresToDoubt = 2;
-  }
-
   public void reached(URI node) {
     hintWorked |= !seeds.contains(node);
   }
@@ -132,7 +119,7 @@ public final class NodeDirectory {
     troubleAtMillis = troubleOrNowMillis();
     failedAtMillis.put(node, monotonicMillis.getAsLong());
     seedFailedLast = seeds.contains(node);
-    hintFailures += seedFailedLast ? 0 : 1;
+    hintFailed |= !seedFailedLast;
   }
 
   public int size() {
@@ -170,7 +157,7 @@ public final class NodeDirectory {
   }
 
   private boolean doubtsHints() {
-    return hintFailures >= hintFailuresToDoubt && !hintWorked;
+    return hintFailed && !hintWorked;
   }
 
   /** Where a new client should settle: at the node that it reached, or at the best hinted one. */
@@ -178,11 +165,6 @@ public final class NodeDirectory {
     return hello.stay()
         ? reached
         : hints.stream().filter(node -> !isShunned(node)).findFirst().orElse(reached);
-  }
-
-  /** The best hint, unless it has failed lately. */
-  public Optional<URI> firstHint() {
-    return hints.stream().findFirst().filter(node -> !isShunned(node));
   }
 
   /** The caller's addresses, and then the hints. */

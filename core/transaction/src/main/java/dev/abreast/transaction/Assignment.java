@@ -23,9 +23,9 @@ final class Assignment implements Effects.Action {
   private record Addition(int slot, String name, Term amount, boolean subtracts) {}
 
   Assignment(Write.Assignment written, Terms terms) {
-    subject = terms.of(written.subject()).veiled();
-    name = written.name() == null ? null : terms.of(written.name()).veiled();
-    value = (name == null ? terms.properties(written.value()) : terms.of(written.value())).veiled();
+    subject = terms.of(written.subject());
+    name = terms.orNull(written.name());
+    value = written.name() == null ? terms.properties(written.value()) : terms.of(written.value());
     replaces = written.replaces();
     labels = written.labels();
     addition = additionIn(written, terms);
@@ -37,8 +37,7 @@ final class Assignment implements Effects.Action {
             && (operator == BinaryOperator.ADD || operator == BinaryOperator.SUBTRACT)
             && left.name().equals(name)
             && left.subject() instanceof Expr.Variable(int slot, _)
-        ? new Addition(
-            slot, name.intern(), terms.of(right).veiled(), operator == BinaryOperator.SUBTRACT)
+        ? new Addition(slot, name.intern(), terms.of(right), operator == BinaryOperator.SUBTRACT)
         : null;
   }
 

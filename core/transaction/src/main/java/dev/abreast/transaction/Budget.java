@@ -1,8 +1,5 @@
 package dev.abreast.transaction;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.abreast.cypher.Dither;
 import dev.abreast.cypher.value.PathValue;
 import java.util.Collection;
 import java.util.List;
@@ -12,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The steps that the queries of one commit may take, and the memory. A step is about one read of
  * the graph. Memory is what they make, by {@link HeapBytes}, whether or not they keep it.
- *
- * <p>A query that may come to hidden elements does all its reading <b>behind a veil</b>. That work
- * has an account of its own, whose limits are {@linkplain Dither drawn}. The exact limits then
- * count only the texts, the changes and the results, all of which the caller may see. Memory has
- * one drawn limit for both accounts together, which is never below the exact one.
  */
 public final class Budget {
   /** The unit of account. Evaluating one node of an expression costs one. */
@@ -24,40 +16,13 @@ public final class Budget {
 
   private static final int CHARS_PER_TICK = 2;
 
-  /** About as long as the time of the shortest commit varies. */
-  private static final int LEAST_BLUR_STEPS = 1000;
-
   /** A text takes at least a tick for this many bytes of UTF-8. */
   static final int TEXT_BYTES_PER_TICK = 3 * CHARS_PER_TICK;
 
-  /** The most by which the drawn limit on memory is above the exact one. */
-  private static final double STRETCH = 0.25;
-
-  private final long mostBytes;
   private long limitTicks;
   private long ticks;
   private long bytesLeft;
   private boolean lacksMemory;
-
-  /** The least limit behind the veil. */
-  private long veiledSteps;
-
-  /** Null until the veil is first needed. */
-  private @Nullable Veil veil;
-
-  /** What was drawn, and the account that is not being charged now. */
-  private static final class Veil {
-    double luck;
-    boolean isDown;
-    long limitTicks;
-    long ticks;
-
-    /** What the work behind the veil has left of the stretch. Below 0, it has taken more. */
-    long spareBytes;
-
-    /** While it is down: what the exact limit alone leaves. */
-    long exactBytesLeft;
-  }
 
   /** The budget has run out. This is routine, so it carries no stack trace. */
   public static final class Exhausted extends RuntimeException {
@@ -74,66 +39,13 @@ public final class Budget {
   }
 
   public Budget(long steps, long bytes) {
-    mostBytes = bytes;
     bytesLeft = bytes;
-    allow(steps, steps);
-  }
-
-  /**
-   * Changes the limits, which count the steps so far too. That behind the veil will be between once
-   * and twice the given one.
-   */
-  public void allow(long steps, long leastVeiledSteps) {
     limitTicks = steps * TICKS_PER_STEP;
-    veiledSteps = leastVeiledSteps;
   }
 
-  /** Charges all work to the veiled account, until {@link #liftVeil}. */
-  void lowerVeil(Dither dither) {
-    if (veil == null) {
-      veil = new Veil();
-      veil.luck = dither.draw();
-      veil.spareBytes =
-          Math.min((long) (mostBytes * STRETCH * veil.luck), Long.MAX_VALUE - mostBytes);
-    }
-    veil.exactBytesLeft = bytesLeft - Math.min(0, veil.spareBytes);
-    bytesLeft = veil.exactBytesLeft + veil.spareBytes;
-    veil.limitTicks = (long) (veiledSteps * TICKS_PER_STEP * (1 + veil.luck));
-    swapWith(veil);
-  }
-
-  void liftVeil() {
-    Veil lifted = requireNonNull(veil);
-    lifted.spareBytes = bytesLeft - lifted.exactBytesLeft;
-    bytesLeft = Math.min(bytesLeft, lifted.exactBytesLeft);
-    swapWith(lifted);
-  }
-
-  boolean isVeiled() {
-    return veil != null && veil.isDown;
-  }
-
-  private void swapWith(Veil other) {
-    long oldLimit = limitTicks;
-    long oldTicks = ticks;
-    limitTicks = other.limitTicks;
-    ticks = other.ticks;
-    other.limitTicks = oldLimit;
-    other.ticks = oldTicks;
-    other.isDown = !other.isDown;
-  }
-
-  /**
-   * The steps of both accounts, for sharing out time. A caller can tell how long it is made to
-   * wait, so those behind the veil are right only on average.
-   */
-  public long cost() {
-    if (veil == null) {
-      return spent();
-    }
-    long veiled = Math.min(veil.ticks, veil.limitTicks) / TICKS_PER_STEP;
-    long error = (long) ((veil.luck - 0.5) * Math.max(veiled, LEAST_BLUR_STEPS));
-    return Math.max(0, spent() + veiled + error);
+  /** Changes the limit, which counts the steps so far too. */
+  public void allow(long steps) {
+    limitTicks = steps * TICKS_PER_STEP;
   }
 
   /** Runs some work, or stops it after so many steps. Either way its steps are spent. */
@@ -154,7 +66,6 @@ public final class Budget {
     }
   }
 
-  /** Those of the account that is being charged. */
   public long spent() {
     return Math.min(ticks, limitTicks) / TICKS_PER_STEP;
   }
@@ -168,12 +79,7 @@ public final class Budget {
   }
 
   public boolean isExhausted() {
-    return ticks > limitTicks || hasTakenTooLong();
-  }
-
-  /** Whether it is exhausted behind the veil. */
-  public boolean hasTakenTooLong() {
-    return veil != null && veil.ticks > veil.limitTicks;
+    return ticks > limitTicks;
   }
 
   /** Whether it is exhausted for want of memory. */

@@ -34,6 +34,7 @@ final class Effects {
 
   private static Effect forEachRow(Action... actions) {
     return (run, writes, rows) -> {
+      run.budget.tick(rows.size());
       for (Row row : rows) {
         takeAll(actions, run, writes, row);
       }
@@ -57,7 +58,7 @@ final class Effects {
       for (Row element : elements.apply(run, List.of(row), row)) {
         List<Row> rows = List.of(element);
         for (Effect effect : body) {
-          rows = effect.apply(run, writes, run.forWrite(rows, List.of()));
+          rows = effect.apply(run, writes, rows);
         }
       }
     };
@@ -69,6 +70,7 @@ final class Effects {
     Action[] onCreate = assignments(merge.onCreate());
     Action[] onMatch = assignments(merge.onMatch());
     return (run, writes, rows) -> {
+      run.budget.tick(rows.size());
       List<Row> output = new ArrayList<>();
       for (Row row : rows) {
         List<Row> matches = match.apply(run, List.of(row), row);
@@ -91,7 +93,7 @@ final class Effects {
   }
 
   private Action creation(Write.Element element, boolean isMerge) {
-    Term given = terms.properties(element.properties()).veiled();
+    Term given = terms.properties(element.properties());
     int slot = element.variable().slot();
     return switch (element) {
       case Write.NewVertex vertex -> {
@@ -122,10 +124,10 @@ final class Effects {
   }
 
   private Effect delete(Write.Delete delete) {
-    Term[] targets =
-        delete.targets().stream().map(terms::of).map(Term::veiled).toArray(Term[]::new);
+    Term[] targets = terms.of(delete.targets());
     Term sees = delete.sight() == null ? null : terms.of(delete.sight().test());
     return (run, writes, rows) -> {
+      run.budget.tick(rows.size());
       writes.delete(delete, targets, sees, rows);
       return rows;
     };

@@ -2,7 +2,6 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Edge;
@@ -51,9 +50,6 @@ final class Matcher {
 
   Row row = NO_ROW;
 
-  /** Those of the goal of the chain that is being walked, if it keeps to them. */
-  @Nullable Surroundings surroundings;
-
   /** How many more edges a probe may list. */
   int edgesLeft;
 
@@ -81,27 +77,12 @@ final class Matcher {
   }
 
   void matchEach(List<Row> rows) {
-    if (pattern.standalone != null && rows.size() > 1 && quota == null) {
-      matchOnceFor(rows, pattern.standalone);
-      return;
-    }
     for (int i = 0; i < rows.size(); i++) {
       row = rows.get(i);
       isDone = false;
       run.budget.tick(1L + pattern.nodeCount);
       if (hasBoundNodes()) {
         goOn(pattern.whole);
-      }
-    }
-  }
-
-  private void matchOnceFor(List<Row> rows, List<Variable> variables) {
-    List<Row> matches = new ArrayList<>();
-    into(matches).matchEach(rows.subList(0, 1));
-    for (Row each : rows) {
-      for (Row match : matches) {
-        run.budget.tick(variables.size());
-        requireNonNull(found).take(run, each.set(variables, match.get(variables)));
       }
     }
   }

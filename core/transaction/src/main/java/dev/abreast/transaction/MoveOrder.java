@@ -12,8 +12,6 @@ import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
-import dev.abreast.cypher.ast.Search;
-import dev.abreast.cypher.check.StepTests;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
@@ -272,7 +270,6 @@ final class MoveOrder {
     }
     if (hop != null) {
       hops.remove(hop);
-      Search steps = stepsOf(hop);
       boolean startsLeft = !unbound.contains(hop.left()) && !isReachedFromRight(hop);
       Variable far = startsLeft ? hop.right() : hop.left();
       if (unbound.contains(far) && reached.contains(startsLeft ? hop.left() : hop.right())) {
@@ -282,7 +279,7 @@ final class MoveOrder {
       PatternVertex node = requireNonNull(nodes.get(far));
       boolean closes = !unbound.remove(far);
       Move.Expand back = meetsHalfway && !closes && hop.length() == null ? wayBack(node) : null;
-      return new Move.Expand(hop, startsLeft, node, closes, back, steps);
+      return new Move.Expand(hop, startsLeft, node, closes, back);
     }
     if (!seeks.isEmpty()) {
       Move.Seek seek = byId != null ? byId : (due.isEmpty() ? seeks : due).getFirst();
@@ -296,24 +293,6 @@ final class MoveOrder {
                     .thenComparing(node -> node.label() == null))
             .orElseThrow();
     return binding(start, new Move.Scan(start));
-  }
-
-  /** As {@link Move.Expand#steps}, for a hop that is about to be followed. */
-  private @Nullable Search stepsOf(Hop hop) {
-    if (hop.length() == null
-        || hop.search() != null
-        || !edition.atLeast(Edition.SIXTH)
-        || permission.isNeeded()
-        || !barrier.equals(Barrier.NONE)) {
-      return null;
-    }
-    Search all = StepTests.ofListed(hop, conditions);
-    List<Expr> early =
-        all.tests().stream()
-            .filter(test -> isKnown(test) && !isRandom(test))
-            .filter(test -> Parts.of(test).noneMatch(Expr.Subquery.class::isInstance))
-            .toList();
-    return all.with(all.roles(), early, null);
   }
 
   /** Only a listed chain costs more from one known end than from the other. */
@@ -346,7 +325,7 @@ final class MoveOrder {
             || next.direction() == Hop.Direction.EITHER
             || next.left().equals(next.right())
         ? null
-        : new Move.Expand(next, next.right().equals(node.variable()), node, false, null, null);
+        : new Move.Expand(next, next.right().equals(node.variable()), node, false, null);
   }
 
   private @Nullable Hop hopWithBoundEnds(int count, Set<Variable> avoided) {

@@ -1,14 +1,10 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled MATCH: a chain of steps, each of which binds some variables. */
@@ -43,31 +39,12 @@ final class Pattern {
 
   final Rest whole;
 
-  /**
-   * The variables that it binds, if it has a permission and reads nothing of the incoming row. It
-   * then passes over the hidden elements only once for all rows. Otherwise null.
-   */
-  final @Nullable List<Variable> standalone;
-
   Pattern(Clause.Match match, Clauses compiler) {
     stage = match.stage();
     nodeCount = match.nodes().size();
     bound = match.nodes().stream().filter(PatternVertex::bound).map(Node::new).toArray(Node[]::new);
     List<List<Move>> plans = compiler.plans.plansOf(match);
     whole = plans.size() == 1 ? compile(plans.getFirst(), compiler) : race(plans, compiler);
-    standalone = isStandalone(match) ? Move.boundBy(plans.getFirst()) : null;
-  }
-
-  private static boolean isStandalone(Clause.Match match) {
-    Set<Variable> own = new HashSet<>();
-    match.nodes().forEach(node -> own.add(node.variable()));
-    match.hops().forEach(hop -> own.add(hop.edge()));
-    return match.barrier().hidesAny()
-        && match.nodes().stream().noneMatch(PatternVertex::bound)
-        && match.hops().stream().noneMatch(hop -> hop.bound() || hop.search() != null)
-        && match.conditions().stream()
-            .allMatch(
-                each -> own.containsAll(Parts.freeVariables(each)) && !MoveOrder.drawsUuid(each));
   }
 
   private static Rest race(List<List<Move>> plans, Clauses compiler) {
@@ -102,7 +79,8 @@ final class Pattern {
       case Move.Walk walk -> new IndexWalk(walk, rest, compiler.terms);
       case Move.Expand expand when expand.hop().search() != null ->
           new SearchStep(expand, rest, compiler);
-      case Move.Expand expand -> new Expansion(expand, rest, compiler);
+      case Move.Expand expand ->
+          new Expansion(expand, rest, compiler.plans.counting.onlyCounts(expand));
       case Move.Probe(var moves, int edges) -> {
         Rest ahead = compile(moves, compiler);
         yield matcher -> {

@@ -23,12 +23,6 @@ final class Pipeline {
 
   /** Each clause goes through all its rows, and then throws its least error. */
   List<Row> apply(Run run, List<Row> input, Row start) {
-    return run.needsVeil()
-        ? run.veiled(() -> inTurn(run, input, start))
-        : inTurn(run, input, start);
-  }
-
-  private List<Row> inTurn(Run run, List<Row> input, Row start) {
     QueryError outer = run.least;
     List<Row> rows = input;
     try {

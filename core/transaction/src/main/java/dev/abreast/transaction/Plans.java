@@ -115,6 +115,10 @@ final class Plans {
     }
   }
 
+  private boolean readsClaims() {
+    return query.parameterNames().stream().anyMatch(Query::isClaim);
+  }
+
   /** Whether it gives rows for one row just if it does for many. */
   private static boolean keepsSomeRow(Clause clause) {
     return clause instanceof Clause.Let
@@ -134,7 +138,7 @@ final class Plans {
       return;
     }
     List<Clause> later = clauses.subList(1, clauses.size());
-    Limit limit = Limit.after(match, later, !writes.isEmpty(), query.readsClaims());
+    Limit limit = Limit.after(match, later, !writes.isEmpty(), readsClaims());
     List<List<Move>> written = MoveOrder.plansOf(match, limit, edition);
     Narrowing narrow = Narrowing.of(match, written.getFirst(), later, edition);
     if (narrow == null) {

@@ -112,7 +112,7 @@ public final class Program {
     Row start = new Row(query.slots());
     List<Row> rows = start.alone(run.budget);
     for (Part part : parts) {
-      rows = run.forWrite(part.reads.apply(run, rows, start), part.order);
+      rows = run.sorted(part.reads.apply(run, rows, start), part.order);
       rows = writes.make(part.write, part.effect, rows);
     }
     return ending.apply(run, rows, start);

@@ -78,7 +78,7 @@ final class Programs {
               && one.columns().equals(other.columns())
               && one.ordersElements() == other.ordersElements()
               // A permission trusts a literal further than a parameter.
-              && !one.readsClaims()
+              && one.parameterNames().stream().noneMatch(Query::isClaim)
               && one.objection() == null
               && other.objection() == null;
       return isAlike ? Optional.of(new Program(checked, template.edition())) : Optional.empty();

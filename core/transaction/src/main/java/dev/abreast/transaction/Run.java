@@ -7,11 +7,9 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
-import dev.abreast.model.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one run of a {@link Program}. */
@@ -37,46 +35,13 @@ final class Run {
 
   private @Nullable Map<String, @Nullable Regex> regexes;
 
-  /** Each account pays for its own, or the price would tell whether a hidden row was tested. */
-  private @Nullable Map<String, @Nullable Regex> veiledRegexes;
-
-  private final boolean mayHide;
-
-  Run(Program program, Member member, Transaction transaction) {
+  Run(Program program, Map<String, @Nullable Object> parameters, Transaction transaction) {
     this.program = program;
     this.transaction = transaction;
     reader = transaction.reader;
     budget = transaction.budget;
     edition = transaction.edition;
-    arguments = program.query.arguments(member.params()).toArray();
-    mayHide = edition.atLeast(Edition.SIXTH) && program.query.mayHide(member);
-  }
-
-  /** Whether reading the graph has to go {@linkplain Budget behind the veil}, and is not there. */
-  boolean needsVeil() {
-    return mayHide && !budget.isVeiled();
-  }
-
-  <T extends @Nullable Object> T veiled(Supplier<T> reading) {
-    Map<String, @Nullable Regex> open = regexes;
-    regexes = veiledRegexes;
-    budget.lowerVeil(transaction.dither);
-    try {
-      return reading.get();
-    } finally {
-      budget.liftVeil();
-      veiledRegexes = regexes;
-      regexes = open;
-    }
-  }
-
-  /** Puts rows in order, and pays for a write's going through them. It may change only some. */
-  List<Row> forWrite(List<Row> rows, List<SortKey> order) {
-    if (needsVeil()) {
-      return veiled(() -> forWrite(rows, order));
-    }
-    budget.tick(sorted(rows, order).size());
-    return rows;
+    arguments = program.query.arguments(parameters).toArray();
   }
 
   void note(@Nullable QueryError error) {

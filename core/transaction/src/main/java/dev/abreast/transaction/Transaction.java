@@ -1,6 +1,5 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.Dither;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.value.Edition;
@@ -55,7 +54,6 @@ public final class Transaction {
   final LongSupplier clockMillis;
   final Supplier<UUID> newUuid;
 
-  Dither dither = Dither.NONE;
   boolean racesPlans = true;
   boolean hasTriedRival;
 
@@ -81,11 +79,6 @@ public final class Transaction {
     this.reader = new Reader(data, budget, edition);
     this.newStem = newStem;
     this.clockMillis = clockMillis;
-  }
-
-  /** Has it draw the limits of the reading that may come to hidden elements. */
-  public void drawFrom(Dither source) {
-    dither = source;
   }
 
   /** Has each pattern run only by the plan that follows its text. */
@@ -121,7 +114,7 @@ public final class Transaction {
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard, Program prepared) {
-    Run run = new Run(prepared, guard.query(), this);
+    Run run = new Run(prepared, guard.query().params(), this);
     run.seeksDoubt = guard instanceof Guard.None;
     try {
       List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
@@ -153,7 +146,7 @@ public final class Transaction {
 
   /** Runs a statement, and returns what its RETURN gives. */
   public Rows run(Member statement, Program prepared) {
-    Run run = new Run(prepared, statement, this);
+    Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run));
       return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -229,11 +228,7 @@ final class Writes {
     }
     Write.Sight sight = delete.sight();
     if (sight != null && sees != null) {
-      for (Vertex vertex : new LinkedHashSet<>(vertices)) {
-        if (!reader.isDeleted(vertex) && run.veiled(() -> hasHiddenEdge(vertex, sight, sees))) {
-          throw new QueryError(vertex.id() + " has an edge that a policy hides");
-        }
-      }
+      vertices.stream().distinct().forEach(vertex -> requireNoHiddenEdge(vertex, sight, sees));
     }
     for (Edge edge : edges) {
       EdgeId id = edge.id();
@@ -253,17 +248,19 @@ final class Writes {
     vertices.forEach(vertex -> deleteVertex(vertex, delete.detach()));
   }
 
-  private boolean hasHiddenEdge(Vertex vertex, Write.Sight sight, Term sees) {
+  private void requireNoHiddenEdge(Vertex vertex, Write.Sight sight, Term sees) {
+    if (reader.isDeleted(vertex)) {
+      return;
+    }
     Row row = new Row(run.program.query.slots());
     for (boolean outgoing : new boolean[] {true, false}) {
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
         if (!Logic.accepts(Logic.tentative(() -> sees.eval(run, row), () -> false))) {
-          return true;
+          throw new QueryError(vertex.id() + " has an edge that a policy hides");
         }
       }
     }
-    return false;
   }
 
   private static QueryError stillHasEdges(Vertex vertex) {

@@ -32,23 +32,22 @@ final class PartKeys implements PartStep.Keys {
   }
 
   @Override
-  public ViewKey of(@Nullable Object[] arguments, @Nullable Object key) {
+  public ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex) {
     int used = parameters.isEmpty() ? 0 : parameters.getLast() + 1;
     @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
     parameters.forEach(index -> shared[index] = arguments[index]);
     sharing.widenLimit(arguments, shared);
-    if (sharing.vertex() != null) {
-      shared[used] =
-          key instanceof VertexId vertex ? vertex.id() : sharing.isByValue() ? key : null;
+    if (vertex != null) {
+      shared[used] = vertex.id();
     }
     Shape shape =
         shapes.computeIfAbsent(
-            key instanceof VertexId vertex ? vertex.label() : NO_LABEL,
+            vertex == null ? NO_LABEL : vertex.label(),
             label ->
                 interner.apply(
                     Shape.ofPart(
                         query.piece(sharing.partFrom(label), parameters),
                         sharing.orderingColumns())));
-    return new ShapeKey(shape, List.of(), shared, false);
+    return new ShapeKey(shape, List.of(), shared);
   }
 }

@@ -12,6 +12,7 @@ import dev.abreast.view.leeway.LeewaySearch;
 import dev.abreast.view.leeway.Remainder;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Surprise;
+import dev.abreast.view.operator.nested.PartJoin;
 import dev.abreast.view.pipeline.Pipeline;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.plan.Statistics;
@@ -20,21 +21,20 @@ import dev.abreast.view.watch.Watches;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link View}: a pipeline, with the touches that wait for it and its result. */
 final class PlannedView implements View {
   private static final PendingChanges NO_TOUCHES = new PendingChanges();
 
+  /** Busy keys may waste this much more work than starting over takes, before it does so. */
+  private static final long PATIENCE = 256;
+
   /** Coarse keys take memory for each row, so a dearer view must have a bound to take them. */
   private static final long MOST_UNBOUNDED_WORK = 16_384;
 
   /** One that has taken them, and turns out this dear, gives them up. */
   private static final long MOST_UNBOUNDED_COARSE_WORK = 4 * MOST_UNBOUNDED_WORK;
-
-  /** Searches for leeway go through all rows, so only so cheap a view holds other values. */
-  private static final long MOST_HOLDING_WORK = 1024;
 
   private final ShapeKey key;
 
@@ -66,21 +66,17 @@ final class PlannedView implements View {
   private boolean mayHaveChanged;
 
   /** The aspects that it has been told of since the last advance ended. */
-  private long touched;
+  private long causes;
 
-  /** The same for those that have changed its parts. */
-  private long ofParts;
+  /** The work of the advances that a sort key caused in vain, less that of later useful ones. */
+  private long wasteOnKeys;
 
-  /** Null until it has advanced in vain. */
-  private @Nullable VainWakes waste;
-
-  private boolean mayHold;
   private boolean mayCoarsenKeys = true;
 
   /** Whether a part has changed since the last advance ended. */
   private boolean havePartsChanged;
 
-  /** Null until a part or a held value has changed in vain. */
+  /** Null until a part has changed in vain. */
   private @Nullable LeewayKeeper keeper;
 
   /** Whether the advance in progress has nothing left to do, but perhaps to search for leeway. */
@@ -96,25 +92,16 @@ final class PlannedView implements View {
     rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
     readsClock = key.readsClock();
     this.watches = watches;
-    mayHold = !key.isPart() && key.shape.gate == null;
-    planning = plans(statistics);
+    planning = planner.plans(key, statistics);
     pipeline = start();
   }
 
   private Pipeline start() {
-    isAlone = mustBeAlone();
+    isAlone = watches == null || hasStoppedSharing;
     if (watches != null) {
       planner.count(planning, 1);
     }
-    return new Pipeline(planOf(planning), key.arguments, planner.settingOf(key), watches);
-  }
-
-  private boolean mustBeAlone() {
-    return watches == null || hasStoppedSharing;
-  }
-
-  private Planning plans(Snapshot graph) {
-    return mustBeAlone() ? planner.plansAlone(key, graph) : planner.plans(key, graph);
+    return new Pipeline(plan(), key.arguments, planner.setting(), watches);
   }
 
   @Override
@@ -144,23 +131,18 @@ final class PlannedView implements View {
 
   @Override
   public Plan plan() {
-    return pipeline.plan;
+    return planOf(planning);
   }
 
   private Plan planOf(Planning plans) {
-    return isAlone ? requireNonNull(plans.takeAlone()) : plans.takeSharing();
-  }
-
-  /** Null if its plan can have no leeway, as one that has stopped sharing can't. */
-  private @Nullable Remainder remainder() {
-    return isAlone && planning.shares() ? null : planning.sharing.remainder();
+    return (isAlone ? plans.alone : plans.sharing).plan();
   }
 
   @Override
   public void touch(long touchedKey, long mask, long detail) {
     touches = touches == null ? new PendingChanges() : touches;
     touches.add(touchedKey, mask, detail);
-    touched |= mask;
+    causes |= mask;
   }
 
   @Override
@@ -178,13 +160,12 @@ final class PlannedView implements View {
     hasResult =
         leeway != null
             && from != null
+            && (touches == null || touches.size() == 0)
             && isRightFor(to)
-            && !isConcerned(leeway, to)
             && pipeline.holdsAt(clockMillis)
             && leeway.allows(outputs(parts));
     if (hasResult) {
       touches = null;
-      touched = 0;
       return;
     }
     if (leeway != null) {
@@ -193,57 +174,35 @@ final class PlannedView implements View {
     }
     boolean isUnfinished = keeper != null && keeper.isSearching();
     if (keeper != null) {
-      keeper.drop(parts, to.revision());
-      if (waste != null && leeway != null && keeper.isWorthSearching()) {
-        waste.forgetKeys();
-      }
+      keeper.drop(parts);
+      wasteOnKeys = leeway != null && keeper.isWorthSearching() ? 0 : wasteOnKeys;
     }
     beginPipeline(isUnfinished ? null : from, to, clockMillis, parts);
-  }
-
-  /** Whether any of its touches is of more than a held number that has kept to its range. */
-  private boolean isConcerned(Leeway leeway, Snapshot to) {
-    PendingChanges all = touches == null ? NO_TOUCHES : touches;
-    for (int i = 0; i < all.size(); i++) {
-      if (!leeway.hasHeldRanges()
-          || leeway.restsOn(all.key(i), all.mask(i), all.detail(i))
-          || pipeline.mayHear(all.key(i), all.mask(i), all.detail(i), to)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void beginPipeline(
       @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
       fanOuts = Map.of();
-      restart(plans(to), to);
+      restart(planner.plans(key, to), to);
     } else if (from == null && hasStoppedSharing && !isAlone) {
       restart(planning, to);
     }
-    if ((waste != null && waste.wantsCoarseKeys(pipeline.fullWork()))
+    if (wasteOnKeys > PATIENCE + pipeline.fullWork()
         || (from == null && watches != null && planning.variants.expectsBusyKeys())) {
       coarsenKeys(to);
-    } else if (waste != null
-        && waste.wantsHolds(pipeline.fullWork(), planning.variants, planner.setting().tuning())) {
-      hold(waste.takeBusyValues(planning, to), to);
-    } else if (holds() && !holdsFewRows()) {
-      mayHold = false;
-      fanOuts = Map.of();
-      restart(plans(to), to);
     }
     if (touches != null) {
       touches.partsBefore.forEach((part, before) -> {
         if (parts.get(part) instanceof SortedResult now && !now.equals(before)) {
-          ofParts |= now.causes;
+          causes |= now.causes;
           havePartsChanged = true;
         }
       });
     }
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
-    hasSecondTry = hasBegun || pipeline.isHinted() || hasCoarseKeys() || holds();
+    hasSecondTry = hasBegun || pipeline.isHinted() || hasCoarseKeys();
     hasBegun = true;
   }
 
@@ -257,7 +216,7 @@ final class PlannedView implements View {
     Pipeline.Target target = pipeline.target();
     long workBefore = pipeline.work();
     try {
-      boolean shares = !isAlone && planning.shares();
+      boolean shares = !plan().equals(planning.alone.plan());
       if (!pipeline.proceed(budget)) {
         Surprise surprise = pipeline.takeSurprise();
         if (hasCoarseKeys()
@@ -284,41 +243,33 @@ final class PlannedView implements View {
       throw failure;
     }
     boolean hasChanged = takeResult();
-    if (target != null) {
-      long causes = touched | ofParts;
-      waste =
-          waste == null && !hasChanged && (causes & Keys.EXISTENCE) == 0 ? new VainWakes() : waste;
-      long work = pipeline.work() - workBefore;
-      if (waste != null) {
-        waste.count(work, hasChanged, mayHold ? touched : 0, causes, planning, target.graph());
-      }
-      considerLeeway(target, work, !hasChanged && (havePartsChanged || (holds() && touched != 0)));
+    long work = pipeline.work() - workBefore;
+    if (hasChanged || (causes & Keys.EXISTENCE) != 0) {
+      wasteOnKeys = Math.max(0, wasteOnKeys - work);
+    } else if (target != null && (causes & planning.hiddenKeyMask(target.graph())) != 0) {
+      wasteOnKeys += work;
     }
-    touched = 0;
-    ofParts = 0;
+    if (target != null) {
+      considerLeeway(target, havePartsChanged && !hasChanged);
+    }
+    causes = 0;
     havePartsChanged = false;
     return true;
   }
 
   /** A view with a gate needs none, since {@link Dependents} files it by its threshold. */
-  private void considerLeeway(Pipeline.Target target, long work, boolean wasInVain) {
+  private void considerLeeway(Pipeline.Target target, boolean wasInVain) {
     if (wasInVain && watches != null && key.shape.gate == null) {
       int patience = planner.setting().tuning().leewayPatience();
       keeper = keeper == null ? new LeewayKeeper(watches, patience) : keeper;
-      keeper.noteVainAdvance(target.graph().revision(), work, parts().size());
+      keeper.noteVainAdvance();
     }
     if (keeper != null && keeper.isWorthSearching() && isWhole() && result().failure() == null) {
-      Remainder remainder = remainder();
-      if (remainder != null) {
+      Remainder remainder = planning.sharing.remainder();
+      PartJoin join = pipeline.partJoin();
+      if (remainder != null && join != null) {
         keeper.begin(
-            new LeewaySearch(
-                remainder,
-                pipeline,
-                target.parts(),
-                key.arguments,
-                target.graph(),
-                keeper.guesses()),
-            target.graph().revision());
+            new LeewaySearch(remainder, join, target.parts(), key.arguments, target.graph()));
       }
     }
   }
@@ -331,8 +282,7 @@ final class PlannedView implements View {
     }
     mayHaveChanged = false;
     int serial = result == null ? 0 : result.serial + 1;
-    SortedResult next =
-        new SortedResult(columns, pipeline.output(), rowLimit, touched | ofParts, serial);
+    SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes, serial);
     if (result != null
         && (columns.isEmpty()
             ? next.isSamePartAs(result, key.shape.orderingColumns)
@@ -391,13 +341,14 @@ final class PlannedView implements View {
 
   @Override
   public long memoryBytes() {
-    return pipeline.memoryBytes() + (keeper == null ? 0 : keeper.bytes());
+    Leeway leeway = leeway();
+    return pipeline.memoryBytes() + (leeway == null ? 0 : leeway.bytes());
   }
 
   @Override
   public void close() {
     if (keeper != null) {
-      keeper.close();
+      keeper.drop(Map.of());
     }
     pipeline.clear();
     if (watches != null) {
@@ -418,9 +369,7 @@ final class PlannedView implements View {
 
   /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */
   private void coarsenKeys(Snapshot graph) {
-    if (waste != null) {
-      waste.forgetKeys();
-    }
+    wasteOnKeys = 0;
     if (!mayCoarsenKeys || hasCoarseKeys()) {
       return;
     }
@@ -434,30 +383,6 @@ final class PlannedView implements View {
     } else {
       mayCoarsenKeys = false;
     }
-  }
-
-  /** Takes a plan that gives these properties leeway. */
-  private void hold(Set<String> properties, Snapshot graph) {
-    Map<Object, Long> met = new HashMap<>(fanOuts);
-    met.keySet().removeIf(Statistics.BusyValues.class::isInstance);
-    met.put(new Statistics.BusyValues(properties), 1L);
-    boolean suits = !(isAlone && planning.shares()) && pipeline.fullWork() <= MOST_HOLDING_WORK;
-    Planning other = suits ? planner.planFor(planning, Map.copyOf(met), graph) : null;
-    mayHold = other != null;
-    if (other != null) {
-      fanOuts = Map.copyOf(met);
-      planning.variants.noteBusyValues(properties);
-      restart(other, graph);
-    }
-  }
-
-  private boolean holds() {
-    return !planning.held.isEmpty();
-  }
-
-  private boolean holdsFewRows() {
-    Remainder remainder = remainder();
-    return remainder != null && remainder.holdsFewRows(pipeline);
   }
 
   private boolean hasCoarseKeys() {
@@ -474,13 +399,12 @@ final class PlannedView implements View {
   private void tryAfresh(Pipeline.Target target) {
     hasSecondTry = false;
     mayCoarsenKeys = false;
-    mayHold = false;
     if (pipeline.hasLeapt()) {
       pipeline.stopLeaping();
     }
     fanOuts = Map.of();
     pipeline.clear();
-    startOver(plans(target.graph()), target);
+    startOver(planner.plans(key, target.graph()), target);
     pipeline.dropHint();
   }
 
@@ -494,9 +418,9 @@ final class PlannedView implements View {
     earlierWork += pipeline.work();
     planning = next;
     // A write may have spoiled it since it was chosen, when only the old plan could be asked.
-    while (!isRightFor(graph) || (mustBeAlone() && planning.takeAlone() == null)) {
+    while (!isRightFor(graph)) {
       fanOuts = Map.of();
-      planning = plans(graph);
+      planning = planner.plans(key, graph);
     }
     Pipeline old = pipeline;
     pipeline = start();
@@ -504,7 +428,7 @@ final class PlannedView implements View {
   }
 
   @SuppressWarnings("unchecked") // There is only one kind of result.
-  static Map<ViewKey, SortedResult> outputs(Map<ViewKey, ? extends Result> results) {
+  private static Map<ViewKey, SortedResult> outputs(Map<ViewKey, ? extends Result> results) {
     return (Map<ViewKey, SortedResult>) results;
   }
 }

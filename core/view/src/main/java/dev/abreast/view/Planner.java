@@ -1,6 +1,7 @@
 package dev.abreast.view;
 
-import dev.abreast.cypher.Dither;
+import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Query;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
@@ -27,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private final ViewLimits limits;
   private final Setting setting;
-  private final Setting hidingSetting;
   private final Interest interest;
   private final Samples samples = new Samples();
   private final Censuses censuses = new Censuses();
+
+  /** Binding copies lists and maps, and no request is charged for a definition's or a token's. */
+  private final Interner<Object> collections = new Interner<>();
 
   private final PlannedShapes planned;
   private final Rewriter rewriter;
@@ -42,21 +45,12 @@ public final class Planner {
   }
 
   public Planner(ViewLimits limits, Tuning tuning, Interest interest) {
-    this(limits, tuning, interest, Dither.NONE);
-  }
-
-  public Planner(ViewLimits limits, Tuning tuning, Interest interest, Dither dither) {
-    this(limits, tuning, interest, dither, Rewriter.ALL_RULES);
+    this(limits, tuning, interest, Rewriter.ALL_RULES);
   }
 
   Planner(ViewLimits limits, Tuning tuning, Interest interest, Rewriter rewriter) {
-    this(limits, tuning, interest, Dither.NONE, rewriter);
-  }
-
-  private Planner(
-      ViewLimits limits, Tuning tuning, Interest interest, Dither dither, Rewriter rewriter) {
     this.rewriter = rewriter;
-    this.shapes = new Shapes(rewriter, limits.memoryBytes() / 32);
+    this.shapes = new Shapes(rewriter);
     this.limits = limits;
     this.interest = interest;
     setting =
@@ -65,9 +59,7 @@ public final class Planner {
             tuning,
             new Hubs(limits.memoryBytes() / 2),
             new Surges(limits.memoryBytes()),
-            new Scratch(limits.memoryBytes()),
-            null);
-    hidingSetting = setting.with(dither);
+            new Scratch(limits.memoryBytes()));
     planned = new PlannedShapes(limits.memoryBytes() / 4);
   }
 
@@ -77,7 +69,16 @@ public final class Planner {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public ViewKey key(Member member) {
-    return shapes.keyOf(member);
+    Query query = Cypher.parse(member);
+    @Nullable Object[] arguments = query.arguments(member.params()).toArray();
+    for (int i = 0; i < arguments.length; i++) {
+      Object value = arguments[i];
+      if (value instanceof List || value instanceof Map) {
+        arguments[i] = collections.intern(value);
+      }
+    }
+    int chars = member.query().length() + query.repeatedChars();
+    return new ShapeKey(shapes.of(query.shape(), chars, arguments), query.columns(), arguments);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */
@@ -105,7 +106,7 @@ public final class Planner {
 
   /** The indexes that a view of this key would start from. */
   public List<IndexDefinition> indexes(ViewKey key, Snapshot statistics) {
-    return plans(key, statistics).indexes;
+    return plans(key, statistics).alone.plan().indexes();
   }
 
   /** The memory of the copies that speed up first evaluations. */
@@ -139,7 +140,7 @@ public final class Planner {
       Planning fresh = plans(old.shape, newest);
       old.basis = fresh.basis;
       if (!fresh.sharing.explanation().equals(old.sharing.explanation())) {
-        better.add(new Replan(fresh.indexes, () -> old.isOutdated = true));
+        better.add(new Replan(fresh.alone.plan().indexes(), () -> old.isOutdated = true));
       }
     }
     return better;
@@ -147,15 +148,6 @@ public final class Planner {
 
   Planning plans(ViewKey key, Snapshot graph) {
     return plans(((ShapeKey) key).shape, graph);
-  }
-
-  /** The same, for a view that shares nothing. */
-  Planning plansAlone(ViewKey key, Snapshot graph) {
-    Planning known = plans(key, graph);
-    while (known.takeAlone() == null) {
-      known = planAnew(known.shape, graph);
-    }
-    return known;
   }
 
   /**
@@ -176,8 +168,8 @@ public final class Planner {
                     current.variants));
     boolean isBetter =
         other != null
-            && !other.stepsAlone.equals(current.stepsAlone)
-            && current.indexes.containsAll(other.indexes);
+            && !other.alone.explanation().equals(current.alone.explanation())
+            && current.alone.plan().indexes().containsAll(other.alone.plan().indexes());
     return isBetter ? other : null;
   }
 
@@ -190,27 +182,19 @@ public final class Planner {
     return new Statistics(graph, samples, interest, setting.tuning(), censuses);
   }
 
-  Setting settingOf(ShapeKey key) {
-    return key.mayHide ? hidingSetting : setting;
-  }
-
   Setting setting() {
     return setting;
   }
 
   private Planning plans(Shape shape, Snapshot graph) {
     Planning known = shape.known();
-    return known == null
-            || known.isOutdated
-            || !known.isRightFor(graph)
-            || !known.basis.holds(graph, interest)
-        ? planAnew(shape, graph)
-        : known;
-  }
-
-  private Planning planAnew(Shape shape, Snapshot graph) {
-    Planning made = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
-    planned.add(made);
-    return made;
+    if (known == null
+        || known.isOutdated
+        || !known.isRightFor(graph)
+        || !known.basis.holds(graph, interest)) {
+      known = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
+      planned.add(known);
+    }
+    return known;
   }
 }

@@ -10,14 +10,10 @@ final class ShapeKey implements ViewKey {
   final Shape shape;
   final @Nullable Object[] arguments;
 
-  /** No part of its identity, since an equal key that hides nothing reads the same elements. */
-  final boolean mayHide;
-
   private final List<String> columns;
   private final int hash;
 
-  ShapeKey(Shape shape, List<String> columns, @Nullable Object[] arguments, boolean mayHide) {
-    this.mayHide = mayHide;
+  ShapeKey(Shape shape, List<String> columns, @Nullable Object[] arguments) {
     this.shape = shape;
     this.columns = columns;
     this.arguments = arguments;

@@ -13,7 +13,6 @@ import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,21 +34,6 @@ final class PlannerTest {
     }
 
     assertThat(shapeOf("MATCH (v) RETURN v.a")).isSameAs(first);
-  }
-
-  @Test
-  void aTextInUseIsNotParsedAgainAmongThousandsOfOthers() {
-    var roomy = new Planner(ViewLimits.DEFAULT);
-    ViewKey first = roomy.key(new Member("MATCH (v) WHERE v.a = $a RETURN v.b", Map.of("a", 1L)));
-    for (int i = 0; i < 3000; i++) {
-      var _ = roomy.key(new Member("MATCH (v) RETURN v." + "p".repeat(100) + i));
-    }
-
-    ViewKey later = roomy.key(new Member("MATCH (v) WHERE v.a = $a RETURN v.b", Map.of("a", 2L)));
-
-    assertThat(later).isNotEqualTo(first);
-    assertThat(later.shape()).isSameAs(first.shape());
-    assertThat(later.columns()).isSameAs(first.columns());
   }
 
   @Test

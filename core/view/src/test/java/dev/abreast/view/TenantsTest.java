@@ -23,7 +23,6 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +59,7 @@ final class TenantsTest {
 
   /** Each query as it is if consoles may run it, and else under a policy for its label. */
   private static List<Member> served(long seed) {
+    // Those under policies come first, since a range that the others look up may warm other hubs.
     return Stream.concat(
             TenantQueries.underPolicies(seed).stream(),
             TenantQueries.of(seed).stream().map(TenantsTest::served))
@@ -107,53 +107,6 @@ final class TenantsTest {
           same(query, one, other, world -> world.stepsLeftAfter(query));
         }
       }
-    }
-  }
-
-  /** Here the graphs differ in their hidden vertices and edges too. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void theExactLimitOfACommitCountsNothingHidden(long seed) {
-    String filling = "RETURN range(1, $n) IS NULL OR true";
-    try (World one = new World(seed, false);
-        World other = new World(seed, true)) {
-      for (int i = LOADS; i < LOADS + 9; i++) {
-        other.write(other.load("acme", i));
-        other.write(List.of(World.link("Load", "acme-" + i, "AT", "Depot", "acme", Map.of())));
-      }
-      List<Member> all = served(seed);
-      for (int i = (int) seed % 8; i < all.size(); i += 8) {
-        Member query = all.get(i);
-        if (!query.query().contains(" ANY ")) {
-          List<Object> few = one.stepsLeftAfter(query, filling);
-          List<Object> many = other.stepsLeftAfter(query, filling);
-          // A guard that takes long is left to the leader's views, which only its time tells.
-          if (!few.contains("too long") && !many.contains("too long")) {
-            assertThat(many).as(query.query()).isEqualTo(few);
-          }
-        }
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "WITH collect(l) AS ls UNWIND [l IN ls WHERE %s] AS l",
-        "WHERE any(x IN [l] WHERE %s)",
-        "WHERE (%s) OR $auth.sub = 'root'"
-      })
-  void aFixedConditionInsideAPermissionWaitsForTheClaim(String form) {
-    String tests = form.formatted("l.note =~ '.*x' AND l.carrier = $auth.sub");
-    var query =
-        new Member(
-            "MATCH (l:Load {id: $id}) " + tests + " RETURN l.id",
-            Map.of("auth.sub", "bolt", "id", "acme-1"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
-      // A view decodes all that one condition reads, so only its answers are the same.
-      same(query, one, other, world -> world.watch(query));
-      same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
 
@@ -549,7 +502,6 @@ final class TenantsTest {
 
     private final Random hidden;
     private long now = 1000;
-    private long tidiedMillis;
 
     /** In an odd world, the other tenant's values are large or of the wrong type too. */
     World(long seed, boolean isOdd) {
@@ -605,13 +557,9 @@ final class TenantsTest {
             while (!view.proceed(1000)) {}
             return checked(query, view.result());
           });
-      if (Policies.parameterOf(query) != null || !explain(query).contains("range of")) {
-        return List.of(answer, view.work());
-      }
-      // It has asked for the hubs among the rows in its range, which later reads would find copied.
-      tidiedMillis += Duration.ofHours(1).toMillis();
-      planner.tidy(graph.pinNewest(), tidiedMillis);
-      return answer;
+      return (Policies.parameterOf(query) == null && explain(query).contains("range of"))
+          ? answer
+          : List.of(answer, view.work());
     }
 
     Object watch(Member query) {
@@ -637,15 +585,11 @@ final class TenantsTest {
      * That takes no time, since a range is paid for before its float is refused.
      */
     List<Object> stepsLeftAfter(Member query) {
-      // With a claim, it fills the account that the query's reading is charged to.
-      return stepsLeftAfter(query, "RETURN range(1, $n) IS NULL OR $auth.sub IS NULL OR true");
-    }
-
-    List<Object> stepsLeftAfter(Member query, String filling) {
       long low = 0;
       Object answer = "too long";
-      for (long step = 1 << 19; step > 0; step /= 2) {
-        Member filler = new Member(filling, Map.of("n", (double) (low + step), "auth.sub", "bolt"));
+      for (long step = 1 << 18; step > 0; step /= 2) {
+        Member filler =
+            new Member("RETURN range(1, $n) IS NULL OR true", Map.of("n", (double) (low + step)));
         Object next =
             commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
         if (!next.equals(Verdicts.NEEDED.message())) {

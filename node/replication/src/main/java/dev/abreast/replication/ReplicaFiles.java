@@ -13,7 +13,6 @@ import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.KeepReason;
-import dev.abreast.replication.storage.Rewrite;
 import dev.abreast.replication.storage.StoredGraph;
 import dev.abreast.replication.storage.Voucher;
 import java.io.IOException;
@@ -142,22 +141,9 @@ final class ReplicaFiles implements AutoCloseable {
   }
 
   private void checkpointIfDue() {
-    if (stored != null && schedule.begin(hasGap || schedule.owesWhole(), false)) {
+    if (stored != null && schedule.begin(hasGap, false)) {
       write(checkpointWriter, cutCheckpoint(reached.revision(), false));
     }
-  }
-
-  /** Begins to replace the files, once the graph has this revision. Any thread may call it. */
-  Rewrite rewrite(long revision) {
-    schedule.requestWhole();
-    return () -> {
-      if (schedule.owesWhole()) {
-        applyThread.execute(this::checkpointIfDue);
-        schedule.requireNoFailure();
-        return false;
-      }
-      return Rewrite.requireDeleted(log.segmentsThrough(revision));
-    };
   }
 
   /** No more blocks are at hand, so those that have been noted must not wait for others. */

@@ -1,6 +1,7 @@
 package dev.abreast.replication;
 
 import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -45,7 +46,11 @@ final class RequestQueue {
       new Failure(ErrorCode.BEHIND, "this node did not reach the leader's newest revision in time");
 
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
-  private record Letter(byte[] commit, int lane, Consumer<Outcome> answer) {}
+  private record Letter(byte[] commit, int lane, Consumer<Outcome> answer) {
+    void finish(Outcome outcome) {
+      answer.accept(OutcomeCodec.explain(commit, outcome));
+    }
+  }
 
   private final Feed feed;
   private final Executor feedThread;
@@ -118,7 +123,7 @@ final class RequestQueue {
     long size = 0;
     for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
       commits.add(CommitFormat.withOrigin(letter.commit(), origin + letter.lane(), ++lastNumber));
-      answers.add(letter.answer());
+      answers.add(letter::finish);
       size += letter.commit().length;
     }
     if (!commits.isEmpty()) {

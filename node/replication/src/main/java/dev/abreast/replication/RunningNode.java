@@ -1,8 +1,6 @@
 package dev.abreast.replication;
 
-import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.Head;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
@@ -66,7 +64,6 @@ final class RunningNode implements Replication {
   private final Backing backing;
   private final Feed feed;
   private final RequestQueue inbox;
-  private final Purger purger;
   private final CompletableFuture<Void> foundRemoved = new CompletableFuture<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -83,7 +80,6 @@ final class RunningNode implements Replication {
     this.backing = backing;
     feed = backing.feed();
     inbox = new RequestQueue(feed, network);
-    purger = new Purger(config.advertise(), folder, host, backing, network);
     network.schedule(REPORT_GAP_NANOS, () -> reportWait(null));
     lookUpVoters();
     if (backing.voter() != null) {
@@ -136,16 +132,6 @@ final class RunningNode implements Replication {
   @Override
   public CompletableFuture<Long> confirm(long waitMillis) {
     return inbox.confirm(waitMillis);
-  }
-
-  @Override
-  public CompletableFuture<List<Block>> blocksAfter(Head point, long maxBytes) {
-    return CompletableFuture.supplyAsync(() -> feed.blocksAfter(point, maxBytes), network);
-  }
-
-  @Override
-  public PurgeState purge(long revision) throws IOException {
-    return purger.request(revision);
   }
 
   @Override
@@ -248,8 +234,8 @@ final class RunningNode implements Replication {
   }
 
   @Override
-  public Placement place(@Nullable String key, String zone, int consolesHere) {
-    return feed.place(key, zone, consolesHere, ThreadLocalRandom.current());
+  public Placement place(@Nullable String key, int consolesHere) {
+    return feed.place(key, consolesHere, ThreadLocalRandom.current());
   }
 
   @Override
@@ -290,7 +276,6 @@ final class RunningNode implements Replication {
     if (closed.getAndSet(true)) {
       return;
     }
-    purger.close();
     noteService();
     retire()
         .orTimeout(HAND_OVER_MILLIS, TimeUnit.MILLISECONDS)
@@ -396,7 +381,6 @@ final class RunningNode implements Replication {
     return new FeedOptions(
         config.name(),
         config.url(),
-        config.zone(),
         config.advertise(),
         config.voters(),
         FeedOptions.VOTER_FAN_OUT,

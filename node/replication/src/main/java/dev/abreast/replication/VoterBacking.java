@@ -19,7 +19,6 @@ import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DataFolder;
-import dev.abreast.replication.storage.Rewrite;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.replication.voter.Voter;
 import java.io.IOException;
@@ -130,11 +129,6 @@ final class VoterBacking implements Backing, Consensus {
   }
 
   @Override
-  public @Nullable Rewrite rewriteFiles() {
-    return voter.rewriteFiles();
-  }
-
-  @Override
   public void resign() {
     voter.resign();
   }
@@ -186,6 +180,11 @@ final class VoterBacking implements Backing, Consensus {
     @Override
     public @Nullable GuardViews openViews(byte[] commit) {
       return host.openViews(commit);
+    }
+
+    @Override
+    public void askEpoch(Address leader, LongConsumer answer) {
+      network.execute(() -> feed.askEpoch(leader, answer));
     }
 
     @Override

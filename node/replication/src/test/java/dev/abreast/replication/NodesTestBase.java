@@ -62,7 +62,6 @@ abstract class NodesTestBase {
     return new ReplicationConfig(
         address.toString(),
         "http://" + address,
-        "",
         data(address),
         address,
         address,

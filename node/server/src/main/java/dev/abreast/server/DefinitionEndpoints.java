@@ -6,12 +6,10 @@ import dev.abreast.cypher.Query;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
-import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Author;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
@@ -70,9 +68,8 @@ record DefinitionEndpoints(Backend backend) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
-    Author author = new Author(body.grant().subject(), "");
     return CompletableFuture.completedFuture(file)
-        .thenComposeAsync(json -> commitOf(json, mode, author), backend.background())
+        .thenComposeAsync(json -> commitOf(json, mode), backend.background())
         .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
         .thenCompose(bytes ->
             body.unchangedSince() == Long.MAX_VALUE
@@ -83,14 +80,13 @@ record DefinitionEndpoints(Backend backend) {
   }
 
   /** Only a node that has seen every definition so far refuses a file for what is there already. */
-  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode, Author author) {
+  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode) {
     Map<String, @Nullable Definition> given = checked(file);
     Graph graph = backend.engine().context.graph;
     Supplier<byte[]> commit =
         () -> {
           new DefinitionChange(graph.definitions(), given, mode).check(graph.level());
-          return Envelope.withAuthor(
-              CommitCodec.defining(given, mode == Mode.REPLACE), author, graph.level());
+          return CommitCodec.defining(given, mode == Mode.REPLACE);
         };
     try {
       return CompletableFuture.completedFuture(commit.get());

@@ -86,7 +86,6 @@ public final class Node implements AutoCloseable {
             new ReplicationConfig(
                 config.name(),
                 config.clientUrl(),
-                config.zone(),
                 config.data(),
                 config.listen(),
                 config.advertise(),

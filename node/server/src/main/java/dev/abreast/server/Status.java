@@ -65,7 +65,7 @@ public record Status(
   /** A replica that this node no longer hears of. */
   public record Lost(String node, String url) {}
 
-  /** Another node, as it last reported itself. Its zone is null if it has none. */
+  /** Another node, as it last reported itself. */
   public record Peer(
       String node,
       String url,
@@ -75,8 +75,7 @@ public record Status(
       long lagMs,
       int depth,
       int consoles,
-      int groups,
-      @Nullable String zone) {
+      int groups) {
     static Peer of(NodeStatus node) {
       return new Peer(
           node.name(),
@@ -87,8 +86,7 @@ public record Status(
           node.lagMillis(),
           node.depth(),
           node.load().consoles(),
-          node.load().groups(),
-          node.zone().isEmpty() ? null : node.zone());
+          node.load().groups());
     }
   }
 

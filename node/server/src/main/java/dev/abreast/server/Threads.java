@@ -4,7 +4,6 @@ import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.terms.Host;
 import dev.abreast.server.port.Background;
 import java.lang.management.ManagementFactory;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -76,8 +75,7 @@ final class Threads {
         Math.min(half(), slowLaneThreads()),
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
         wallMillis,
-        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-        new SecureRandom().nextLong());
+        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
   }
 
   Executor guardThread() {

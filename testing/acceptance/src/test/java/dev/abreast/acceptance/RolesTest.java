@@ -24,8 +24,6 @@ class RolesTest extends WithTenants {
       mrwa   /metrics
       mrwa   /v1/status
       a      /v1/backup
-      a      /v1/blocks/other/0/0
-      a      /v1/purge {'until':-1}
       a      /v1/views
       a      /v1/definitions
       a      /v1/definitions {}
@@ -108,7 +106,7 @@ class RolesTest extends WithTenants {
   }
 
   private String overHttp(String token, String path, String body) throws Exception {
-    tried.add(path.replaceFirst("^(/page|/v1/blocks)/.*", "$1/*"));
+    tried.add(path.replaceFirst("^/page/.*", "/page/*"));
     String[] headers =
         token == null ? new String[0] : new String[] {"Authorization", "Bearer " + token};
     int status = Wire.http(port, path, body == null ? null : quoted(body), headers).statusCode();

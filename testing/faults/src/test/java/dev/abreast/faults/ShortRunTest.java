@@ -3,7 +3,6 @@ package dev.abreast.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,50 +28,20 @@ class ShortRunTest {
     assertPromisesHold(folder, 16_940, "crowd,redefine");
   }
 
-  @Test
-  void consolesLeaveALostZoneAndComeBack(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-    assertPromisesHold(folder, 16_960, "pause-zone,kill-zone", 3);
-  }
-
-  /**
-   * The code of views is never compiled, so that the nodes run out of time before the load does.
-   */
-  @Test
-  void aClusterKeepsItsPromisesWhileItShedsGroups(
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-    run(
-        folder,
-        "--port=16980",
-        "--java-options=-Xmx512m -XX:ActiveProcessorCount=1 -XX:TieredStopAtLevel=1"
-            + " -XX:CompileCommand=exclude,dev.abreast.view.*::*"
-            + " -XX:CompileCommand=exclude,dev.abreast.live.upkeep.*::*",
-        "--replicas=0",
-        "--rate=300",
-        "--consoles=300",
-        "--overload-seconds=20",
-        "--faults=overload");
-  }
-
   private static void assertPromisesHold(Path folder, int port, String faults) {
-    assertPromisesHold(folder, port, faults, 1);
-  }
-
-  private static void assertPromisesHold(Path folder, int port, String faults, int replicas) {
-    run(
-        folder,
-        "--port=" + port,
-        "--java-options=-Xmx512m",
-        "--replicas=" + replicas,
-        "--rate=200",
-        "--consoles=50",
-        "--faults=" + faults);
-  }
-
-  private static void run(Path folder, String... options) {
-    Path launcher = Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath();
-    Stream<String> usual =
-        Stream.of("run", "--launcher=" + launcher, "--dir=" + folder, "--voters=3", "--seed=1");
-    int exitCode = Faults.execute(Stream.concat(usual, Stream.of(options)).toArray(String[]::new));
+    int exitCode =
+        Faults.execute(
+            "run",
+            "--launcher=" + Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath(),
+            "--dir=" + folder,
+            "--port=" + port,
+            "--java-options=-Xmx512m",
+            "--voters=3",
+            "--replicas=1",
+            "--rate=200",
+            "--consoles=50",
+            "--seed=1",
+            "--faults=" + faults);
     assertThat(exitCode).as("see the output above, and the logs in %s", folder).isZero();
     assertThat(Faults.execute("check", folder.resolve("3-voters/record").toString())).isZero();
   }

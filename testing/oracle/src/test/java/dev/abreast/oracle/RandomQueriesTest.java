@@ -60,8 +60,8 @@ final class RandomQueriesTest {
             recordNames(Expr.class).stream().filter(name -> !name.equals(unwritten)).toList())
         .containsAll(
             Stream.of(Aggregation.Kind.values())
-                .filter(kind -> !kind.isOfPlans())
                 .map(Enum::name)
+                .filter(name -> !name.contains("PART"))
                 .toList());
   }
 

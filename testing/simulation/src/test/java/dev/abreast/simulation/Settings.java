@@ -11,7 +11,6 @@ import java.util.Random;
  * @param ringBytes what a node keeps for its children; a replica further behind copies the graph
  * @param logEntries what the log keeps; a voter further behind loads a checkpoint
  * @param bug what is planted in every node, or null
- * @param zones how many the nodes are in, or 0 if they have none
  */
 record Settings(
     int voters,
@@ -20,14 +19,13 @@ record Settings(
     GraphOptions graph,
     long ringBytes,
     int logEntries,
-    Bug bug,
-    int zones) {
+    Bug bug) {
   private static final LiveOptions LIVE = LiveOptions.forHeap(1L << 30);
 
   /** The shipped budgets, with little history so that a short absence outlasts it. */
   static Settings plain(int voters, int replicas) {
     return new Settings(
-        voters, replicas, LIVE, new GraphOptions(2_000, 1 << 30), 16 << 10, 100, null, 0);
+        voters, replicas, LIVE, new GraphOptions(2_000, 1 << 30), 16 << 10, 100, null);
   }
 
   /** With no budget on the coordinator, every change of a view waits for the other threads. */
@@ -37,16 +35,12 @@ record Settings(
 
   Settings withPacing(LiveOptions.Pacing pacing) {
     return new Settings(
-        voters, replicas, live.withPacing(pacing), graph, ringBytes, logEntries, bug, zones);
-  }
-
-  Settings withZones(int count) {
-    return new Settings(voters, replicas, live, graph, ringBytes, logEntries, bug, count);
+        voters, replicas, live.withPacing(pacing), graph, ringBytes, logEntries, bug);
   }
 
   Settings withHistoryMillis(long millis) {
     var other = new GraphOptions(millis, graph.historyBytes());
-    return new Settings(voters, replicas, live, other, ringBytes, logEntries, bug, zones);
+    return new Settings(voters, replicas, live, other, ringBytes, logEntries, bug);
   }
 
   /** Budgets and bounds so small that a graph of a dozen vertices meets them all. */
@@ -70,8 +64,7 @@ record Settings(
         graph,
         1L << random.nextInt(13, 19),
         8 << random.nextInt(6),
-        bug,
-        0);
+        bug);
   }
 
   /** Whether a node may be too small for a sound group or read. */

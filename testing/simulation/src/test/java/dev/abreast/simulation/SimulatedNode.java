@@ -96,7 +96,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
           new SimulatedSocketThread(backend, process, socketThreads.getLast(), cluster::nowMillis));
     }
     process.acceptor = feed::accept;
-    port.acceptor = link -> accept(link, "");
+    port.acceptor = link -> accept(link, null);
     feedThread.execute(feed::start);
     tick();
   }
@@ -105,30 +105,19 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     return new Address(host, 80);
   }
 
-  /** The simulated network has no URLs, so each query by which clients are placed has a port. */
-  Address portFor(String query) {
+  /** The simulated network has no URLs, so each key by which clients are placed has a port. */
+  Address portFor(String near) {
     return keyedPorts.computeIfAbsent(
-            query,
+            near,
             _ -> {
               var keyed =
                   cluster.network
                   .new Program(
                       new Address(address.host(), port.address.port() + 1 + keyedPorts.size()));
-              keyed.acceptor = link -> accept(link, query);
-              if (port.isDead()) {
-                keyed.kill();
-              } else if (!port.isRunning()) {
-                keyed.pause();
-              }
+              keyed.acceptor = link -> accept(link, near);
               return keyed;
             })
         .address;
-  }
-
-  /** Nodes take the zones in turn. */
-  String zone() {
-    int zones = cluster.settings.zones();
-    return zones == 0 ? "" : "z" + Integer.parseInt(address.host().substring(1)) % zones;
   }
 
   /** What it tells the other nodes. */
@@ -153,13 +142,11 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
   void pause() {
     process.pause();
     port.pause();
-    keyedPorts.values().forEach(SimNetwork.Program::pause);
   }
 
   void resume() {
     process.resume();
     port.resume();
-    keyedPorts.values().forEach(SimNetwork.Program::resume);
   }
 
   /** Stops it at once, and returns a disk with all that it had applied. */
@@ -167,16 +154,12 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     if (!process.isDead()) {
       lastDisk = applier.save();
       process.kill();
-      closePorts();
+      port.kill();
+      keyedPorts.values().forEach(SimNetwork.Program::kill);
       sockets.clear();
       applier.graph().close();
     }
     return lastDisk;
-  }
-
-  void closePorts() {
-    port.kill();
-    keyedPorts.values().forEach(SimNetwork.Program::kill);
   }
 
   private Feed newFeed(Disk disk) {
@@ -185,7 +168,6 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
         new FeedOptions(
             address.host(),
             url(),
-            zone(),
             address,
             cluster.voters,
             1,
@@ -216,8 +198,7 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
         SLOW_LANE_THREADS,
         () -> NANOSECONDS.toMillis(process.nanoTime()),
         () -> cluster.has(Bug.HAS_A_STOPPED_CLOCK) ? 0 : cluster.nowMillis() + skewMillis,
-        () -> 0,
-        0);
+        () -> 0);
   }
 
   private void tick() {
@@ -226,9 +207,9 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     engine.onTimer(new Room.Effort(Math.min(1, busy), false));
   }
 
-  private Link.Listener accept(Link link, String query) {
+  private Link.Listener accept(Link link, String near) {
     SimulatedSocketThread thread = sessionThreads.get(process.random().nextInt(SOCKET_THREADS));
-    sockets.add(new SimulatedSocket(thread, link, this, query));
+    sockets.add(new SimulatedSocket(thread, link, this, near));
     return sockets.getLast();
   }
 

@@ -1,12 +1,9 @@
 package dev.abreast.cli;
 
 import dev.abreast.client.Client;
-import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.replication.clock.SettableClock;
 import dev.abreast.replication.peer.Address;
-import dev.abreast.replication.storage.DataFolder;
-import dev.abreast.replication.voter.NewCluster;
 import dev.abreast.server.Capacity;
 import dev.abreast.server.Node;
 import dev.abreast.server.NodeConfig;
@@ -22,19 +19,15 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "sandbox",
     description = {
-      "Runs a node for your own tests, or for a look at the past, and prints its URL once it is ready.",
+      "Runs an empty node for your own tests, and prints its URL once it is ready.",
       "Its clock stands still until POST /v1/clock sets it. On SIGTERM its data is deleted."
     },
-    footer = {
-      "  abreast sandbox --time 2030-01-01T00:00:00Z",
-      "  abreast sandbox --from past --until 2027-01-05T14:05Z"
-    })
+    footer = "  abreast sandbox --time 2030-01-01T00:00:00Z")
 final class SandboxCommand implements Callable<Integer> {
   private static final int PORTS = 3;
   private static final int MOST_GROUPS = 100_000;
@@ -47,17 +40,8 @@ final class SandboxCommand implements Callable<Integer> {
   @Option(
       names = "--time",
       paramLabel = "INSTANT",
-      description =
-          "Where the clock starts, such as 2030-01-01T00:00:00Z (default: now, or the time of --from).")
-  private @Nullable Instant time;
-
-  @Option(
-      names = "--from",
-      paramLabel = "PATH",
-      description = "Start with a copy of this backup or archive (default: empty).")
-  private @Nullable Path source;
-
-  @Mixin private Until until;
+      description = "Where the clock starts, such as 2030-01-01T00:00:00Z (default: now).")
+  private Instant time = Instant.now();
 
   @Option(
       names = "--port",
@@ -75,17 +59,13 @@ final class SandboxCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (until.isGiven() && source == null) {
-      throw new IllegalArgumentException("--until needs --from, with an archive");
-    }
-    if (time != null && time.isBefore(Instant.EPOCH)) {
+    if (time.isBefore(Instant.EPOCH)) {
       throw new IllegalArgumentException("--time must be in 1970 or later, not " + time);
     }
-    Graph state = source == null ? null : until.read(source);
     // Drawn at random, so that sandboxes which start together don't find the same ones.
     int from = ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT);
     var address = new Address("127.0.0.1", port != null ? port : Ports.findFree(from, PORTS));
-    NodeConfig config = start(address, state);
+    NodeConfig config = start(address);
     try (Client client = Client.connect(config.clientUrl())) {
       client.query(Map.of()).join();
     }
@@ -93,11 +73,10 @@ final class SandboxCommand implements Callable<Integer> {
     return Foreground.await();
   }
 
-  private synchronized NodeConfig start(Address address, @Nullable Graph state) throws IOException {
+  private synchronized NodeConfig start(Address address) throws IOException {
     Thread.setDefaultUncaughtExceptionHandler(NodeCommand::halt);
     Path folder = Files.createTempDirectory("abreast-sandbox");
     Foreground.closeOnExit(() -> stop(folder));
-    long dataMillis = state == null ? System.currentTimeMillis() : restore(state, folder);
     long historyBytes = Capacity.defaultHistoryBytes();
     long capacityBytes = Capacity.defaultBytes(historyBytes);
     var config =
@@ -107,24 +86,13 @@ final class SandboxCommand implements Callable<Integer> {
             address,
             address,
             null,
-            "",
             List.of(address),
             List.of(),
             NodeConfig.Security.open(allowedOrigins),
             MOST_GROUPS,
             new GraphOptions(GraphOptions.DEFAULT.historyMillis(), historyBytes, capacityBytes));
-    node = new Node(config, new SettableClock(time == null ? dataMillis : time.toEpochMilli()));
+    node = new Node(config, new SettableClock(time.toEpochMilli()));
     return config;
-  }
-
-  /** Moves a graph into the folder, and returns its time. */
-  private long restore(Graph graph, Path folder) throws IOException {
-    try (graph;
-        DataFolder data = DataFolder.openForRestore(folder)) {
-      NewCluster.restore(data, graph);
-      data.endRestore();
-      return until.timeMillisOf(graph);
-    }
   }
 
   private synchronized void stop(Path folder) throws IOException {

@@ -42,7 +42,7 @@ final class StatusCommand implements Callable<Integer> {
     Stream.concat(all.voters().stream(), all.worstReplicas().stream())
         .forEach(n ->
             table.add(
-                n.zone() == null ? n.node() : n.node() + " in " + n.zone(),
+                n.node(),
                 n.role(),
                 n.url(),
                 n.ready() ? "yes" : "NO",

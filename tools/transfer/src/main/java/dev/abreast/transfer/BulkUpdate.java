@@ -107,10 +107,7 @@ public final class BulkUpdate {
   /** Goes on until the end, or until a batch is refused. */
   private void sendFrom(UpdateBookmark start, UpdatePages pages, Progress progress) {
     UpdateBookmark at = start;
-    var following = pages.startReading(at.place());
-    for (var page = following.join(); !page.isEmpty(); page = following.join()) {
-      // A page takes about as long to read as its batches take to commit.
-      following = pages.startReading(page.getLast().place());
+    for (var page = pages.after(at.place()); !page.isEmpty(); page = pages.after(at.place())) {
       for (int next = 0; next < page.size(); ) {
         int passed = 0;
         int matched = 0;

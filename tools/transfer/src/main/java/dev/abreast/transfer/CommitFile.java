@@ -23,9 +23,7 @@ final class CommitFile implements Source {
 
   private record Line(long number, String text) {}
 
-  /** The thread that has parsed the changes also looks through them, while it has them cached. */
-  private record Parsed(
-      long number, int chars, Commit commit, boolean hasOnlyChanges, boolean isRepeatable) {}
+  private record Parsed(long number, int chars, Commit commit) {}
 
   private final TextFile file;
   private final Reach reach;
@@ -51,7 +49,7 @@ final class CommitFile implements Source {
           commits++;
           firstLine = Math.min(firstLine, parsed.number());
           changes += parsed.commit().changes().size();
-          if (!parsed.isRepeatable()) {
+          if (!isRepeatable(parsed.commit())) {
             firstUnrepeatableLine = Math.min(firstUnrepeatableLine, parsed.number());
             parsed.commit().changes().forEach(reach::add);
           }
@@ -106,7 +104,7 @@ final class CommitFile implements Source {
           if (line.number() < start) {
             return;
           }
-          if (line.hasOnlyChanges()) {
+          if (hasOnlyChanges(commit)) {
             packer.add(line.number(), commit.changes(), line.chars());
           } else {
             packer.flush();
@@ -158,8 +156,7 @@ final class CommitFile implements Source {
       if (checkLimits) {
         CommitCodec.encode(withoutNames(commit));
       }
-      return new Parsed(
-          line.number(), json.length, commit, hasOnlyChanges(commit), isRepeatable(commit));
+      return new Parsed(line.number(), json.length, commit);
     } catch (AbreastException e) {
       throw file.fault(line.number(), e.failure().message().replace("(line 1, ", "("));
     }

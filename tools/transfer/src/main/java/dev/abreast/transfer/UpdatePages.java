@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -72,12 +71,8 @@ final class UpdatePages {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  /** Some entries that follow a place, all of one label. There are none at the end. */
-  CompletableFuture<List<Entry>> startReading(List<?> place) {
-    return CompletableFuture.supplyAsync(() -> after(place), Thread::startVirtualThread);
-  }
-
-  private List<Entry> after(List<?> place) {
+  /** Some entries that follow a place, all of one label. It is empty at the end. */
+  List<Entry> after(List<?> place) {
     String label = place.isEmpty() ? "" : (String) place.getFirst();
     if (!place.isEmpty() && statement.label() != null && !label.equals(statement.label())) {
       throw new IllegalArgumentException(
@@ -111,22 +106,15 @@ final class UpdatePages {
   }
 
   private List<Entry> read(String label, String comparison, Object bound, String test) {
-    // With no label in the statement, each vertex comes under its first.
-    String leads =
-        statement.label() != null
-            ? "true"
-            : "labels(" + statement.variable() + ")[0] = $`the label`";
     String query =
-        "MATCH (%1$s:%2$s) WHERE %1$s.id %3$s $`the bound` WITH %1$s ORDER BY %1$s.id LIMIT %4$s RETURN %1$s.id AS `the id`, %5$s AS `it matches`, %6$s AS `it leads`"
-            .formatted(
-                statement.variable(), Literals.backquote(label), comparison, PAGE, test, leads);
+        "MATCH (%1$s:%2$s) WHERE %1$s.id %3$s $`the bound` WITH %1$s ORDER BY %1$s.id LIMIT %4$s RETURN %1$s.id AS `the id`, %5$s AS `it matches`, labels(%1$s)[0] AS `its label`"
+            .formatted(statement.variable(), Literals.backquote(label), comparison, PAGE, test);
     Map<Object, Entry> byId = new LinkedHashMap<>();
-    Map<String, @Nullable Object> all = with("the bound", bound);
-    all.put("the label", label);
-    List<List<@Nullable Object>> rows = Loader.rows(client, query, all);
+    List<List<@Nullable Object>> rows = Loader.rows(client, query, with("the bound", bound));
     for (var row : rows) {
       Object id = requireNonNull(row.get(0));
-      int vertices = (Boolean) requireNonNull(row.get(2)) ? 1 : 0;
+      // With no label in the statement, each vertex comes under its first.
+      int vertices = statement.label() != null || label.equals(row.get(2)) ? 1 : 0;
       int matches = (Boolean) requireNonNull(row.get(1)) ? vertices : 0;
       byId.merge(id, new Entry(label, id, vertices, matches), Entry::plus);
     }

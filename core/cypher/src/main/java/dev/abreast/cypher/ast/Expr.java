@@ -29,11 +29,11 @@ public sealed interface Expr {
   record Variable(int slot, String name) implements Expr {
     /** One that the query gives no name. */
     public static Variable unnamed(int slot) {
-      return new Variable(slot, ("_" + slot).intern());
+      return new Variable(slot, "_" + slot);
     }
 
     public boolean isUnnamed() {
-      return name.startsWith("_") && name.equals("_" + slot);
+      return equals(unnamed(slot));
     }
   }
 

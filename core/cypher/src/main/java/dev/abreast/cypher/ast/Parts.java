@@ -113,7 +113,6 @@ public final class Parts {
         for (Aggregation aggregation : aggregate.aggregations()) {
           found.add(aggregation.result());
           expr(aggregation.argument());
-          expr(aggregation.extent());
         }
         order(aggregate.collectOrder());
         order(aggregate.firstOrder());

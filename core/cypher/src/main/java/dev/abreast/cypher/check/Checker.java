@@ -25,9 +25,6 @@ public final class Checker {
   /** How many times larger than the limits on a text its policies may make a query. */
   private static final int POLICY_GROWTH = 4;
 
-  /** The characters of text that take as much memory as a variable of a policy does. */
-  private static final int CHARS_PER_SLOT = 16;
-
   final Parameters parameters = new Parameters();
   final Typing typing = new Typing(parameters);
   final Statements statements = new Statements(this);
@@ -123,7 +120,6 @@ public final class Checker {
       boolean isStrict) {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
-    int policyChars = 0;
     if (!patterns.longChains.isEmpty()) {
       shape = Reachability.require(shape, writes, patterns.longChains, edition);
     }
@@ -141,10 +137,7 @@ public final class Checker {
       }
       if (policies != null) {
         addsPolicies = true;
-        int ownSlots = slots;
-        var sealing = new Sealing(this, applied, syntax, shape, !writes.isEmpty());
-        shape = sealing.seal(shape, writes);
-        policyChars = CHARS_PER_SLOT * Math.max(0, slots - ownSlots - sealing.droppedVariables);
+        shape = new Sealing(this, applied, syntax, shape, !writes.isEmpty()).seal(shape, writes);
       }
       shape = StepTests.alsoWithoutSearch(shape, writes);
     }
@@ -152,7 +145,7 @@ public final class Checker {
         shape,
         body.names(),
         slots,
-        expressions.repeatedChars() + policyChars,
+        expressions.repeatedChars(),
         parameters.sources(),
         edition,
         typing.ordersElements,

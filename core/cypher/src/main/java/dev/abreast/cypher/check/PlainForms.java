@@ -14,9 +14,11 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +40,6 @@ final class PlainForms extends Traversal {
   private final boolean isStrict;
   private final Origins origins;
   private final Objections objections;
-  private final PermissionOrder order;
 
   /** How often the whole statement mentions each variable and parameter. */
   private final Map<Expr, Integer> mentions = new HashMap<>();
@@ -65,7 +66,6 @@ final class PlainForms extends Traversal {
     this.policies = policies;
     this.isStrict = isStrict;
     this.origins = new Origins(checker.parameters);
-    this.order = new PermissionOrder(origins);
     this.objections = checker.objections;
   }
 
@@ -159,7 +159,7 @@ final class PlainForms extends Traversal {
     origins.deriveWithin(value);
     objections.checkValue(value, origins);
     noteProbe(value);
-    return withSubqueries(order.ofValue(value));
+    return withSubqueries(value);
   }
 
   private void noteProbe(Expr expr) {
@@ -182,7 +182,38 @@ final class PlainForms extends Traversal {
 
   private Expr permission(Expr condition) {
     objections.checkPermission(condition, origins);
-    return condition(order.ofCondition(condition));
+    return condition(withBoundsLast(condition));
+  }
+
+  /** Under nothing but AND and OR, a test of the claims may as well give false for null. */
+  private Expr withBoundsLast(Expr part) {
+    if (!(part instanceof Expr.And || part instanceof Expr.Or)) {
+      return part;
+    }
+    Expr next = part.mapOperands(this::withBoundsLast);
+    List<Expr> bounds =
+        filter(next.children(), this::comparesElements).stream()
+            .sorted(Comparator.comparing(each -> !isEquality(each)))
+            .toList();
+    if (next instanceof Expr.Or || bounds.isEmpty()) {
+      return next;
+    }
+    List<Expr> first = new ArrayList<>(next.children());
+    first.removeAll(bounds);
+    first.replaceAll(each ->
+        origins.readsClaim(each) && !(each instanceof Expr.Exists)
+            ? new Expr.Coalesce(List.of(each, new Expr.Literal(false)))
+            : each);
+    return new Expr.And(concat(first, bounds));
+  }
+
+  /** The caller may have stored one side of such a condition, as in a saved search. */
+  private boolean comparesElements(Expr condition) {
+    return !origins.readsClaim(condition) && Parts.of(condition).anyMatch(Forms::comparesVariables);
+  }
+
+  private static boolean isEquality(Expr condition) {
+    return condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL;
   }
 
   @Override
@@ -306,8 +337,7 @@ final class PlainForms extends Traversal {
         Witnesses.of(
             hidden, withDeadEnds(anchors, match, filtered), match.hops(), permissions, filtered);
     List<Expr> fixed = filter(others, each -> !filters.contains(each) && !Forms.isCostly(each));
-    List<Expr> bounds =
-        filter(early, each -> !PermissionOrder.isEquality(each) && !Forms.isCostly(each));
+    List<Expr> bounds = filter(early, each -> !isEquality(each) && !Forms.isCostly(each));
     List<Expr> pure = filter(permissions, each -> !origins.probes(each) && !bounds.contains(each));
     List<Expr> inTurn = inTurn(pure);
     List<Expr> first =
@@ -317,10 +347,7 @@ final class PlainForms extends Traversal {
     List<Expr> onTheWay =
         filter(
             fixed,
-            each ->
-                origins.storedIn(each).size() > 1
-                    || leadsToAny(each, filtered, witnesses)
-                    || testsEdgeOf(anchors, each, match));
+            each -> origins.storedIn(each).size() > 1 || leadsToAny(each, filtered, witnesses));
     Set<Variable> searched = new HashSet<>();
     filter(filters, each -> Origins.namedBy(each) == null)
         .forEach(each -> searched.addAll(origins.storedIn(each)));
@@ -338,16 +365,9 @@ final class PlainForms extends Traversal {
         failsAtOnce);
   }
 
-  /** Such as the level of the user's membership, which is part of the permission. */
-  private boolean testsEdgeOf(Set<Variable> anchors, Expr condition, Clause.Match match) {
-    return match.hops().stream()
-        .filter(hop -> anchors.contains(hop.left()) || anchors.contains(hop.right()))
-        .anyMatch(hop -> origins.storedIn(condition).contains(hop.edge()));
-  }
-
   /** Whether it is a comparison that, with no barrier, may go before a costly permission. */
   private boolean mayOvertake(Expr condition, List<Expr> costly) {
-    if (!order.comparesElements(condition)) {
+    if (!comparesElements(condition)) {
       return false;
     }
     Set<Variable> reads = origins.storedIn(condition);
@@ -362,11 +382,10 @@ final class PlainForms extends Traversal {
    * for stays first, so that it can find the rows.
    */
   private List<Expr> inTurn(List<Expr> permissions) {
-    List<Expr> line =
-        filter(permissions, each -> order.comparesElements(each) || Forms.isCostly(each));
+    List<Expr> line = filter(permissions, each -> comparesElements(each) || Forms.isCostly(each));
     return line.stream()
         .skip(!line.isEmpty() && Forms.isCostly(line.getFirst()) ? 1 : 0)
-        .filter(order::comparesElements)
+        .filter(this::comparesElements)
         .toList();
   }
 
@@ -413,7 +432,6 @@ final class PlainForms extends Traversal {
 
   /**
    * A search makes the tests of a step in their order. A permission that fails forbids the step.
-   * Where the permission is not in the steps, those of other tenants are allowed too.
    */
   private Hop withPermissionFirst(Hop hop) {
     Search search = hop.search();
@@ -430,13 +448,8 @@ final class PlainForms extends Traversal {
         .sorted((a, b) -> Boolean.compare(origins.isSteered(a), origins.isSteered(b)))
         .forEach(each -> tests.add(condition(each)));
     Expr cost = search.cost() == null ? null : withSubqueries(search.cost());
-    boolean isConfined =
-        cost != null
-            && search.tests().stream().noneMatch(origins::readsClaim)
-            && mentions.keySet().stream().anyMatch(checker.parameters::isClaim);
     return hop.with(
-        new Search(
-            search.goal(), search.count(), search.roles(), List.copyOf(tests), cost, isConfined));
+        new Search(search.goal(), search.count(), search.roles(), List.copyOf(tests), cost));
   }
 
   private static List<Expr> filter(List<Expr> all, Predicate<Expr> isKept) {

@@ -54,9 +54,6 @@ final class Sealing extends Traversal {
   /** The patterns that are known to match wherever a variable is not null. */
   private final Map<Variable, List<Clause.Match>> known = new HashMap<>();
 
-  /** How many it has made for policies that it then had no need to test. */
-  int droppedVariables;
-
   /** Whether the current clause could make a guard hold by finding less. */
   private boolean gainsByHiding;
 
@@ -283,7 +280,8 @@ final class Sealing extends Traversal {
         tests.add(checker.typing.mayFail(test) ? Expr.Tentative.orFalse(test) : test);
       }
     }
-    return search.with(roles, concat(tests, search.tests()), search.cost());
+    return new Search(
+        search.goal(), search.count(), roles, concat(tests, search.tests()), search.cost());
   }
 
   /**
@@ -304,9 +302,6 @@ final class Sealing extends Traversal {
       if (proof == null) {
         tests.add(i, test);
       } else {
-        droppedVariables +=
-            (int) Parts.of(test.condition).filter(Variable.class::isInstance).distinct().count()
-                - 1;
         witnesses.computeIfAbsent(test.element, _ -> new HashSet<>()).addAll(proof.variables());
         proof.conditions().stream().filter(match.conditions()::contains).forEach(proving::add);
       }

@@ -57,9 +57,9 @@ public final class Literals {
     return "`" + name.replace("`", "``") + "`";
   }
 
-  /** The name that a one-token rule spells. Many trees may have it, so it is interned. */
+  /** The name that a one-token rule spells. */
   public static String name(ParserRuleContext syntax) {
-    return name(syntax.getStart().getText()).intern();
+    return name(syntax.getStart().getText());
   }
 
   /** Text from the query, cut to a length that suits a message. */

@@ -2,14 +2,12 @@ package dev.abreast.cypher.value;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates that are functions of a group's collected numbers, whatever their order. */
-public final class Statistics {
+final class Statistics {
   private Statistics() {}
 
-  /** As old logs replay it. Its last digits may differ from those of {@link ExactDeviation}. */
   static double deviation(List<?> values, boolean ofSample) {
     ExactSum total = new ExactSum();
     for (Object value : values) {
@@ -28,31 +26,20 @@ public final class Statistics {
   }
 
   static @Nullable Object percentile(List<?> values, double fraction, boolean interpolate) {
-    if (!isFraction(fraction)) {
+    if (!(fraction >= 0 && fraction <= 1)) {
       throw new QueryError("a percentile must be between 0.0 and 1.0");
     }
     List<Number> numbers = sorted(values);
-    return numbers.isEmpty()
-        ? null
-        : percentile(at -> numbers.get((int) at), numbers.size(), fraction, interpolate);
-  }
-
-  /** The same of one or more numbers, which are given by their positions in ascending order. */
-  public static Number percentile(
-      LongFunction<Number> numbers, long size, double fraction, boolean interpolate) {
-    long last = size - 1;
-    if (!interpolate) {
-      return numbers.apply(Math.clamp((long) Math.ceil(fraction * (double) size) - 1, 0, last));
+    if (numbers.isEmpty()) {
+      return null;
     }
-    double position = fraction * (double) last;
-    double below = numbers.apply(Math.min(last, (long) position)).doubleValue();
-    double above = numbers.apply(Math.min(last, (long) Math.ceil(position))).doubleValue();
+    if (!interpolate) {
+      return numbers.get(Math.max(0, (int) Math.ceil(fraction * numbers.size()) - 1));
+    }
+    double position = fraction * (numbers.size() - 1);
+    double below = numbers.get((int) position).doubleValue();
+    double above = numbers.get((int) Math.ceil(position)).doubleValue();
     return below == above ? below : below + (above - below) * (position - Math.floor(position));
-  }
-
-  /** Whether there is such a percentile. */
-  public static boolean isFraction(double fraction) {
-    return fraction >= 0 && fraction <= 1;
   }
 
   private static List<Number> sorted(List<?> values) {

@@ -3,7 +3,6 @@ package dev.abreast.graph.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.constraint.ConstraintCommand;
@@ -26,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +37,6 @@ final class Constraints {
   private static final long TRIAL_MILLIS = 600_000;
   private static final long LATELY_MILLIS = 10_000;
   private static final int MOST_INDEXES = 128;
-
-  /**
-   * A commit may touch one unique key for so many bytes of the smallest voter's heap. Until it has
-   * applied, a key takes up to 20 bytes of the heap, and about 40 outside it.
-   */
-  private static final int HEAP_BYTES_A_KEY = 128;
 
   private static final class Trial {
     /** The revision that began it. */
@@ -59,7 +51,6 @@ final class Constraints {
   private final Store store;
   private final DefinitionHistory definitions;
   private final QueryIndexes queryIndexes;
-  private final GraphLimit limit;
   private final Map<Constraint, Trial> trials = new LinkedHashMap<>();
   private Set<IndexDefinition> keptIndexes = Set.of();
 
@@ -74,9 +65,7 @@ final class Constraints {
   private long refusedMillis;
   private long ageMillis;
 
-  Constraints(
-      Store store, DefinitionHistory definitions, QueryIndexes queryIndexes, GraphLimit limit) {
-    this.limit = limit;
+  Constraints(Store store, DefinitionHistory definitions, QueryIndexes queryIndexes) {
     this.store = store;
     this.definitions = definitions;
     this.queryIndexes = queryIndexes;
@@ -100,12 +89,6 @@ final class Constraints {
       });
     }
     store.registers.set(Register.TRIALS, out.toArray());
-  }
-
-  /** Says later whether any trial that names an offender now is still there. */
-  BooleanSupplier watchOffences() {
-    List<Trial> spoiled = trials.values().stream().filter(it -> !it.offence.isEmpty()).toList();
-    return () -> spoiled.stream().anyMatch(trials::containsValue);
   }
 
   /** Starts a log entry: forgets abandoned trials, and old refusals. */
@@ -186,20 +169,9 @@ final class Constraints {
     }
   }
 
-  /** Throws a {@link Refusal} once the step has more keys than every voter has memory for. */
   void endChange() {
-    if (check == null) {
-      return;
-    }
-    check.endChange();
-    long mostKeys = limit.heapBytes() / HEAP_BYTES_A_KEY;
-    if (check.countKeys() > mostKeys && store.level.atLeast(FeatureLevel.NINE)) {
-      throw new Refusal(
-          ErrorCode.TOO_LARGE,
-          "a commit or a stage changes at most "
-              + mostKeys
-              + " keys of unique constraints on this cluster: use several commits, or give every"
-              + " voter more heap");
+    if (check != null) {
+      check.endChange();
     }
   }
 

@@ -2,7 +2,6 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.graph.AuthorCodec;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
@@ -14,7 +13,6 @@ import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
-import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
 import dev.abreast.model.RetryKey;
@@ -59,11 +57,6 @@ public final class EncodedCommit {
   /** See {@link Envelope#subjectOf}. */
   long subject;
 
-  /** Its {@linkplain AuthorCodec author} is {@code [authorFrom, authorTo)}, which may be empty. */
-  int authorFrom;
-
-  int authorTo;
-
   long seq;
 
   /** As in {@link RetryKey}. */
@@ -103,11 +96,7 @@ public final class EncodedCommit {
   /** For each vertex: the {@link Prefetcher}'s guess at its cell, 0 for none, or a mark above. */
   int[] guesses = new int[0];
 
-  /** For each vertex: what {@link #hash} last gave. */
   int[] hashes = new int[0];
-
-  /** For each vertex: the number that its label had then, or {@link #UNKNOWN}. */
-  private int[] hashedLabels = new int[0];
 
   private int vertexCount;
   private int nameCount;
@@ -132,9 +121,7 @@ public final class EncodedCommit {
   void open(byte[] commit, FeatureLevel level) {
     awaitsLevel = Envelope.levelNeeded(commit) > level.number();
     subject = Envelope.subjectOf(commit);
-    authorFrom = Envelope.authorStart(commit);
-    authorTo = Envelope.commitStart(commit);
-    in.wrap(commit).seek(awaitsLevel ? 0 : authorTo);
+    in.wrap(commit).seek(awaitsLevel ? 0 : Envelope.commitStart(commit));
     int version = in.readByte();
     BrokenInvariant.check(
         version >= CommitFormat.VERSION && version <= CommitFormat.DECIDED_STAGED_VERSION,
@@ -153,7 +140,7 @@ public final class EncodedCommit {
     boolean hasRequest =
         hasRetryKey
             && definitionsRevision != USES_NO_NAME
-            && Envelope.ownLevel(commit) >= FeatureLevel.THREE.number();
+            && Envelope.levelNeeded(commit) >= FeatureLevel.THREE.number();
     request = hasRequest ? NamedRequest.read(in) : null;
     readTrailer(level.atLeast(FeatureLevel.TWO) ? flags : 0);
     boolean isStaged =
@@ -196,14 +183,9 @@ public final class EncodedCommit {
     follows = contentEnd < end ? in.longAt(contentEnd) : RetryKey.UNORDERED;
   }
 
-  /**
-   * Opens the body at {@code offset} of a block, after its author if it has one. The next one
-   * starts at {@link #guardsAt}.
-   */
+  /** Opens the body at {@code offset} of a block. The next one starts at {@link #guardsAt}. */
   void openBody(byte[] block, int offset) {
-    authorFrom = offset;
-    authorTo = AuthorCodec.end(block, offset);
-    in.wrap(block).seek(authorTo);
+    in.wrap(block).seek(offset);
     hasRetryKey = false;
     hasGuards = false;
     readBody();
@@ -261,7 +243,6 @@ public final class EncodedCommit {
       handles = new int[vertexCount * 2];
       guesses = new int[vertexCount * 2];
       hashes = new int[vertexCount * 2];
-      hashedLabels = new int[vertexCount * 2];
       labels = new int[vertexCount * 2];
       idFrom = new int[vertexCount * 2];
       idTo = new int[vertexCount * 2];
@@ -269,7 +250,6 @@ public final class EncodedCommit {
     for (int i = 0; i < vertexCount; i++) {
       handles[i] = UNKNOWN;
       guesses[i] = UNKNOWN;
-      hashedLabels[i] = UNKNOWN;
       labels[i] = in.readVarint();
       idFrom[i] = in.at;
       Values.skip(in.readByte(), in);
@@ -317,15 +297,6 @@ public final class EncodedCommit {
   /** Writes a vertex's identity, as {@link Entities} knows it. */
   Bytes identity(int vertex, Names.Entry label, Bytes out) {
     return out.clear().writeVarint(label.number + 1L).write(in.data, idFrom[vertex], idTo[vertex]);
-  }
-
-  /** The {@link KeyedHash} of a vertex's {@link #identity}, which is worked out only once. */
-  int hash(int vertex, Names.Entry label, Bytes identity) {
-    if (hashedLabels[vertex] != label.number) {
-      hashedLabels[vertex] = label.number;
-      hashes[vertex] = KeyedHash.of(identity);
-    }
-    return hashes[vertex];
   }
 
   Object id(int vertex) {

@@ -12,7 +12,6 @@ import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,10 @@ final class Finder {
   int vertex(EncodedCommit commit, int place) {
     if (commit.handles[place] == EncodedCommit.UNKNOWN) {
       Names.Entry label = commit.find(commit.label(place), store.labels);
-      int cell = label == null ? 0 : cellOf(commit, place, label);
+      int cell =
+          label == null
+              ? 0
+              : cellOf(commit.identity(place, label, identity), commit.guesses[place]);
       commit.handles[place] = cell != 0 && record.isAlive() ? cell : NONE;
     }
     int vertex = commit.handles[place];
@@ -57,20 +59,13 @@ final class Finder {
     return vertex;
   }
 
-  /** The cell that a vertex has or had, or 0. */
-  int cellOf(EncodedCommit commit, int place, Names.Entry label) {
-    commit.identity(place, label, identity);
-    int hash = commit.hash(place, label, identity);
-    return store.entities.findIdentity(identity, hash, commit.guesses[place], record);
-  }
-
   /** The handle that the edge has or had, or {@link #NO_EDGE} if it needs a cell and has none. */
   long handle(EncodedCommit commit, EncodedEdges edge, int from, int type, int to) {
     if (edge.hasEmptyKey() && Edges.canPack(from, type, to)) {
       return Edges.pack(from, type, to);
     }
     Edges.startIdentity(from, type, to, identity).write(commit.in.data, edge.keyAt, edge.keyEnd);
-    int cell = cellOf(identity);
+    int cell = cellOf(identity, 0);
     return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
   }
 
@@ -80,12 +75,12 @@ final class Finder {
       return Edges.pack(from, type, to);
     }
     int cell =
-        cellOf(Edges.startIdentity(from, type, to, identity).writeSized(key.getBytes(UTF_8)));
+        cellOf(Edges.startIdentity(from, type, to, identity).writeSized(key.getBytes(UTF_8)), 0);
     return cell == 0 ? NO_EDGE : Edges.ofCell(cell);
   }
 
-  /** The identity of the vertex or edge whose cell was last looked for. */
-  Bytes lastIdentity() {
+  /** The identity of the edge that {@link #handle} last looked for in a cell. */
+  Bytes edgeIdentity() {
     return identity;
   }
 
@@ -151,7 +146,7 @@ final class Finder {
     return edge;
   }
 
-  private int cellOf(Bytes wanted) {
-    return store.entities.findIdentity(wanted, KeyedHash.of(wanted), 0, record);
+  private int cellOf(Bytes wanted, int guess) {
+    return store.entities.findIdentity(wanted, guess, record);
   }
 }

@@ -40,10 +40,6 @@ public final class QueryRun {
   private static final int STEPS_PER_BYTE = 4;
 
   private static final int MOST_STEPS_FOR_BYTES = 2_000_000;
-
-  /** Passing over hidden elements may take as long as the dearest commit does, but no longer. */
-  private static final int VEILED_STEPS = MOST_STEPS_FOR_BYTES / 2;
-
   private static final int PARAMETER_BYTES_PER_STEP = 8;
 
   /** A commit's queries may take this share of the smallest voter's heap. */
@@ -182,8 +178,7 @@ public final class QueryRun {
     int count = commit.in.readVarint();
     if (count > 0) {
       isAtGuards = false;
-      long steps = isHeldBack ? QueryShare.FREE_STEPS : mostSteps;
-      budget.allow(steps, steps > QueryShare.SHORT_STEPS ? Math.max(steps, VEILED_STEPS) : steps);
+      budget.allow(isHeldBack ? QueryShare.FREE_STEPS : mostSteps);
     }
     while (statements.size() < count) {
       int changesBefore = commit.in.readVarint();
@@ -286,12 +281,6 @@ public final class QueryRun {
       return new Refusal(
           ErrorCode.OVERLOADED,
           "long queries have had their share of the log's time; nothing was applied");
-    }
-    if (budget.hasTakenTooLong()) {
-      return new Refusal(
-          ErrorCode.TOO_EXPENSIVE,
-          "the Cypher of this commit takes too much time or memory to find its rows;"
-              + " start each pattern from an id or a selective property, or use several commits");
     }
     return new Refusal(
         ErrorCode.TOO_EXPENSIVE,

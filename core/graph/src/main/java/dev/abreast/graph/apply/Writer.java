@@ -29,7 +29,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +95,7 @@ public final class Writer {
     queryDebt = new LogShare(store.registers.get(Register.QUERY_DEBT), QueryShare.MOST_DEBT);
     queryShare = new QueryShare(queryDebt, retries.subjects.queryDebts);
     indexes = new QueryIndexes(store, queryDebt, limit);
-    constraints = new Constraints(store, definitions, indexes, limit);
+    constraints = new Constraints(store, definitions, indexes);
     editor = new Editor(store, finder, prefetcher, refusedWork, constraints);
     queries = new LoggedQueries(store, finder, editor, limit, queryShare, indexes);
     guards = new Guards(store, finder, refusedWork);
@@ -162,12 +161,6 @@ public final class Writer {
     if (store.level.atLeast(FeatureLevel.EIGHT)) {
       constraints.save(isForVoter);
     }
-  }
-
-  /** As {@link dev.abreast.graph.Graph#watchQuotes}. */
-  public BooleanSupplier watchQuotes() {
-    var holders = List.of(retries.watchTexts(), stages.watchStages(), constraints.watchOffences());
-    return () -> holders.stream().anyMatch(BooleanSupplier::getAsBoolean);
   }
 
   /** Applies an entry of a voter's log. */
@@ -255,11 +248,6 @@ public final class Writer {
   }
 
   public void replay(Block next) {
-    var _ = replayAndCut(next, next.lastRevision());
-  }
-
-  /** As {@link dev.abreast.graph.Graph#replayAndCut}. */
-  public Block replayAndCut(Block next, long cutRevision) {
     Head before = store.history.head();
     if (!next.follows(before) || revision != before.revision()) {
       throw new BrokenInvariant(
@@ -279,17 +267,11 @@ public final class Writer {
     constraints.stopChecking();
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
-    int cutAt = 0;
-    long cutDigest = 0;
     for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
       if (StagedBody.startsAt(bytes, offset)) {
         StagedBody staged = StagedBody.at(bytes, offset);
         requireAccepted(change(staged, null), next);
         offset = staged.to();
-        if (revision == cutRevision) {
-          cutAt = offset;
-          cutDigest = digest;
-        }
       }
       int count = 0;
       for (;
@@ -302,10 +284,6 @@ public final class Writer {
       prefetcher.run();
       for (int i = 0; i < count; i++) {
         requireAccepted(change(window[i], null), next);
-        if (revision == cutRevision) {
-          cutAt = window[i].guardsAt;
-          cutDigest = digest;
-        }
       }
     }
     Head after = new Head(revision, clockMillis, digest);
@@ -315,13 +293,6 @@ public final class Writer {
     publish(after);
     isInBlock = false;
     releaseBuffers();
-    return cutAt == bytes.length
-        ? next
-        : Block.seal(
-            Arrays.copyOf(bytes, cutAt),
-            next.level(),
-            before,
-            new Head(cutRevision, clockMillis, cutDigest));
   }
 
   /** A large commit leaves several copies of itself, which no limit on the heap counts. */
@@ -485,7 +456,6 @@ public final class Writer {
     }
     Outcome outcome = change(commit, limit);
     if (outcome instanceof Committed) {
-      block.write(commit.in.data, commit.authorFrom, commit.authorTo);
       block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
     }
     return outcome;
@@ -501,20 +471,18 @@ public final class Writer {
     if (failure != null || !stage.isLast()) {
       return failure != null ? failure : record(emptyCommit);
     }
-    StagedBody staged = StagedBody.append(stages.drop(stage.name()), part, block);
+    StagedBody staged = StagedBody.append(stages.drop(stage.name()), block);
     Outcome outcome = change(staged, limit);
-    block.length = outcome instanceof Committed ? staged.to() : staged.authorFrom();
+    block.length = outcome instanceof Committed ? staged.to() : staged.from();
     return outcome;
   }
 
   private Outcome change(StagedBody staged, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
     Failure failure = staged.apply(editor, revision, within);
-    if (failure != null) {
-      return failure;
-    }
-    addAuthor(staged.block(), staged.authorFrom(), staged.from());
-    return addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
+    return failure != null
+        ? failure
+        : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
   }
 
   private Outcome change(EncodedCommit commit, @Nullable GraphLimit within) {
@@ -527,7 +495,6 @@ public final class Writer {
     if (commit.isClustersOwn()) {
       ownEmptyCommits.incrementAndGet();
     }
-    addAuthor(commit.in.data, commit.authorFrom, commit.authorTo);
     return addRevision(Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt));
   }
 
@@ -541,13 +508,6 @@ public final class Writer {
       return null;
     }
     return constraints.obey(command, revision);
-  }
-
-  private void addAuthor(byte[] bytes, int from, int to) {
-    if (from < to) {
-      digest = Hashes.combine(digest, Hashes.of(bytes, from, to));
-      store.history.addAuthor(bytes, from, to);
-    }
   }
 
   private Committed addRevision(long bodyHash) {

@@ -77,11 +77,6 @@ public final class Rule {
     return constraint.demand() instanceof Unique;
   }
 
-  /** Under one first label, ids differ anyway. */
-  boolean hasKeys() {
-    return isUnique() && (idAt < 0 || homes.size() > 1);
-  }
-
   /** Those that a search for duplicates needs. */
   public List<IndexDefinition> indexes() {
     List<IndexDefinition> indexes = new ArrayList<>();
@@ -148,7 +143,8 @@ public final class Rule {
 
   /** The values that no other element may have, or null if none can. */
   public @Nullable List<Object> keyOf(Element element) {
-    if (!hasKeys()) {
+    // Under one first label, ids differ anyway.
+    if (!isUnique() || (idAt >= 0 && homes.size() == 1)) {
       return null;
     }
     List<Object> key = new ArrayList<>(properties.size());

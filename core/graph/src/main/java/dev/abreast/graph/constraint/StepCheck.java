@@ -39,9 +39,6 @@ public final class StepCheck {
 
   private static final int KEPT_ROOM = 256;
 
-  /** Outcomes depend on this, so it is a part of the log's rules. */
-  private static final int TOUCHES_COUNTED_AT_ONCE = 1024;
-
   /**
    * How a constraint is broken.
    *
@@ -73,8 +70,6 @@ public final class StepCheck {
   private final LongArrayList claims = new LongArrayList();
 
   private final SortedMap<Integer, Offence> offences = new TreeMap<>();
-  private int countedTouches;
-  private long countedKeys;
 
   /**
    * Checks for these constraints.
@@ -95,34 +90,10 @@ public final class StepCheck {
   public void beginStep() {
     changeEnds.clear();
     changeEnds.trim(KEPT_ROOM);
-    countedTouches = 0;
-    countedKeys = 0;
   }
 
   public void endChange() {
     changeEnds.add(touches.countInStep());
-  }
-
-  /** How many unique keys the step has touched, but for those of its last few touches. */
-  public long countKeys() {
-    int count = touches.countInStep();
-    if (count - countedTouches >= TOUCHES_COUNTED_AT_ONCE) {
-      renewTriggers();
-      for (; countedTouches < count; countedTouches++) {
-        List<Trigger> due = triggersOf(touches.subjectInStep(countedTouches));
-        long mask = touches.maskInStep(countedTouches);
-        for (int i = 0; due != null && i < due.size(); i++) {
-          countedKeys += due.get(i).movesKey(mask) ? 1 : 0;
-        }
-      }
-    }
-    return countedKeys;
-  }
-
-  private void renewTriggers() {
-    if (!triggers.isCurrent()) {
-      triggers = new Triggers(store, constraints);
-    }
   }
 
   /** The index of the change that made a touch. */
@@ -136,7 +107,9 @@ public final class StepCheck {
 
   /** The offences by the place of their constraint. The next call reuses the map. */
   public SortedMap<Integer, Offence> run() {
-    renewTriggers();
+    if (!triggers.isCurrent()) {
+      triggers = new Triggers(store, constraints);
+    }
     offences.clear();
     element.forget();
     int count = touches.countInStep();

@@ -21,13 +21,7 @@ final class Triggers {
    *
    * @param number the place of its constraint in the list
    */
-  record Trigger(int number, Rule rule, Home home, long mask) {
-    /** Whether a touch with these aspects may add, move or remove a key of a unique rule. */
-    boolean movesKey(long aspects) {
-      boolean isOfOneProperty = rule.properties.size() == 1 && rule.idAt < 0 && home.mark() == null;
-      return rule.hasKeys() && (mask & aspects & ~(isOfOneProperty ? Keys.EXISTENCE : 0)) != 0;
-    }
-  }
+  record Trigger(int number, Rule rule, Home home, long mask) {}
 
   private final Store store;
   private final long namesVersion;

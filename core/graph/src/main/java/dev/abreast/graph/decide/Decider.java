@@ -3,7 +3,6 @@ package dev.abreast.graph.decide;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Dither;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.Verdicts;
@@ -48,18 +47,13 @@ public final class Decider {
    * @param newStem as in {@link Transaction}
    */
   record Shared(
-      QueryIndexes indexes,
-      QueryShare share,
-      LongSupplier newStem,
-      Supplier<UUID> newUuid,
-      Dither dither) {
+      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid) {
     Shared with(QueryShare other) {
-      return new Shared(indexes, other, newStem, newUuid, dither);
+      return new Shared(indexes, other, newStem, newUuid);
     }
   }
 
   private final Shared shared;
-  private @Nullable Foresight foresight;
   private boolean readClock;
 
   /** Whether the commit ran out of steps after trying rival plans. It then runs without them. */
@@ -86,11 +80,7 @@ public final class Decider {
       var decider =
           new Decider(
               new Shared(
-                  writer.indexes,
-                  writer.queryShare,
-                  () -> revision + 1,
-                  uuidsAfter(revision),
-                  Dither.NONE));
+                  writer.indexes, writer.queryShare, () -> revision + 1, uuidsAfter(revision)));
       return requireNonNull(decider.decide(commit, footing, clockMillis, false)).logged();
     };
   }
@@ -107,13 +97,6 @@ public final class Decider {
    * @return null if the data have left history, or if it {@code isShort} and needs more
    */
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
-    return decide(sent, footing, timeMillis, isShort, null);
-  }
-
-  /** The same on a snapshot, over which the statements may lay premises. */
-  @Nullable Ruling decide(
-      byte[] sent, Footing footing, long timeMillis, boolean isShort, @Nullable Foresight hints) {
-    foresight = hints;
     blamesRivals = false;
     unpaidSteps = 0;
     Ruling ruling = decideOnce(sent, footing, timeMillis, isShort);
@@ -138,9 +121,6 @@ public final class Decider {
     QueryRun run = new QueryRun(commit, steps, bytes, isHeldBack);
     Budget plain = new Budget(plainSteps(bytes, isShort, isHeldBack), bytes);
     Draft draft = new Draft(footing.data(), own, run.budget, plain);
-    if (foresight != null) {
-      foresight.premises = Premises.NONE;
-    }
     Verdicts verdicts = takeVerdicts(run, footing, timeMillis);
     Transaction transaction = start(own, run, draft, timeMillis);
     if (blamesRivals) {
@@ -158,7 +138,6 @@ public final class Decider {
             return true;
           });
       endGuardsBefore(run.index(), own);
-      draft.foreseeWith(foresight);
       hasStatements = run.readStatements();
       results = hasStatements ? runStatements(own, run, draft) : results;
     } catch (Refusal stop) {
@@ -175,7 +154,7 @@ public final class Decider {
         plain.isExhausted()
             || run.budget.lacksMemory()
             || (run.budget.isExhausted() && !run.isAtGuards());
-    long spent = run.budget.cost() + COST_OF_PLAIN_STEP * plain.spent();
+    long spent = run.budget.spent() + COST_OF_PLAIN_STEP * plain.spent();
     if (isShort && (plain.lacksMemory() || (needsMore && !isHeldBack))) {
       // If it goes on to run in full, that run pays.
       if (shared.share().isHeldBack(own.parts.subject(), false)) {
@@ -245,7 +224,7 @@ public final class Decider {
     } catch (Refusal | StackOverflowError _) {
       return null;
     } finally {
-      shared.share().spend(own.parts.subject(), run.budget.cost());
+      shared.share().spend(own.parts.subject(), run.budget.spent());
       own.release(attempt.sent);
     }
   }
@@ -277,7 +256,6 @@ public final class Decider {
     var transaction =
         new Transaction(
             draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST);
-    transaction.drawFrom(shared.dither());
     run.start(
         transaction,
         index -> {

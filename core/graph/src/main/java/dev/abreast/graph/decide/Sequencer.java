@@ -2,7 +2,6 @@ package dev.abreast.graph.decide;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Dither;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
@@ -75,11 +74,6 @@ public final class Sequencer {
 
     /** Runs a task soon, and never inside the call, on a stack that any query fits. */
     void execute(Runnable task);
-
-    /** The same for a task that later ones should not wait for. */
-    default void executeLong(Runnable task) {
-      execute(task);
-    }
 
     /** Runs a short task after about this long, and never inside the call. */
     void schedule(long delayMillis, Runnable task);
@@ -344,15 +338,9 @@ public final class Sequencer {
     Graph graph = host.graph();
     Standing standing = graph.standing();
     if (plan == null || plan.isOutdated(graph)) {
-      long drawn = host.draw();
-      Turn opening = new Turn(standing.position(), drawn >>> 2);
+      Turn opening = new Turn(standing.position(), host.draw() >>> 2);
       var shared =
-          new Decider.Shared(
-              graph.queryIndexes(),
-              share,
-              stems::incrementAndGet,
-              UUID::randomUUID,
-              Dither.seeded(drawn));
+          new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet, UUID::randomUUID);
       boolean decides = standing.level().atLeast(FeatureLevel.SEVEN);
       Settler settler = decides ? new Settler(graph, opening, shared, counts) : null;
       plan = new Plan(opening, settler, standing.clockMillis());
@@ -475,7 +463,7 @@ public final class Sequencer {
       slow = aside == null ? null : aside.attempts.getFirst();
     }
     if (aside != null && slow != null) {
-      host.executeLong(() -> workAside(of, aside, slow));
+      host.execute(() -> workAside(of, aside, slow));
     }
     if (attempts.isEmpty()) {
       return isShorter;

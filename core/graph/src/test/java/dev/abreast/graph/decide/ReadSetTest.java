@@ -3,7 +3,6 @@ package dev.abreast.graph.decide;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.cypher.Dither;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.apply.QueryShare;
@@ -162,8 +161,7 @@ final class ReadSetTest {
 
   private Ruling decide(Commit commit) {
     var shared =
-        new Decider.Shared(
-            graph.queryIndexes(), new QueryShare(), () -> 1, UUID::randomUUID, Dither.NONE);
+        new Decider.Shared(graph.queryIndexes(), new QueryShare(), () -> 1, UUID::randomUUID);
     Footing footing = Footing.on(graph.standing(), graph.queryIndexes());
     return requireNonNull(
         new Decider(shared).decide(CommitCodec.encode(commit), footing, 0, false));

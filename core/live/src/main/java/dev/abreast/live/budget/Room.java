@@ -1,13 +1,7 @@
 package dev.abreast.live.budget;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,22 +10,19 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Busy cores prove little, since batches grow under load and so get cheaper. The node goes by
  * how late its typical group is, and only once that has lasted, because a stall, a hot commit and a
- * crowd's first evaluations all pass. It then takes no more groups. If most stay stale, it ends
- * some: quickly those that have come since it was last well, and then others a few at a time.
- * Afterwards its limit rises as {@link Headroom} allows.
+ * crowd's first evaluations all pass. It then takes no more groups. If most stay stale, it ends its
+ * newest: quickly those that have come since it was last well, and then others a few at a time.
+ * Afterwards its limit rises slowly, or as fast as its cores fall idle.
  *
  * <p>Time is counted in ticks of a tenth of a second, so a stall of the whole process is one tick.
  */
 public final class Room {
   private static final Logger LOG = LoggerFactory.getLogger(Room.class);
 
-  static final int SECOND = 10;
+  private static final int SECOND = 10;
 
-  /** A node always has time for so many groups. One client counts for half as many at most. */
+  /** Fewer groups say nothing about the node. One client counts for half as many at most. */
   private static final int FEW_GROUPS = 100;
-
-  /** Fewer groups say nothing about the node. It is more than one client counts for. */
-  private static final int TELLING_GROUPS = 60;
 
   private static final long SLOW_MILLIS = 250;
   private static final long STALE_MILLIS = 1000;
@@ -55,12 +46,13 @@ public final class Room {
   private static final double HASTE_MILLIS = 2000;
 
   private static final double MOST_HASTE = 3;
+  private static final double RISE_IN_TICK = 0.01 / SECOND;
+
+  /** The share of the effort at which it fell behind, up to which the node fills up at once. */
+  private static final double SAFE_EFFORT = 0.8;
 
   /** A limit that has turned nobody away for this long is forgotten. */
   private static final int FORGET_AFTER = 5 * SECOND;
-
-  /** A group that costs this many times as much as the typical one is dear. */
-  private static final int DEAR_FACTOR = 4;
 
   private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
 
@@ -107,16 +99,15 @@ public final class Room {
     }
 
     private double mean(double sum) {
-      return groups < TELLING_GROUPS ? 0 : sum / Math.max(groups, FEW_GROUPS);
+      return groups < FEW_GROUPS ? 0 : sum / groups;
     }
   }
 
   /**
-   * The node at one tick: its revision, its settled groups, the shares of them that lag, their mean
-   * lag, and for how many different things they wait.
+   * The node at one tick: its settled groups, the shares of them that lag, their mean lag, and for
+   * how many different things they wait.
    */
-  private record State(
-      long revision, int settled, double slow, double stale, double lagMillis, double causes) {
+  private record State(int settled, double slow, double stale, double lagMillis, double causes) {
     /** If not, they wait for a few shared views, which would be as slow with fewer groups. */
     boolean isCrowded() {
       return causes > FEW_GROUPS / 2.0;
@@ -129,7 +120,6 @@ public final class Room {
 
   private final IntSupplier groups;
   private final IntSupplier startingGroups;
-  private final LongSupplier revision;
 
   /** One for each tick of the last half second, in which lanes look at every group once. */
   private final ArrayDeque<Tally> tallies = new ArrayDeque<>();
@@ -148,11 +138,8 @@ public final class Room {
    */
   private double settledLimit = NO_LIMIT;
 
-  private final Lulls lulls = new Lulls();
-  private Headroom headroom = new Headroom(lulls);
-
-  /** The most commits in two seconds since the node was last well. */
-  private long commitsWhileLate;
+  /** It stays 0 while only shared views have been late, which says nothing of the node's room. */
+  private double busyWhenFull;
 
   /** How many groups it had been serving for a while when it was last well. */
   private int provenGroups;
@@ -161,10 +148,8 @@ public final class Room {
   private volatile double limit = NO_LIMIT;
   private volatile double shareToShed;
   private volatile boolean isSaturated;
-  private volatile boolean hasNewcomers;
 
-  public Room(IntSupplier groups, IntSupplier startingGroups, LongSupplier revision) {
-    this.revision = revision;
+  public Room(IntSupplier groups, IntSupplier startingGroups) {
     this.groups = groups;
     this.startingGroups = startingGroups;
   }
@@ -195,25 +180,6 @@ public final class Room {
     return shareToShed;
   }
 
-  /**
-   * Picks so many groups to end. Dear ones go first, since far fewer of those need to, unless a
-   * crowd has just come. Otherwise the newest do.
-   */
-  public <T> List<T> chooseToShed(List<T> oldestFirst, int count, ToLongFunction<T> upkeep) {
-    long[] costs = oldestFirst.stream().mapToLong(upkeep).toArray();
-    long typical = Arrays.stream(costs).sorted().skip(costs.length / 2).findFirst().orElse(0);
-    long dear = hasNewcomers ? Long.MAX_VALUE : DEAR_FACTOR * typical;
-    return IntStream.range(0, costs.length)
-        .boxed()
-        .sorted(
-            Comparator.<Integer>comparingLong(i -> Math.max(costs[i], dear))
-                .thenComparingInt(i -> i)
-                .reversed())
-        .limit(count)
-        .map(oldestFirst::get)
-        .toList();
-  }
-
   public synchronized void add(Tally tally) {
     newest.add(tally);
   }
@@ -228,13 +194,13 @@ public final class Room {
     boolean isBehind = isStale || (now.slow > 0.5 && isSaturated && !isStorm);
     boolean isStuck = isBehind && !now.isBetterThan(earlier);
     // Ending a crowd that has only just come is no worse than having refused it.
-    hasNewcomers = provenGroups >= TELLING_GROUPS && open > provenGroups + provenGroups / 10;
+    boolean hasNewcomers = provenGroups >= FEW_GROUPS && open > provenGroups + provenGroups / 10;
     if (isStuck) {
       strain =
           Math.min(SHED_AFTER, strain + (effort.isCold && !hasNewcomers ? 1 / COLD_PATIENCE : 1));
     } else if (!isBehind) {
       // A node that has a limit is known to be near it, and needs no new proof.
-      strain = Math.max(limit == NO_LIMIT || isStorm ? 0 : REFUSE_AFTER, strain - 1);
+      strain = Math.max(limit == NO_LIMIT ? 0 : REFUSE_AFTER, strain - 1);
     }
     boolean lacksCores = effort.busy >= HARD_AT_WORK && open > FEW_GROUPS;
     int patience = hasNewcomers && isStale ? REFUSE_AFTER : SHED_AFTER;
@@ -251,23 +217,19 @@ public final class Room {
       shareToShed = SHED_IN_TICK * Math.clamp(now.lagMillis / HASTE_MILLIS, 1, MOST_HASTE);
       settledLimit = 0;
     }
-    long commits = now.revision - earlier.revision;
-    lulls.note(commits);
-    commitsWhileLate = Math.max(commitsWhileLate, commits);
     if (now.slow < 0.25 && earlier.slow < 0.25) {
       provenGroups = Math.min(now.settled, earlier.settled);
-      commitsWhileLate = 0;
     }
     if (isBehind && strain >= REFUSE_AFTER) {
       lowerLimit(open, now, effort);
     } else if (limit != NO_LIMIT) {
-      raiseLimit(now, earlier, effort, commits);
+      raiseLimit(now, earlier, effort);
     }
   }
 
   private State observe(int settled) {
     // Lanes that are too busy to report must not look like lanes with no late groups.
-    if (newest.groups > 0 || settled < TELLING_GROUPS) {
+    if (newest.groups > 0 || settled < FEW_GROUPS) {
       keep(tallies, newest, SECOND / 2);
       newest = new Tally();
     }
@@ -275,12 +237,7 @@ public final class Room {
     tallies.forEach(all::add);
     var now =
         new State(
-            revision.getAsLong(),
-            settled,
-            all.mean(all.slow),
-            all.mean(all.stale),
-            all.mean(all.lagMillis),
-            all.causes);
+            settled, all.mean(all.slow), all.mean(all.stale), all.mean(all.lagMillis), all.causes);
     keep(states, now, 2 * SECOND);
     return now;
   }
@@ -293,38 +250,30 @@ public final class Room {
   }
 
   private void lowerLimit(int open, State now, Effort effort) {
-    boolean isFirst = limit == NO_LIMIT;
-    if (isFirst) {
+    if (limit == NO_LIMIT) {
       LOG.warn(
           "Refusing new groups: this node has no time for more than its {}. Add replicas or cores",
           open);
     }
-    int least = Math.max(FEW_GROUPS, hasNewcomers ? provenGroups : 0);
-    limit = Math.max(least, Math.min(limit, open) * (1 - shareToShed));
+    limit = Math.max(FEW_GROUPS, Math.min(limit, open) * (1 - shareToShed));
     settledLimit = Math.min(settledLimit, limit);
-    headroom.noteBehind(now.isCrowded() ? effort.busy : 0);
-    if (isFirst || shareToShed > 0 || strain >= SHED_AFTER) {
-      headroom.noteFull(limit, commitsWhileLate);
-    }
+    busyWhenFull = Math.max(busyWhenFull, now.isCrowded() ? effort.busy : 0);
     ticksUnneeded = 0;
   }
 
-  private void raiseLimit(State now, State earlier, Effort effort, long commits) {
+  private void raiseLimit(State now, State earlier, Effort effort) {
     if (++ticksUnneeded >= FORGET_AFTER) {
       LOG.info("This node has time for new groups again");
       limit = NO_LIMIT;
       strain = 0;
       settledLimit = NO_LIMIT;
-      headroom = new Headroom(lulls);
+      busyWhenFull = 0;
     } else if (now.slow < 0.25) {
       // The effort is of the recent past, so it says nothing of groups that have only just come.
       int measured = Math.min(now.settled, earlier.settled);
-      double slack = Math.max(0, 1 - now.lagMillis / SLOW_MILLIS);
-      limit = headroom.raise(limit, now.settled, measured, effort.lasting, commits, slack);
-      if (limit > 1.1 * now.settled) {
-        // The first evaluations of those that it lets in will make it late for a while.
-        strain = 0;
-      }
+      double mostBusy = SAFE_EFFORT * (busyWhenFull > 0 ? busyWhenFull : 1);
+      double safe = measured * mostBusy / Math.max(effort.lasting, 0.01);
+      limit = Math.max(limit * (1 + RISE_IN_TICK), safe);
     }
   }
 }

@@ -19,11 +19,6 @@ final class AllClear {
     dueMillis = nowMillis + FIRST_WAIT_MILLIS;
   }
 
-  /** If not, no group lags, or the lane's sweep is late. */
-  boolean isNoticeRecent(long nowMillis) {
-    return nowMillis - noticeMillis < FIRST_WAIT_MILLIS;
-  }
-
   boolean takeTurn(long nowMillis) {
     if (nowMillis < dueMillis) {
       return false;

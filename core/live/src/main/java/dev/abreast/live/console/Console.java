@@ -45,7 +45,6 @@ public final class Console {
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
   private final List<Notices> toldSinceDrain = new ArrayList<>();
-  private long renewedMillis = Long.MIN_VALUE;
   private boolean unflushed;
   private boolean closed;
 
@@ -89,28 +88,14 @@ public final class Console {
   }
 
   /**
-   * Tells each group that lags so, now. Call it before an {@code alive} that is not {@link
-   * #keepAlive}'s, and every second while the lane's own sweep is late, or other messages would
-   * make old data look live.
+   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second
+   * and before each {@code alive}, or other messages would make old data look live.
    */
   public void checkLag() {
     if (!closed && !groups.isEmpty()) {
-      lane.run(this::renewNotices);
+      // A copy, since a send that fails may close the console.
+      lane.run(() -> List.copyOf(groups.values()).forEach(Subscription::checkLag));
     }
-  }
-
-  private void renewNotices() {
-    renewedMillis = lane.nowMillis();
-    // A copy, since a send that fails may close the console.
-    List.copyOf(groups.values()).forEach(group -> group.checkLag(Notices.CLOSE_GAP_MILLIS));
-  }
-
-  /** A client that doubts its groups ends one that doesn't exist, and trusts them at the answer. */
-  private void answerProbe(long id) {
-    if (lane.nowMillis() >= renewedMillis + Notices.CLOSE_GAP_MILLIS) {
-      renewNotices();
-    }
-    send(new Response.Unsubscribed(id));
   }
 
   /**
@@ -119,9 +104,6 @@ public final class Console {
    */
   public void keepAlive() {
     lane.run(() -> {
-      if (allClear != null && allClear.isNoticeRecent(lane.nowMillis()) && isWritable()) {
-        renewNotices();
-      }
       if (isWritable()
           || List.copyOf(groups.values()).stream().noneMatch(Subscription::repeatNotice)) {
         send(ALIVE, ALIVE.length);
@@ -180,7 +162,6 @@ public final class Console {
       case Request.Modify _ -> send(Response.Refused.modify(id, noSuchGroup(id)));
       case Request.Sync _ -> send(new Response.Refused(id, noSuchGroup(id)));
       case Request.Invalid invalid -> sendLast(invalid.answer());
-      case Request.Unsubscribe _ when group == null -> answerProbe(id);
       case Request.Unsubscribe _ -> sendLast(new Response.Unsubscribed(id));
       case Request.Subscribe _ when group != null ->
           group.fail(

@@ -17,13 +17,7 @@ final class Notices {
    */
   private static final long URGENT_MILLIS = 2250;
 
-  static final long USUAL_GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
-
-  /**
-   * A message that could make the group live has a notice at most this far ahead of it. A client
-   * goes by the time between the two, which any hitch on the way adds to.
-   */
-  static final long CLOSE_GAP_MILLIS = Host.TIMER_MILLIS;
+  private static final long GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
 
   private final Subscription group;
   private final Console console;
@@ -37,12 +31,11 @@ final class Notices {
     this.group = group;
     console = group.console;
     this.lane = lane;
-    toldMillis = lane.nowMillis() - USUAL_GAP_MILLIS;
+    toldMillis = lane.nowMillis() - GAP_MILLIS;
   }
 
-  /** Tells of the lag, unless the last notice is less than so long ago. */
-  void tellIfDue(long lagMillis, long gapMillis) {
-    if (lane.nowMillis() - toldMillis >= gapMillis
+  void tellIfDue(long lagMillis) {
+    if (lane.nowMillis() - toldMillis >= GAP_MILLIS
         && (console.takeRoomForNotice(this) || (!knowsOfLag && lagMillis > URGENT_MILLIS))) {
       tell(lagMillis);
     }

@@ -36,11 +36,7 @@ public final class Services {
     this.arrears = arrears;
     crowds = new Crowds(context);
     recalls = new Recalls(context);
-    room =
-        new Room(
-            context.counters.groups::get,
-            context.counters.groupsStarting::get,
-            () -> context.graph.revision());
+    room = new Room(context.counters.groups::get, context.counters.groupsStarting::get);
   }
 
   /** How far the whole node is behind the cluster. */

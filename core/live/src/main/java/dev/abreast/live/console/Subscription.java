@@ -1,8 +1,6 @@
 package dev.abreast.live.console;
 
-import static dev.abreast.live.console.Notices.CLOSE_GAP_MILLIS;
 import static dev.abreast.live.console.Notices.LAGGING_MILLIS;
-import static dev.abreast.live.console.Notices.USUAL_GAP_MILLIS;
 
 import dev.abreast.graph.Definitions;
 import dev.abreast.live.budget.Account;
@@ -77,9 +75,6 @@ final class Subscription {
 
   private long reservedBytes;
   private long pushedMillis;
-
-  /** Whether it has asked for one since its last cut. A late group must not fill the queue. */
-  private boolean awaitsHeartbeat;
 
   /** When the last push could have gone out. Its revision may be as old as that. */
   private long pushDueMillis;
@@ -157,7 +152,7 @@ final class Subscription {
     long due = Math.max(context.graph.revision(), start.revision() + (start.isOwedPush() ? 1 : 0));
     boolean isOutOfDate = start.revision() != Protocol.NONE && start.revision() < due;
     console.send(new Response.Subscribed(id, isOutOfDate ? due : Protocol.NONE));
-    tellOfLag(lane.services.lagMillis(), USUAL_GAP_MILLIS);
+    tellOfLag(lane.services.lagMillis());
     if (modifies != null) {
       modifies.startNext();
     }
@@ -404,12 +399,11 @@ final class Subscription {
     }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
     owedSinceMillis = NOT_OWED;
-    tellOfLag(console.lagMillis(ownLagMillis(from)), CLOSE_GAP_MILLIS);
+    tellOfLag(console.lagMillis(ownLagMillis(from)));
     if (starting && !ended) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
     }
-    awaitsHeartbeat = false;
     if (cut.revision() > at.revision()) {
       push(cut, bodies, at);
       pushDueMillis = throttle == null ? from.takenSinceMillis() : pushedMillis;
@@ -441,7 +435,7 @@ final class Subscription {
 
   /** Does what is due with time: a notice of lag, or a push that nothing else would cause. */
   void sweep(long nodeRevision) {
-    checkLag(USUAL_GAP_MILLIS);
+    checkLag();
     console.endLagIfDue();
     noteArrearsIfWaiting();
     if (cursor == null || mailbox == null || cursor.revision() == Protocol.NONE) {
@@ -457,10 +451,8 @@ final class Subscription {
   }
 
   private void askForHeartbeatIfDue(Cursor at, Mailbox<Subscription> from) {
-    if (!awaitsHeartbeat
-        && lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
+    if (lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
         && context.graph.revision() > at.revision()) {
-      awaitsHeartbeat = true;
       coordinator.want(from, at.revision() + 1);
     }
   }
@@ -488,18 +480,13 @@ final class Subscription {
     }
   }
 
-  /** What its group has lately cost the node, in units of work. */
-  long upkeepAt(long nowMillis) {
-    return mailbox == null ? 0 : mailbox.upkeep.applyAsLong(nowMillis);
-  }
-
-  /** Sends a notice if the group lags, and has had none for so long. */
-  void checkLag(long gapMillis) {
+  /** Sends a notice if the group lags, and one is due. */
+  void checkLag() {
     long lagMillis = lagMillis();
     if (lagMillis <= LAGGING_MILLIS && notices != null) {
       notices.mayLookLive();
     }
-    tellOfLag(lagMillis, gapMillis);
+    tellOfLag(lagMillis);
   }
 
   /** Sends a notice if the group lags, due or not, and says whether it did. */
@@ -530,9 +517,9 @@ final class Subscription {
     return Math.max(from.behindMillis(nowMillis), waitingMillis);
   }
 
-  private void tellOfLag(long lagMillis, long gapMillis) {
+  private void tellOfLag(long lagMillis) {
     if (lagMillis > LAGGING_MILLIS) {
-      notices().tellIfDue(lagMillis, gapMillis);
+      notices().tellIfDue(lagMillis);
     }
   }
 

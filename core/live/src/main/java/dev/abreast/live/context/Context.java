@@ -1,6 +1,5 @@
 package dev.abreast.live.context;
 
-import dev.abreast.cypher.Dither;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.budget.MemoryMeter;
 import dev.abreast.live.budget.ParallelLoop;
@@ -66,8 +65,7 @@ public final class Context {
             new ViewLimits(
                 Limits.ROWS_IN_MEMBER, options.memberWork(), options.memberMemoryBytes()),
             options.pacing().tuning(),
-            watches.interest,
-            Dither.seeded(host.secretSeed()));
+            watches.interest);
     parallelLoop = new ParallelLoop(host.routers(), host.workerThreads() - 1);
     slowLane = new SlowLane(host.slowLane(), host.slowLaneThreads());
     requests = new RequestMemory(options.memoryBytes() / 4);

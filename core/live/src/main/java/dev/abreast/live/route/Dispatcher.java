@@ -128,10 +128,7 @@ public final class Dispatcher {
       recent.skipTo(upTo.revision());
       return false;
     }
-    var repeats = new Repeats();
-    for (Sweep sweep : taken) {
-      sweep.slices().forEach(slice -> handOut(repeats.dropFrom(slice), false));
-    }
+    taken.forEach(sweep -> sweep.slices().forEach(slice -> handOut(slice, false)));
     handOut(missed, true);
     return true;
   }

@@ -8,7 +8,6 @@ import dev.abreast.model.Member;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.view.Planner;
 import dev.abreast.view.terms.ViewKey;
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.AbstractList;
@@ -26,10 +25,9 @@ public record Roster(List<Panel> panels) {
    * Raise this when a release gives any query another result, so that no resume spans it. {@code
    * SemanticsTest} holds each number to the answers of a corpus.
    */
-  public static final long SEMANTICS = 9;
+  public static final long SEMANTICS = 8;
 
   private static final int FINGERPRINT_BYTES = 16;
-  private static final int FEW_PARAMETERS = 16;
 
   public Roster {
     if (panels.size() > Limits.MEMBERS_IN_GROUP) {
@@ -48,15 +46,13 @@ public record Roster(List<Panel> panels) {
   public static Roster of(
       Planner planner, Map<String, Member> members, Caller caller, Definitions definitions) {
     var panels = new ArrayList<Panel>(members.size());
-    members.forEach((name, sent) -> {
+    members.forEach((name, asked) -> {
       try {
-        Member asked = compact(sent, sent.query().intern());
-        Member resolved = caller.resolve(asked, definitions);
-        Member member = resolved.equals(asked) ? asked : compact(resolved, resolved.query());
+        Member member = caller.resolve(asked, definitions);
         long definedAt = Caller.definedAt(asked, definitions);
         panels.add(
             new Panel(
-                name.intern(),
+                name,
                 member,
                 planner.key(member),
                 asked,
@@ -68,17 +64,6 @@ public record Roster(List<Panel> panels) {
       }
     });
     return new Roster(List.copyOf(panels));
-  }
-
-  /** A member lasts as long as its group, and many others have the same text and names. */
-  private static Member compact(Member member, String text) {
-    Map<String, @Nullable Object> params = member.params();
-    if (params.size() <= FEW_PARAMETERS) {
-      Map<String, @Nullable Object> few = new Object2ObjectArrayMap<>(params.size());
-      params.forEach((name, value) -> few.put(name.intern(), value));
-      params = few;
-    }
-    return new Member(text, params, member.name() == null ? null : member.name().intern());
   }
 
   /** Whether each member still means what it did, for this caller and by these definitions. */

@@ -60,10 +60,8 @@ final class Advance extends Latecomer {
   private final Map<ViewKey, Result> partsBefore;
   final boolean stopsSharing;
 
-  private final boolean takesTwoSteps;
-
-  /** Whether its parts differ only by time, if at all, and no write has touched it either. */
-  private final boolean isForTimeAlone;
+  /** If not, the view's clock may have passed the threshold, which is that of its last version. */
+  private final boolean wasWhole;
 
   private final @Nullable Version before;
   private final boolean hasConsoles;
@@ -123,11 +121,9 @@ final class Advance extends Latecomer {
     partsBefore = shared.partResults;
     before = shared.version;
     stopsSharing = shared.hasLostParts || shared.unwhole > MOST_UNWHOLE;
+    wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
-    // The clock of a view that isn't whole may have passed the threshold of its last version.
-    takesTwoSteps = from != null && shared.unwhole == 0 && thresholdMillis <= to.timeMillis();
-    isForTimeAlone = takesTwoSteps && touchCount == 0 && !shared.hasWrittenPart();
     earlierWork = from == null ? 0 : shared.workSinceStart;
     timeWeight =
         from == null || shared.lastWork > BRIEF_WORK
@@ -265,6 +261,7 @@ final class Advance extends Latecomer {
     if (touches != null) {
       touches.tell(view);
     }
+    boolean twoSteps = from != null && wasWhole && thresholdMillis <= to.timeMillis();
     view.touchParts(partsBefore);
     if (stopsSharing) {
       view.stopSharing();
@@ -275,11 +272,11 @@ final class Advance extends Latecomer {
         view.allowAnyGrowth();
       }
     }
-    view.begin(from, to, takesTwoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
+    view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     if (from == null) {
       growth = Growth.from(to, view.plan().extent());
     }
-    step = takesTwoSteps ? Step.DATA_ALONE : Step.LAST;
+    step = twoSteps ? Step.DATA_ALONE : Step.LAST;
   }
 
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
@@ -292,7 +289,7 @@ final class Advance extends Latecomer {
     }
     Result result = view.result();
     if (step == Step.DATA_ALONE) {
-      sameData = isForTimeAlone || (before != null && result == before.result);
+      sameData = before != null && result == before.result;
       view.begin(to, to, to.timeMillis(), parts);
       step = Step.LAST;
     } else {

@@ -17,8 +17,6 @@ import java.util.TreeSet;
  * once a second. A group that was rung less than a second ago is rung when that second ends, so
  * time alone pushes no group more often than that. A cut made for another reason brings its own
  * members up to its time; the other groups of such a member hear of that at the next ring.
- *
- * <p>A part has no alarm. The threshold of each view that takes it is no later than its own.
  */
 final class Alarms {
   private static final long PAUSE_MILLIS = 1000;
@@ -48,22 +46,8 @@ final class Alarms {
     quietUntilMillis = context.nowMillis();
   }
 
-  /** Takes note of an advance. */
+  /** Takes note of an advance. It alone may change a view's threshold, the key of the set. */
   void advanced(SharedView view, long thresholdMillis, boolean changedByTime) {
-    if (thresholdMillis < view.thresholdMillis) {
-      for (SharedView dependent : view.dependents()) {
-        set(dependent, Math.min(dependent.thresholdMillis, thresholdMillis));
-      }
-    }
-    set(view, thresholdMillis);
-    if (changedByTime && !view.rung && needsAlarm(view)) {
-      unannounced.add(view);
-    }
-    view.rung = false;
-  }
-
-  /** It alone may change a view's threshold, the key of the set. */
-  private void set(SharedView view, long thresholdMillis) {
     if (thresholdMillis != view.thresholdMillis) {
       byThreshold.remove(view);
       due.remove(view);
@@ -71,15 +55,15 @@ final class Alarms {
       view.ringsAlone = thresholdMillis >= frontier.newest.timeMillis() + PAUSE_MILLIS;
       track(view);
     }
+    if (changedByTime && !view.rung && !view.groups.isEmpty()) {
+      unannounced.add(view);
+    }
+    view.rung = false;
   }
 
-  private static boolean needsAlarm(SharedView view) {
-    return !view.groups.isEmpty() && !view.isPart();
-  }
-
-  /** Sets or clears a view's alarm, which it needs only while it is a group's member. */
+  /** Sets or clears a view's alarm, which it needs only while it has a group. */
   void track(SharedView view) {
-    if (!needsAlarm(view)) {
+    if (view.groups.isEmpty()) {
       byThreshold.remove(view);
       due.remove(view);
       unannounced.remove(view);
@@ -146,7 +130,7 @@ final class Alarms {
 
   /** Rings for the change that time will make in a view's next advance. */
   private void announce(SharedView view) {
-    view.rung = !view.away && !view.isAwaited();
+    view.rung = !view.away && !view.awaited;
     ring(view);
   }
 

@@ -36,17 +36,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   /** So that a storm of subscriptions lengthens no turn by much. */
-  private static final int STARTS_IN_TURN = 64;
-
-  /**
-   * Other commands cost little, and a node that has ended groups must soon be rid of their views.
-   */
-  private static final int COMMANDS_IN_TURN = 2048;
+  private static final int COMMANDS_IN_TURN = 64;
 
   private static final int EXPIRIES_IN_TURN = 256;
 
   /** It runs in a turn that reaches the revision which the graph had when it was given. */
-  private record Command(long revision, boolean isStart, Runnable action) {}
+  private record Command(long revision, Runnable action) {}
 
   private final Context context;
   private final Waits waits;
@@ -109,7 +104,7 @@ public final class Coordinator {
 
   /** Starts a group. Its first cut is no older than the graph is now. */
   public void open(Roster roster, Account client, Mailbox<?> mailbox) {
-    submit(true, () -> start(roster, client, mailbox));
+    submit(() -> start(roster, client, mailbox));
   }
 
   public void close(Mailbox<?> mailbox) {
@@ -126,17 +121,13 @@ public final class Coordinator {
     });
   }
 
-  /** It begins in the next turn, however many groups wait to start. */
+  /** It is answered in the next turn, however many groups wait to start. */
   public void mostExpensive(int count, Consumer<ViewCost.Ranking> answer) {
-    context.host.coordinator().execute(() -> views.mostExpensive(count, answer));
+    context.host.coordinator().execute(() -> answer.accept(views.mostExpensive(count)));
   }
 
   private void submit(Runnable command) {
-    submit(false, command);
-  }
-
-  private void submit(boolean isStart, Runnable command) {
-    commands.add(new Command(context.graph.revision(), isStart, command));
+    commands.add(new Command(context.graph.revision(), command));
     askForTurn();
   }
 
@@ -144,18 +135,11 @@ public final class Coordinator {
     frontier.turnMillis = askedMillis;
     frontier.learntMillis = frontier.turnMillis;
     turnAsked.set(false);
-    boolean ticks = tickDue;
     scheduler.takeBack();
-    if (ticks) {
-      scheduler.tick();
-    }
     // Commands come before routing, so that a group starts at no older a revision than its lane
     // saw.
-    int starts = 0;
-    for (int i = 0; i < COMMANDS_IN_TURN && starts < STARTS_IN_TURN && hasDueCommand(); i++) {
-      Command command = commands.remove();
-      starts += command.isStart ? 1 : 0;
-      command.action.run();
+    for (int i = 0; i < COMMANDS_IN_TURN && hasDueCommand(); i++) {
+      commands.remove().action.run();
     }
     if (route()) {
       scheduler.cutter.enqueueWanted();
@@ -172,7 +156,7 @@ public final class Coordinator {
         finishedMillis = frontier.learntMillis;
       }
     }
-    if (ticks) {
+    if (tickDue) {
       tickDue = false;
       onTick();
     } else if (context.memory.isTight()) {
@@ -290,7 +274,7 @@ public final class Coordinator {
       return;
     }
     // One that lingered would keep its parts in use.
-    if (view.version == null || view.isFarBehind() || !view.parts.isEmpty()) {
+    if (view.version == null || view.state() != ViewState.FOLLOWING || !view.parts.isEmpty()) {
       drop(view);
     } else {
       views.linger(view);

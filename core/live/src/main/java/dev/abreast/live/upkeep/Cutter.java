@@ -104,7 +104,6 @@ final class Cutter {
 
   /** Has a view's groups open cuts, since it may be behind for long. */
   void fellBehind(SharedView view) {
-    makeLate(view);
     enqueueGroups(view.groups, group -> !group.hasOpenCut());
   }
 
@@ -113,27 +112,10 @@ final class Cutter {
    * so most are looked at only once, when it is.
    */
   void putOff(SharedView view) {
-    makeLate(view);
-    for (int i = 0; i < view.groups.size(); i++) {
-      view.groups.get(i).awaitReturn(view);
-    }
-  }
-
-  /**
-   * Makes a view's groups late from the batch in which it fell behind. It must come before the view
-   * takes an outcome that may differ, and the groups must be enqueued after it.
-   */
-  void makeLate(SharedView view) {
-    long start = frontier.starts.atOrBefore(view.knownThrough);
-    long learntMillis =
-        view.knownThrough < frontier.revision()
-            ? frontier.starts.learntMillis(view.knownThrough)
-            : frontier.learntMillis;
     for (int i = 0; i < view.groups.size(); i++) {
       Group group = view.groups.get(i);
-      if (group.sentRevision() >= 0) {
-        group.becomeLate(start, learntMillis);
-      }
+      group.becomeLate(frontier);
+      group.awaitReturn(view);
     }
   }
 
@@ -142,19 +124,19 @@ final class Cutter {
    * changed or they were told that it is behind.
    */
   void advanced(SharedView view, boolean changed, boolean wasLate) {
-    if (view.isAwaited()) {
-      enqueueGroups(view.takeAwaiting(), group -> group.awaits(view) && completes(view, group));
-    }
-    if (changed || wasLate) {
-      enqueueGroups(view.groups, group -> !group.hasOpenCut() && (wasLate || !group.awaitsReturn));
+    if (changed || wasLate || view.awaited) {
+      view.awaited = false;
+      enqueueGroups(
+          view.groups,
+          group ->
+              group.hasOpenCut()
+                  ? completes(view, group)
+                  : wasLate || (changed && !group.awaitsReturn));
     }
   }
 
   private static boolean completes(SharedView view, Group group) {
-    if (!group.fill(view)) {
-      view.addAwaiting(group);
-      return false;
-    }
+    view.awaited |= !group.fill(view);
     group.noteAwaited();
     return group.isComplete();
   }
@@ -167,20 +149,21 @@ final class Cutter {
    * that a group with two slow members still gets both to meet.
    */
   @Nullable Group oldestAwaiting(SharedView view) {
-    if (!view.isAwaited()) {
+    if (!view.awaited) {
       return null;
     }
     long least = Long.MAX_VALUE;
     long most = -1;
-    for (Group group : view.awaiting()) {
+    for (Group group : view.groups) {
       if (group.awaits(view)) {
         least = Math.min(least, group.openRevision());
         most = Math.max(most, group.openRevision());
       }
     }
     Group oldest = null;
-    // Opening a cut adds to the list.
-    for (Group group : List.copyOf(view.awaiting())) {
+    // Opening a cut may lay a group out again, which reorders the list.
+    for (Group group :
+        least < most || least < view.admittedAt ? List.copyOf(view.groups) : view.groups) {
       if (group.awaits(view)) {
         boolean merge = least < most && !group.moved && group.openRevision() < frontier.revision();
         if (merge || group.openRevision() < view.admittedAt) {
@@ -204,7 +187,7 @@ final class Cutter {
    * do so there too: if each moved the cut, they could undo each other's work for ever.
    */
   void fix(SharedView view, long revision) {
-    for (Group group : view.awaiting()) {
+    for (Group group : view.groups) {
       group.isFixed |= group.awaits(view) && group.openRevision() == revision;
     }
   }
@@ -214,7 +197,7 @@ final class Cutter {
    */
   long oldestFixed(SharedView view, long least) {
     long oldest = frontier.revision();
-    for (Group group : view.awaiting()) {
+    for (Group group : view.groups) {
       if (group.isFixed && group.awaits(view) && group.openRevision() >= least) {
         oldest = Math.min(oldest, group.openRevision());
       }
@@ -243,9 +226,8 @@ final class Cutter {
     if (group.hasOpenCut()) {
       reopen(group);
     } else {
-      enqueue(group);
-      group.dateBack(frontier.starts);
       Arrays.stream(group.layOutParts()).forEach(release);
+      enqueue(group);
     }
   }
 
@@ -315,13 +297,10 @@ final class Cutter {
     } else {
       return;
     }
-    boolean rests = wasOpen && group.mayRest(frontier);
-    if (!rests) {
-      openCut(group);
-    }
-    if (rests || group.isComplete()) {
+    openCut(group);
+    if (group.isComplete()) {
       group.mailbox.caughtUp();
-      cut = rests ? cut : close(group, cut);
+      cut = close(group, cut);
     } else if (wasOpen || group.sentRevision() >= 0) {
       group.mailbox.behindSince(behindMillis);
     }

@@ -6,7 +6,6 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
-import dev.abreast.live.route.Frontier;
 import dev.abreast.live.route.Growth;
 import dev.abreast.live.route.Inbox;
 import dev.abreast.live.terms.ViewCost;
@@ -27,15 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
 final class SharedView extends Standing {
-  /** A view remembers so many gaps for each of its groups, which bounds their memory. */
-  private static final int GAPS_A_GROUP = 8;
-
-  private static final int MOST_GAPS = 1024;
-
-  private static final long UPKEEP_PERIOD_MILLIS = 2048;
-
-  private static final int MOST_UNUSED_CHANGES = 16;
-
   final int id;
   final ViewKey key;
   final Member member;
@@ -85,9 +75,6 @@ final class SharedView extends Standing {
   /** Whether a part may have changed, in a way that matters, since the last advance began. */
   boolean partsMoved;
 
-  /** For a part: the end of the last advance in which more than time changed it. */
-  long writtenAt;
-
   /** That by which its parts have filed it. */
   private @Nullable Leeway leeway;
 
@@ -111,11 +98,8 @@ final class SharedView extends Standing {
   /** Whether that place is still the one that its id has in a burst of {@link Deferrals}. */
   boolean awaitsRelease;
 
-  /** The groups whose open cuts may lack this view's version, or null. One may be there twice. */
-  private @Nullable List<Group> awaiting;
-
-  /** The dependents that could not advance for want of this part's next version, or null. */
-  private @Nullable Set<SharedView> blocked;
+  /** Whether some cut in progress may lack this view's version. */
+  boolean awaited;
 
   /** Whether its groups have already been told of the change that time will make next. */
   boolean rung;
@@ -138,13 +122,6 @@ final class SharedView extends Standing {
   /** Whether it is to start over or test changes to save routing, which must not end its groups. */
   boolean savesRouting;
 
-  /**
-   * The work of keeping it fresh, which halves with each period, as of the last in which it grew.
-   */
-  private long upkeep;
-
-  private long upkeepPeriod;
-
   long lastWork;
   long totalWork;
   long cpuNanos;
@@ -153,7 +130,7 @@ final class SharedView extends Standing {
   long memoryBytes;
   long unusedSinceMillis;
 
-  /** Other threads read it: it stops an advance that nobody needs. */
+  /** The only field that other threads read: it stops an advance that nobody needs. */
   volatile boolean dropped;
 
   SharedView(Context context, int id, ViewKey key, Member member, Account client) {
@@ -199,20 +176,6 @@ final class SharedView extends Standing {
     return lapsedEarlierAt <= afterRevision ? lapsedMillis : Long.MIN_VALUE;
   }
 
-  /** The time from which the outcome of an advance, or a part that it took, may not hold. */
-  long thresholdAfter(Advance advance) {
-    long millis = advance.thresholdMillis;
-    for (int i = 0; i < parts.size() && key.readsClock(); i++) {
-      millis = Math.min(millis, parts.get(i).firstLapseMillis(advance.to.revision()));
-    }
-    return Math.max(millis, advance.to.timeMillis() + 1);
-  }
-
-  /** Whether a write has changed one of its parts since its last advance. */
-  boolean hasWrittenPart() {
-    return parts.stream().anyMatch(part -> part.writtenAt > advancedTo);
-  }
-
   /**
    * Notes that the version is not known to hold after a revision. A part that the view has just
    * come to may be further behind than the view's own state, which stays where it is.
@@ -225,12 +188,12 @@ final class SharedView extends Standing {
     knownThrough = Math.min(knownThrough, Math.max(advancedTo, revision));
   }
 
-  /** Whether these results of the parts are the last that they have published. */
+  /** Whether these results of the parts hold at the node's revision. */
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
   boolean areNewest(Map<ViewKey, Result> results) {
     for (int i = 0; i < parts.size(); i++) {
       SharedView part = parts.get(i);
-      if (requireNonNull(part.version).result != results.get(part.key)) {
+      if (!part.isCurrent() || requireNonNull(part.version).result != results.get(part.key)) {
         return false;
       }
     }
@@ -241,8 +204,9 @@ final class SharedView extends Standing {
    * Takes the outcome of an advance, once the inbox has all that happened after it.
    *
    * @param outcome null if it lacked a part
+   * @param batchStart where the newest batch began
    */
-  void take(Advance advance, @Nullable Version outcome, Frontier frontier) {
+  void take(Advance advance, @Nullable Version outcome, long batchStart) {
     if (advance.to.revision() < advancedTo) {
       throw new BrokenInvariant(
           "view %d went from revision %d back to %d"
@@ -250,12 +214,8 @@ final class SharedView extends Standing {
     }
     takeLeeway(advance);
     unwhole = outcome == null ? unwhole + 1 : 0;
-    if (leapsTo(advance.to.revision(), frontier.starts)) {
-      int most = Math.clamp((long) GAPS_A_GROUP * groups.size(), 1, MOST_GAPS);
-      addGap(advance.to.revision(), frontier.starts, most);
-    }
     // A second advance in one batch must not hide the gap that the first one left.
-    if (advancedTo <= frontier.previous.revision()) {
+    if (advancedTo <= batchStart) {
       earlierFrom = advancedTo;
       earlierThrough = knownThrough;
     }
@@ -297,42 +257,6 @@ final class SharedView extends Standing {
     }
   }
 
-  boolean isAwaited() {
-    return awaiting != null;
-  }
-
-  /** The groups that await it are among these. */
-  List<Group> awaiting() {
-    return awaiting == null ? List.of() : awaiting;
-  }
-
-  void addAwaiting(Group group) {
-    if (awaiting == null) {
-      awaiting = new ArrayList<>(2);
-    } else if (awaiting.size() > 2 * groups.size()) {
-      awaiting =
-          new ArrayList<>(awaiting.stream().filter(each -> each.awaits(this)).distinct().toList());
-    }
-    awaiting.add(group);
-  }
-
-  List<Group> takeAwaiting() {
-    List<Group> taken = awaiting();
-    awaiting = null;
-    return taken;
-  }
-
-  void block(SharedView dependent) {
-    blocked = blocked == null ? new ObjectLinkedOpenHashSet<>(2) : blocked;
-    blocked.add(dependent);
-  }
-
-  Set<SharedView> takeBlocked() {
-    Set<SharedView> taken = blocked == null ? Set.of() : blocked;
-    blocked = null;
-    return taken;
-  }
-
   boolean isPart() {
     return dependents != null;
   }
@@ -352,9 +276,6 @@ final class SharedView extends Standing {
 
   void removeDependent(SharedView view) {
     dependents().remove(view);
-    if (blocked != null) {
-      blocked.remove(view);
-    }
     requireNonNull(byConcern).remove(view.key, view);
   }
 
@@ -363,7 +284,6 @@ final class SharedView extends Standing {
     requireNonNull(byConcern).forEachConcerned(before.result, after.result, visitor);
   }
 
-  /** Any thread may ask, if counts that are a little old will do. */
   ViewCost cost() {
     return new ViewCost(
         member,
@@ -378,29 +298,14 @@ final class SharedView extends Standing {
         memoryBytes);
   }
 
-  /** How many groups and views may have to wait while it is behind. */
+  /** How many groups and views wait while it is behind. */
   int users() {
     return groups.size() + dependents().size();
-  }
-
-  void addUpkeep(long work, long nowMillis) {
-    upkeep = upkeepAt(nowMillis) + work;
-    upkeepPeriod = nowMillis / UPKEEP_PERIOD_MILLIS;
-  }
-
-  /** Any thread may ask, for a hint. */
-  long upkeepAt(long nowMillis) {
-    return upkeep >> Math.clamp(nowMillis / UPKEEP_PERIOD_MILLIS - upkeepPeriod, 0, Long.SIZE - 1);
   }
 
   /** About what its next advance will cost. */
   long expectedWork() {
     return Scheduler.WORK_TO_START + lastWork;
-  }
-
-  /** Whether it has too much to catch up with to be kept without a user. */
-  boolean isFarBehind() {
-    return state != ViewState.FOLLOWING || (inbox != null && inbox.size() > MOST_UNUSED_CHANGES);
   }
 
   boolean isUsed() {

@@ -57,7 +57,7 @@ final class SemanticsTest {
             IntStream.range(0, queries.size())
                 .filter(i -> !checksum(answers.get(i)).equals(recorded.get(i)))
                 .mapToObj(i -> queries.get(i) + " now gives " + answers.get(i)))
-        .as("changed answers; see \"Changing an answer\" in testing/README.md")
+        .as("changed answers; see \"Changing an answer\" in docs/testing.md")
         .isEmpty();
   }
 

@@ -17,15 +17,12 @@ final class Column {
   /** The positions that have a value. */
   final BitSet present = new BitSet();
 
-  /** Those of them whose values are not odd. */
-  final BitSet ordinary;
-
   /** Once it is sorted: the measures in ascending order, and the position of each. */
   long[] values = {};
 
   int[] positions = {};
 
-  final Measure measure;
+  private final Measure measure;
   private @Nullable LongArrayList unsorted = new LongArrayList();
 
   /** How many of the positions that may have a value have been read. */
@@ -33,7 +30,6 @@ final class Column {
 
   Column(Measure measure) {
     this.measure = measure;
-    ordinary = measure.axis().hasOddValues() ? new BitSet() : present;
   }
 
   boolean isSorted() {
@@ -43,10 +39,8 @@ final class Column {
   /** Positions come in ascending order. */
   void add(int position, @Nullable Object value) {
     if (value != null) {
-      long measured = measure.of(value);
       present.set(position);
-      ordinary.set(position, !measure.isOdd(measured));
-      requireNonNull(unsorted).add(measured);
+      requireNonNull(unsorted).add(measure.of(value));
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change of one of a part's cells to another number of the same type. */
-record Move(int cell, double to, boolean falls) {
+record Move(int cell, double to) {
   /** How one result of a part differs from another, or null if it does in more than moves. */
   static @Nullable List<Move> between(Output old, Output now, List<ColumnKind> kinds) {
     int rows = now.tree().entries();
@@ -19,29 +19,21 @@ record Move(int cell, double to, boolean falls) {
     }
     List<PackedRow> before = old.entries();
     List<PackedRow> after = now.entries();
-    for (int row = 0; row < rows; row++) {
-      if (before.get(row).weight() != after.get(row).weight()) {
-        return null;
-      }
-    }
     List<Move> moves = new ArrayList<>(1);
     for (int cell = 0; cell < rows * kinds.size(); cell++) {
       int column = cell % kinds.size();
       PackedRow was = before.get(cell / kinds.size());
       PackedRow is = after.get(cell / kinds.size());
+      if (was.weight() != is.weight()) {
+        return null;
+      }
       if (!is.hasValueOf(now.position(column), was, old.position(column))) {
-        ColumnKind kind = kinds.get(column);
-        Object first = was.value(old.position(column));
-        Object second = is.value(now.position(column));
-        Number from = kind.numberIn(first);
-        Number to = kind.numberIn(second);
-        if (from == null
-            || to == null
-            || from.getClass() != to.getClass()
-            || !kind.areAlike(first, second)) {
+        Number from = kinds.get(column).numberIn(was.value(old.position(column)));
+        Number to = kinds.get(column).numberIn(is.value(now.position(column)));
+        if (from == null || to == null || from.getClass() != to.getClass()) {
           return null;
         }
-        moves.add(new Move(cell, to.doubleValue(), to.doubleValue() < from.doubleValue()));
+        moves.add(new Move(cell, to.doubleValue()));
       }
     }
     return moves;

@@ -31,8 +31,7 @@ public final class Ranges {
     return true;
   }
 
-  /** It counts the copy that a {@link RangeIndex} may have. */
   long bytes() {
-    return 2L * Double.BYTES * ends.length;
+    return (long) Double.BYTES * ends.length;
   }
 }

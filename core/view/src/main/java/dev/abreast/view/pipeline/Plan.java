@@ -1,7 +1,6 @@
 package dev.abreast.view.pipeline;
 
 import dev.abreast.graph.IndexDefinition;
-import dev.abreast.view.operator.Horizon;
 import dev.abreast.view.operator.StatefulStep;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.lookup.Chain;
@@ -14,7 +13,6 @@ import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.row.Shelf;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a query, ready to run. It is immutable, and any number of views share it. */
@@ -22,14 +20,14 @@ public final class Plan {
   private static final int BYTES_A_STEP = 1000;
   private static final int BYTES_A_STEP_AND_SLOT = 4;
   private static final int BYTES_A_CHAR = 8;
+  private static final int SCREENS_TRIED = 16;
 
   final Step start;
   final StatefulStep[] stateful;
   final Shelf.Layout layout = new Shelf.Layout();
   final SortStep last;
-  final List<Screen> screens;
-  final List<PartStep> parts;
-  final Horizon.@Nullable Tally tally;
+  final @Nullable Screen screen;
+  final @Nullable PartStep part;
 
   /** How many slots a frame has. The last two are the screen's and the lookups'. */
   final int width;
@@ -48,10 +46,8 @@ public final class Plan {
    */
   public Plan(List<Step> steps, int width, int chars, Map<Integer, List<SortKey>> slopes) {
     steps.reversed().forEach(Step::prepare);
-    this.tally = all(Horizon.Tally.class, steps).findAny().orElse(null);
-    // A screen would drop rows before they are tallied.
-    this.screens = tally == null ? Screens.of(steps, slopes) : List.of();
-    for (Screen screen : screens) {
+    this.screen = screenOf(steps, slopes);
+    if (screen != null) {
       screen.lookup.screen = screen;
       screen.origin = width;
     }
@@ -60,7 +56,7 @@ public final class Plan {
         lookup.finish(width + 2);
       }
     }
-    this.parts = List.copyOf(all(PartStep.class, steps).toList());
+    this.part = (PartStep) steps.stream().filter(PartStep.class::isInstance).findAny().orElse(null);
     steps.stream()
         .dropWhile(step -> !(step instanceof PartStep))
         .filter(step -> step instanceof SortStep sort && sort.scope == Step.NO_SCOPE)
@@ -85,8 +81,18 @@ public final class Plan {
             + (long) BYTES_A_CHAR * chars;
   }
 
-  private static <T extends Step> Stream<T> all(Class<T> kind, List<Step> steps) {
-    return steps.stream().filter(kind::isInstance).map(kind::cast);
+  /** That of the first lookup which can have one, since a row is best dropped early. */
+  private static @Nullable Screen screenOf(List<Step> steps, Map<Integer, List<SortKey>> slopes) {
+    for (int i = 0, tried = 0; i < steps.size() && tried < SCREENS_TRIED; i++) {
+      if (steps.get(i) instanceof LookupStep lookup && lookup.isOnSpine && !lookup.isBlind()) {
+        tried++;
+        Screen screen = Screen.of(lookup, steps.subList(i + 1, steps.size()), slopes);
+        if (screen != null) {
+          return screen;
+        }
+      }
+    }
+    return null;
   }
 
   /** An estimate of the heap that it takes, from half to ten times the truth. */
@@ -95,7 +101,7 @@ public final class Plan {
   }
 
   public boolean hasScreen() {
-    return !screens.isEmpty();
+    return screen != null;
   }
 
   public Extent extent() {

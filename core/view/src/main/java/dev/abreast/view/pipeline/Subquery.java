@@ -38,7 +38,9 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
     Pipeline pipeline =
         new Pipeline(plan, arguments, outer.setting, reads == null ? null : new Recorder(reads));
     pipeline.begin(null, frame.graph(), frame.clockMillis(), new PendingChanges(), Map.of());
-    pipeline.runWithin((Run) frame);
+    // If it stops short, the charge is more than the outer slice may take.
+    pipeline.proceed(Frame.mostWorkAtOnce(outer.setting.limits()) + 1);
+    frame.charge(pipeline.work());
     frame.expireAt(pipeline.nextThresholdMillis());
     Output output = pipeline.output();
     QueryError error = output.error();

@@ -8,9 +8,12 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the totals of values that a query only rounds, compares or ranks. Most of their changes are
@@ -29,8 +32,10 @@ final class CalmTotals {
           ScalarFunction.CEIL,
           ScalarFunction.TO_INTEGER);
 
-  /** The results of the calm totals. */
-  private final Set<Variable> calm = new HashSet<>();
+  private final Set<Expr.Property> properties = new HashSet<>();
+
+  /** The argument of each calm total, by its result. */
+  private final Map<Variable, @Nullable Variable> calm = new HashMap<>();
 
   /** The variables of which any change is likely to show in the result. */
   private final Set<Variable> shown;
@@ -39,12 +44,17 @@ final class CalmTotals {
 
   private CalmTotals(Block query) {
     shown = new HashSet<>(query.columns());
+    for (Expr part : Syntax.within(query).toList()) {
+      if (part instanceof Expr.Property property) {
+        properties.add(property);
+      }
+    }
     visit(query);
   }
 
   /** Whether some clauses of a query have such a total. */
   static boolean areIn(List<Clause> clauses, Block query) {
-    return Syntax.within(clauses).anyMatch(new CalmTotals(query).calm::contains);
+    return Syntax.within(clauses).anyMatch(new CalmTotals(query).calm::containsKey);
   }
 
   private void visit(Block block) {
@@ -62,6 +72,16 @@ final class CalmTotals {
     if (shown.contains(binding.variable())) {
       show(binding.value());
     }
+    if (calm.containsValue(binding.variable())
+        && Syntax.within(binding.value()).anyMatch(this::isReadOfAnother)) {
+      calm.values().removeIf(binding.variable()::equals);
+    }
+  }
+
+  /** The writes that move a total would then wake the view anyway, and parts make that dearer. */
+  private boolean isReadOfAnother(Expr term) {
+    return term instanceof Expr.Property(_, String name)
+        && properties.stream().anyMatch(other -> other.name().equals(name) && !other.equals(term));
   }
 
   private void visit(Aggregation total) {
@@ -70,7 +90,7 @@ final class CalmTotals {
       shown.add(total.argument());
     }
     if (OF_VALUES.contains(total.kind()) && (isRanked || !isShown)) {
-      calm.add(total.result());
+      calm.put(total.result(), total.argument());
     }
   }
 
@@ -82,7 +102,7 @@ final class CalmTotals {
     }
   }
 
-  static boolean rounds(Expr expr) {
+  private static boolean rounds(Expr expr) {
     return (expr instanceof Expr.Binary binary && binary.operator() == BinaryOperator.DIVIDE)
         || (expr instanceof Expr.Call call && ROUNDINGS.contains(call.function()));
   }

@@ -16,18 +16,15 @@ import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.rewrite.Facts;
 import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.view.rewrite.Rewritten;
-import dev.abreast.view.rewrite.ShortestFirst;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Plans whole queries. */
 public final class Plans {
-  /** A plan, and its steps as text for people. Only one that shares or holds has a remainder. */
+  /** A plan, and its steps as text for people. Only one that shares has a remainder. */
   public record Planned(Plan plan, String explanation, @Nullable Remainder remainder) {}
 
   private final Flow flow;
@@ -41,20 +38,12 @@ public final class Plans {
 
   private Plans(Statistics statistics, Rewritten query, int orderingColumns) {
     this(statistics, query.facts(new GraphEstimates(statistics)), query.tree(), orderingColumns);
-    flow.draft.deepening = new Deepening(ShortestFirst.of(query.tree(), flow.draft.facts));
-    flow.draft.repeatingChains = Chain.thatMayRepeatEdges(query.tree(), flow.draft.facts);
   }
 
   /** A query's plan, whose result has one row more than {@code rowLimit} if there are too many. */
   public static Planned ofQuery(Rewritten query, int rowLimit, Statistics statistics) {
     Plans plans = new Plans(statistics, query, 0);
-    FirstEdges edges = FirstEdges.of(query.tree(), plans.flow);
-    Holds holds = plans.beginHolds(edges == null);
-    Planned planned = plans.finish(query.tree(), rowLimit, edges);
-    return new Planned(
-        planned.plan,
-        planned.explanation,
-        Remainders.of(query.tree(), List.of(), holds, plans.flow.draft));
+    return plans.finish(query.tree(), rowLimit, FirstEdges.of(query.tree(), plans.flow));
   }
 
   /** The plan of a shared part. Its rows hold vertices and edges as a running query does. */
@@ -66,50 +55,27 @@ public final class Plans {
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
   }
 
-  /**
-   * As {@link #ofQuery}, but taking the rows of shared parts, and then those of {@link LaterParts}.
-   */
+  /** As {@link #ofQuery}, but taking the rows of shared parts. */
   public static Planned ofSharing(
-      Sharing sharing,
-      List<Sharing> later,
-      Function<Sharing, PartStep.Keys> keys,
-      int rowLimit,
-      Statistics statistics) {
-    Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses(later), 0);
-    List<Remainders.Taken> taken = new ArrayList<>(List.of(plans.goToPart(sharing, keys)));
-    Holds holds = plans.beginHolds(sharing.commonKeys().isEmpty());
-    Block rest = SpareLeaders.drop(sharing, taken.getFirst().step(), plans.flow);
-    for (Sharing next : later) {
-      taken.add(plans.goToPart(next, keys));
-      rest = next.rest();
-    }
-    Planned planned = plans.finish(rest, rowLimit, null);
+      Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
+    Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses(), 0);
+    new Clauses(plans.flow).plan(sharing.before());
+    Map<Variable, Binding> own = plans.flow.bindings();
+    plans.takePart(sharing, keys);
+    Planned planned = plans.finish(sharing.rest(), rowLimit, null);
     if (!sharing.commonKeys().isEmpty()) {
       // Its rows also depend on where the part ends, which its clauses don't say.
       return planned;
     }
     return new Planned(
-        planned.plan, planned.explanation, Remainders.of(rest, taken, holds, plans.flow.draft));
+        planned.plan, planned.explanation, Remainders.of(sharing, own, plans.flow.draft));
   }
 
   public static boolean readsClock(Block query) {
     return Syntax.within(query).anyMatch(Expr.Timestamp.class::isInstance);
   }
 
-  private Holds beginHolds(boolean mayHoldAny) {
-    flow.holds = new Holds(flow, mayHoldAny ? flow.draft.statistics.busyValues() : Set.of());
-    return flow.holds;
-  }
-
-  private Remainders.Taken goToPart(Sharing split, Function<Sharing, PartStep.Keys> keys) {
-    new Clauses(flow).plan(split.before());
-    Map<Variable, Binding> own = flow.bindings();
-    PartStep step = takePart(split, keys.apply(split));
-    return new Remainders.Taken(
-        flow.holds == null ? 0 : flow.holds.clauses.size(), step, split, own);
-  }
-
-  private PartStep takePart(Sharing split, PartStep.Keys keys) {
+  private void takePart(Sharing split, PartStep.Keys keys) {
     Variable vertex = split.vertex();
     int vertexSlot = vertex == null ? PartStep.NO_VERTEX : new Expressions(flow).slot(vertex);
     int[] apart =
@@ -130,20 +96,14 @@ public final class Plans {
               properties.put(property.name(), slots[columns.indexOf(variable)]);
             }
           });
-      Variable source = split.sourceOf(column);
-      if (!source.equals(column)) {
-        flow.draft.showAs(column, Text.of(source));
-      }
-      flow.bind(column, new Binding.Stored(slots[i], part.binding(source).kind(), properties));
+      flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
-    var step = new PartStep(keys, vertexSlot, slots, apart, split.end(), split.spares());
     flow.append(
-        step,
+        new PartStep(keys, vertexSlot, slots, apart, split.end()),
         "take "
             + Text.of(columns, ", ")
             + " from the shared part"
             + (vertex == null ? "" : " for each " + Text.of(vertex)));
-    return step;
   }
 
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */
@@ -164,10 +124,6 @@ public final class Plans {
       clauses = clauses.subList(1, clauses.size());
     }
     new Clauses(flow).plan(clauses);
-    if (flow.holds != null && clauses.size() < query.clauses().size()) {
-      flow.holds.clauses.add(slice);
-    }
-    flow.draft.deepening.before(slice, flow);
     SortStep.Range range = Clauses.range(slice, rowLimit + 1L);
     query.columns().forEach(new Expressions(flow)::slot);
     if (query.columns().stream().allMatch(column -> flow.binding(column).kind() == Kind.PLAIN)) {

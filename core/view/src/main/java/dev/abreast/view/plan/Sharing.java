@@ -12,7 +12,6 @@ import dev.abreast.cypher.value.Order;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.operator.nested.PartEnd;
 import dev.abreast.view.rewrite.HiddenKeys;
-import dev.abreast.view.rewrite.Leaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A query cut in three, so that views can share the middle.
  *
  * @param before each view's own clauses, which give the rows that are joined with a part
- * @param vertex the variable of those rows that says which part, or null if there is only one. See
- *     also {@link #VALUE}
+ * @param vertex the variable of those rows that says which part, or null if there is only one
  * @param part the shared query. It starts from that vertex, if there is one
  * @param rest the view's own again, which starts from the joined rows
  * @param properties the part's columns that are properties of its other columns
@@ -35,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks
  *     by too
  * @param rejectsRows whether some of the query's tests have been put off until after the part
- * @param leaders those that it was made from, if any
  */
 public record Sharing(
     List<Clause> before,
@@ -46,11 +43,7 @@ public record Sharing(
     @Nullable List<Variable> apart,
     Clause.@Nullable Slice ranking,
     List<SortKey> commonKeys,
-    boolean rejectsRows,
-    @Nullable Leaders leaders) {
-
-  /** It takes the vertex's place where a plain value says which part. */
-  public static final Variable VALUE = new Variable(-(1 << 23), "value");
+    boolean rejectsRows) {
 
   /** A common ranking has twice the rows that a view shows, and so many more. */
   private static final int SPARE_ROWS = Scale.of(24, 1);
@@ -65,34 +58,7 @@ public record Sharing(
       Block rest,
       Map<Variable, Expr.Property> properties,
       @Nullable List<Variable> apart) {
-    this(before, vertex, part, rest, properties, apart, null, List.of(), false, null);
-  }
-
-  static Sharing of(Leaders leaders, Variable hub, Block query) {
-    var rest = new Block(List.of(), leaders.rest(), query.columns(), query.order());
-    Block part = partOf(leaders.shared(), leaders.columns());
-    List<Variable> apart = leaders.ranksEachHub() ? List.of(hub) : null;
-    return new Sharing(
-        leaders.head(),
-        hub,
-        part,
-        rest,
-        Map.of(),
-        apart,
-        leaders.ranking(),
-        List.of(),
-        true,
-        leaders);
-  }
-
-  /** As {@link Leaders#spares}. */
-  int spares() {
-    return leaders == null ? 0 : leaders.spares();
-  }
-
-  /** A variable of the part that tells what kind of value a column has. */
-  Variable sourceOf(Variable column) {
-    return leaders == null ? column : leaders.sources().getOrDefault(column, column);
+    this(before, vertex, part, rest, properties, apart, null, List.of(), false);
   }
 
   /** Whether the first groups that the query forms each come whole from the part of one vertex. */
@@ -103,22 +69,12 @@ public record Sharing(
             .noneMatch(each -> each instanceof Clause.Aggregate || each instanceof Clause.Slice);
   }
 
-  public boolean isByValue() {
-    return VALUE.equals(vertex);
-  }
-
-  /**
-   * All that a view runs itself, with its {@link LaterParts}. It yields what has to be {@link
-   * #apart} too.
-   */
-  Block ownClauses(List<Sharing> later) {
-    List<Clause> clauses = new ArrayList<>(before);
-    later.forEach(each -> clauses.addAll(each.before));
-    clauses.addAll((later.isEmpty() ? this : later.getLast()).rest.clauses());
+  /** All that a view runs itself. It yields what has to be {@link #apart} too. */
+  Block ownClauses() {
     List<Variable> compared = apart == null ? List.of() : apart;
     return new Block(
         List.of(),
-        clauses,
+        Stream.concat(before.stream(), rest.clauses().stream()).toList(),
         Stream.concat(rest.columns().stream(), compared.stream()).toList(),
         rest.order());
   }
@@ -133,7 +89,7 @@ public record Sharing(
   private long partLimit(Clause.Slice slice, @Nullable Object[] arguments) {
     long skip = Math.min(Clauses.count(slice.skip(), arguments, 0), MOST_ROWS);
     long end = skip + Math.min(Clauses.count(slice.limit(), arguments, 0), MOST_ROWS);
-    return commonKeys.isEmpty() ? end + spares() : 2 * end + SPARE_ROWS;
+    return commonKeys.isEmpty() ? end : 2 * end + SPARE_ROWS;
   }
 
   @Nullable PartEnd end() {
@@ -171,16 +127,7 @@ public record Sharing(
 
   Sharing with(Block newPart, Block newRest, Map<Variable, Expr.Property> newProperties) {
     return new Sharing(
-        before,
-        vertex,
-        newPart,
-        newRest,
-        newProperties,
-        apart,
-        ranking,
-        commonKeys,
-        rejectsRows,
-        leaders);
+        before, vertex, newPart, newRest, newProperties, apart, ranking, commonKeys, rejectsRows);
   }
 
   /** The indexes of the arguments that the part reads, ascending. */
@@ -190,7 +137,7 @@ public record Sharing(
 
   /**
    * The part as a query of its own, which finds its vertex by a label and by the argument that
-   * follows the {@link #partParameters}. A value is that argument itself.
+   * follows the {@link #partParameters}.
    */
   public Block partFrom(@Nullable String label) {
     if (vertex == null) {
@@ -199,14 +146,9 @@ public record Sharing(
     List<Integer> used = partParameters();
     Expr id = new Expr.Parameter(used.isEmpty() ? 0 : used.getLast() + 1);
     Expr hasId = new Expr.Binary(BinaryOperator.EQUAL, new Expr.Property(vertex, Entities.ID), id);
-    Clause seek =
-        isByValue()
-            ? new Clause.Let(0, List.of(new Clause.Binding(vertex, id)))
-            : new Clause.Match(
-                0,
-                List.of(new PatternVertex(vertex, false, label, true)),
-                List.of(),
-                List.of(hasId));
+    var seek =
+        new Clause.Match(
+            0, List.of(new PatternVertex(vertex, false, label, true)), List.of(), List.of(hasId));
     List<Clause> clauses = Stream.concat(Stream.of(seek), part.clauses().stream()).toList();
     return new Block(List.of(), clauses, part.columns(), part.order());
   }

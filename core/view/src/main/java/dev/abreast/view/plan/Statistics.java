@@ -4,7 +4,6 @@ import dev.abreast.cypher.value.Types;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
-import dev.abreast.view.eval.Twins;
 import dev.abreast.view.eval.VertexRef;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.operator.search.Censuses;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class Statistics {
   /** In place of a site: a view has met sort keys that change far more often than their order. */
   public static final Object BUSY_KEYS = "busy keys";
-
-  /** Likewise: writes to these properties have woken it far more often than they changed a row. */
-  public record BusyValues(Set<String> properties) {}
 
   private static final double FEW = 100;
   private static final double LEAST_PER_VALUE = 4;
@@ -103,17 +99,7 @@ public final class Statistics {
 
   /** Whether the plan is for views that have met an unusual fan-out. */
   public boolean hasMetFanOuts() {
-    return fanOuts.keySet().stream()
-        .anyMatch(site -> !site.equals(BUSY_KEYS) && !(site instanceof BusyValues));
-  }
-
-  public Set<String> busyValues() {
-    for (Object site : fanOuts.keySet()) {
-      if (site instanceof BusyValues(var properties)) {
-        return properties;
-      }
-    }
-    return Set.of();
+    return fanOuts.size() > (hasBusyKeys() ? 1 : 0);
   }
 
   /** A guess at a move's fan-out, or what the view has met there if that is more. */
@@ -171,10 +157,6 @@ public final class Statistics {
 
   boolean looksLikeCounter(String label, String property) {
     return samples.looksLikeCounter(graph, Name.of(label), Name.of(property));
-  }
-
-  boolean looksLikeEdgeCounter(String type, String property) {
-    return samples.looksLikeEdgeCounter(graph, Name.of(type), Name.of(property));
   }
 
   boolean isMostlyUnique(String label, String property) {
@@ -284,7 +266,7 @@ public final class Statistics {
   }
 
   private long count(@Nullable String name, boolean isLabel) {
-    var counted = Twins.of(new Counted(name == null ? null : Name.of(name), isLabel));
+    var counted = new Counted(name == null ? null : Name.of(name), isLabel);
     return counts.computeIfAbsent(counted, _ -> counted.in(graph));
   }
 }

@@ -76,7 +76,6 @@ final class Text {
     return lower(aggregation.kind())
         + (aggregation.distinct() ? "(DISTINCT " : "(")
         + (argument == null ? "*" : of(argument))
-        + (aggregation.extent() == null ? "" : ", " + of(aggregation.extent()))
         + ")";
   }
 

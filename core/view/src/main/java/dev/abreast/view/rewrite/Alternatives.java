@@ -18,7 +18,7 @@ import java.util.List;
  * }</pre>
  */
 final class Alternatives {
-  static final int MOST_BRANCHES = 8;
+  private static final int MOST_BRANCHES = 8;
 
   /** How many times fewer visits the branches must take, since their rows cost a step more. */
   private static final int LEAST_GAIN = 3;
@@ -54,7 +54,7 @@ final class Alternatives {
     return true;
   }
 
-  static Clause.Match branch(Clause.Match match, Expr or, List<Expr> tests) {
+  private static Clause.Match branch(Clause.Match match, Expr.Or or, List<Expr> tests) {
     List<PatternVertex> nodes = match.nodes();
     for (Expr test : tests) {
       if (test instanceof Expr.HasLabel(Variable vertex, String label)) {
@@ -67,16 +67,20 @@ final class Alternatives {
   }
 
   private static Clause union(Clause.Match match, Expr.Or or, Context context) {
-    List<List<Clause>> branches = new ArrayList<>();
+    List<Variable> columns = Trees.binds(match);
+    List<Block> branches = new ArrayList<>();
     List<Expr> earlier = new ArrayList<>();
     for (Expr alternative : or.operands()) {
-      branches.add(List.of(branch(match, or, Trees.concat(Trees.conjuncts(alternative), earlier))));
+      List<Clause> clauses =
+          List.of(branch(match, or, Trees.concat(Trees.conjuncts(alternative), earlier)));
+      branches.add(Renaming.forCopyOf(clauses, context).block(Trees.block(clauses, columns)));
       Expr isFalse = Trees.not(alternative);
       earlier.add(
           context.facts().isPresent(alternative)
               ? isFalse
               : new Expr.Or(List.of(isFalse, Trees.isNull(alternative))));
     }
-    return Unions.call(match.stage(), branches, Trees.binds(match), context);
+    Clause union = new Clause.Union(match.stage(), List.copyOf(branches), columns);
+    return new Clause.Apply(match.stage(), Trees.block(List.of(union), columns), false);
   }
 }

@@ -30,7 +30,8 @@ final class LateKeys {
 
   static Block apply(Block block, Context context) {
     for (int i = 1; i < block.clauses().size(); i++) {
-      if (block.clauses().get(i) instanceof Clause.Aggregate total) {
+      if (block.clauses().get(i) instanceof Clause.Aggregate total
+          && !ranksByKey(block, i, total)) {
         Block next = regrouped(block, i, total, context);
         if (next != null) {
           return next;
@@ -41,13 +42,13 @@ final class LateKeys {
   }
 
   /** Such a ranking drops most rows before they are grouped, if it has its key by then. */
-  private static boolean ranksBy(Variable key, Block block, int index) {
+  private static boolean ranksByKey(Block block, int index, Clause.Aggregate total) {
     return Trees.after(block, index).stream()
         .anyMatch(each ->
             each instanceof Clause.Slice ranking
                 && ranking.limit() != null
                 && !ranking.order().isEmpty()
-                && ranking.order().getFirst().variable().equals(key));
+                && total.keys().contains(ranking.order().getFirst().variable()));
   }
 
   private static @Nullable Block regrouped(
@@ -59,9 +60,6 @@ final class LateKeys {
     }
     Set<Variable> read = Trees.reads(run);
     read.addAll(Trees.aggregated(total));
-    List<Variable> ranked =
-        total.keys().stream().filter(key -> ranksBy(key, block, index)).toList();
-    read.addAll(ranked);
     List<Clause.Binding> late =
         Trees.bindings(run).stream()
             .filter(each -> total.keys().contains(each.variable()))
@@ -74,7 +72,7 @@ final class LateKeys {
     List<Clause.Binding> same =
         late.stream().filter(b -> decided.containsAll(Parts.freeVariables(b.value()))).toList();
     Halves halves = Halves.of(total.aggregations(), _ -> context.newVariable());
-    boolean takesTwo = halves != null && ranked.isEmpty() && same.size() < late.size();
+    boolean takesTwo = halves != null && same.size() < late.size();
     List<Clause.Binding> moved = takesTwo ? late : same;
     if (moved.isEmpty()) {
       return null;

@@ -116,7 +116,8 @@ final class Renaming {
   }
 
   private Aggregation aggregation(Aggregation old) {
-    return old.with(variable(old.result()), orNull(old.argument()));
+    return new Aggregation(
+        variable(old.result()), old.kind(), orNull(old.argument()), old.distinct());
   }
 
   private PatternVertex node(PatternVertex old) {
@@ -139,6 +140,6 @@ final class Renaming {
   private Search search(Search old) {
     Map<Variable, Search.Role> roles = new LinkedHashMap<>();
     old.roles().forEach((variable, role) -> roles.put(variable(variable), role));
-    return old.with(roles, old.tests(), old.cost());
+    return new Search(old.goal(), old.count(), roles, old.tests(), old.cost());
   }
 }

@@ -37,11 +37,10 @@ final class Child implements Connection.Handler {
 
   private final Feed feed;
   private final Connection connection;
+  private final Kind kind;
   private final @Nullable Follow follow;
-  private final Address address;
+  private final @Nullable Address address;
   private final RateLimitedAction relay;
-  private Kind kind;
-  private boolean isDisplaced;
   private long sentRevision;
   private long creditBytes;
   private @Nullable Confirm lastAsked;
@@ -49,7 +48,12 @@ final class Child implements Connection.Handler {
   private @Nullable Place placeSent;
 
   /** Takes the link over. A follower has sent no {@code follow}. */
-  Child(Feed feed, Connection connection, Kind kind, Address address, @Nullable Follow follow) {
+  Child(
+      Feed feed,
+      Connection connection,
+      Kind kind,
+      @Nullable Address address,
+      @Nullable Follow follow) {
     this.address = address;
     this.feed = feed;
     this.connection = connection;
@@ -64,22 +68,8 @@ final class Child implements Connection.Handler {
     return kind;
   }
 
-  /** Takes its place from it. It is fed until it has found another. */
-  void displace() {
-    kind = Kind.GUEST;
-    isDisplaced = true;
-  }
-
-  boolean isDisplaced() {
-    return isDisplaced;
-  }
-
   Address address() {
-    return address;
-  }
-
-  String zone() {
-    return follow == null ? Zone.NONE : follow.zone();
+    return Objects.requireNonNull(address);
   }
 
   /** What a follower last said of its history, or null if it has said nothing or has no say. */
@@ -140,7 +130,7 @@ final class Child implements Connection.Handler {
     while (creditBytes > 0 && sentRevision < feed.ring.head().revision()) {
       List<Block> blocks = feed.ring.after(sentRevision, Math.min(creditBytes, MESSAGE_BYTES));
       for (Block block : blocks) {
-        if (block.bytes().length > Objects.requireNonNull(follow).blockBytes()) {
+        if (block.bytes().length > Objects.requireNonNull(follow).mostBlockBytes()) {
           connection.close("its heap is too small for " + block + ", so it must copy the graph");
           return;
         }

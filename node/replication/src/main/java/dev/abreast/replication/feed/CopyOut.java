@@ -3,18 +3,15 @@ package dev.abreast.replication.feed;
 import dev.abreast.replication.feed.Message.Chunk;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
-import dev.abreast.replication.peer.Address;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a checkpoint of this node's graph to a replica, as fast as the replica writes it. */
 final class CopyOut implements Connection.Handler {
   private final Feed feed;
   private final Connection connection;
-  private final @Nullable Address replica;
   private FeedHost.@Nullable Export export;
 
-  CopyOut(Feed feed, Connection connection, @Nullable Address replica) {
-    this.replica = replica;
+  CopyOut(Feed feed, Connection connection) {
     this.feed = feed;
     this.connection = connection;
     connection.handWith(this);
@@ -34,9 +31,6 @@ final class CopyOut implements Connection.Handler {
     }
     // A replica may be accepted by two nodes at once, and gives credit only to the one it chose.
     if (export == null) {
-      if (replica != null) {
-        feed.newcomers.onCopy(replica);
-      }
       export = feed.host.export(chunk -> connection.send(new Chunk(chunk)), this::onEnded);
     }
     export.allow(credit.bytes());

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -63,7 +64,7 @@ final class Downstream {
           public void onMessage(Message message) {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
-              case Copy copy -> onCopy(connection, copy);
+              case Copy copy -> onCopy(connection, copy.head());
               case ChangeVoter change -> VoterChangeRelay.serve(feed, connection, change);
               case Attach attach ->
                   add(new Child(feed, connection, Child.Kind.FOLLOWER, attach.voter(), null));
@@ -93,9 +94,7 @@ final class Downstream {
   /** Keeps each child told where this node stands. */
   void announce() {
     Place place = feed.place();
-    for (Child child : children) {
-      child.tell(!child.isServed() ? Place.NOWHERE : child.isDisplaced() ? place.toLeave() : place);
-    }
+    children.forEach(child -> child.tell(child.isServed() ? place : Place.NOWHERE));
   }
 
   void passDown(Overview overview, boolean toFollowers) {
@@ -124,7 +123,7 @@ final class Downstream {
     for (Child child : children) {
       Testimony said = child.testimony();
       if (said != null && !child.isSilent()) {
-        heard.values().removeIf(old -> old.voter().equals(said.voter()));
+        heard.values().removeIf(old -> old.voter() != null && old.voter().equals(said.voter()));
         heard.put(child, said);
       }
     }
@@ -135,30 +134,14 @@ final class Downstream {
     return children.stream().mapToLong(Child::epoch).max().orElse(0);
   }
 
-  /** How far below this node the nearest free place in its zone is. */
+  /** How far below this node the nearest free place is. */
   int opening() {
     if (!feed.takesChildren()) {
       return NO_OPENING;
     }
-    return hasPlaceFor(feed.options.zone())
-        ? 0
-        : leads().stream()
-            .filter(feed::isInZone)
-            .mapToInt(lead -> lead.opening() - feed.depth())
-            .min()
-            .orElse(NO_OPENING);
-  }
-
-  /** Replicas of other zones never keep the node's own zone out. One of them gives way. */
-  private boolean hasPlaceFor(String zone) {
     return count(Child.Kind.PLACED) < feed.fanOut()
-        || (!zone.isEmpty()
-            && zone.equals(feed.options.zone())
-            && placed().noneMatch(child -> child.zone().equals(zone)));
-  }
-
-  private Stream<Child> placed() {
-    return children.stream().filter(child -> child.kind() == Child.Kind.PLACED);
+        ? 0
+        : leads().stream().mapToInt(lead -> lead.opening() - feed.depth()).min().orElse(NO_OPENING);
   }
 
   /** The replicas that this node feeds. Any thread may ask. */
@@ -187,9 +170,8 @@ final class Downstream {
   }
 
   private void onFollow(Connection connection, Follow follow) {
-    feed.newcomers.onSearch(follow.node());
     boolean ahead = follow.head().revision() > feed.ring.head().revision();
-    boolean hasPlace = hasPlaceFor(follow.zone()) && feed.depth() < follow.maxDepth();
+    boolean hasPlace = count(Child.Kind.PLACED) < feed.fanOut() && feed.depth() < follow.maxDepth();
     // A verified replica that is ahead of this node checks the first block that it is sent.
     if (!feed.takesChildren()
         || feed.place().path().contains(follow.node())
@@ -203,14 +185,11 @@ final class Downstream {
     } else if (!ahead && isOffThisHistory(follow.head())) {
       connection.send(new Refuse(Reason.DIVERGED, List.of()));
     } else if (!feed.ring.reaches(follow.head().revision())
-        || feed.ring.hasBlockOver(follow.head().revision(), follow.blockBytes())
+        || feed.ring.hasBlockOver(follow.head().revision(), follow.mostBlockBytes())
         || (follow.head().revision() == 0 && feed.ring.bytes() > MAX_REPLAY_FROM_EMPTY_BYTES)) {
       connection.send(new Refuse(Reason.TOO_OLD, leads(follow)));
     } else if (hasPlace || (follow.asGuest() && count(Child.Kind.GUEST) < MAX_GUESTS)) {
-      connection.send(new Accept(!hasPlace, feed.options.zone()));
-      if (hasPlace) {
-        placed().skip(feed.fanOut() - 1L).findFirst().ifPresent(Child::displace);
-      }
+      connection.send(new Accept(!hasPlace));
       Child.Kind kind = hasPlace ? Child.Kind.PLACED : Child.Kind.GUEST;
       add(new Child(feed, connection, kind, follow.node(), follow));
     } else {
@@ -241,8 +220,7 @@ final class Downstream {
     return true;
   }
 
-  private void onCopy(Connection connection, Copy copy) {
-    Head replaced = copy.head();
+  private void onCopy(Connection connection, Head replaced) {
     // A leader of several has a follower that is up to date, and better things to do.
     boolean spared = feed.role() == Role.LEADER && feed.voters().size() > 1;
     // This node may have been put back since the replica found itself too far behind.
@@ -253,8 +231,8 @@ final class Downstream {
     } else if (spared || copies.size() >= feed.options.copies()) {
       connection.send(new Refuse(Reason.FULL, sources()));
     } else {
-      connection.send(new Accept(true, feed.options.zone()));
-      copies.add(new CopyOut(feed, connection, copy.node()));
+      connection.send(new Accept(true));
+      copies.add(new CopyOut(feed, connection));
       copiesServed++;
     }
   }
@@ -262,7 +240,10 @@ final class Downstream {
   /** Who else could give a copy. The replica's own list may name no other voter. */
   private List<Lead> sources() {
     Stream<Lead> followers =
-        testimonies().values().stream().map(follower -> new Lead(follower.voter(), 0, 0));
+        testimonies().values().stream()
+            .map(Testimony::voter)
+            .filter(Objects::nonNull)
+            .map(voter -> new Lead(voter, 0, 0));
     return Stream.concat(followers, leads().stream()).toList();
   }
 
@@ -272,9 +253,9 @@ final class Downstream {
 
   private List<Lead> leads() {
     int depth = feed.depth() + 1;
-    return placed()
-        .filter(child -> !child.isSilent())
-        .map(child -> new Lead(child.address(), depth, depth + child.opening(), child.zone()))
+    return children.stream()
+        .filter(child -> child.kind() == Child.Kind.PLACED && !child.isSilent())
+        .map(child -> new Lead(child.address(), depth, depth + child.opening()))
         .toList();
   }
 

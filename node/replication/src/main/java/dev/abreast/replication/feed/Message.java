@@ -18,7 +18,7 @@ sealed interface Message {
    * @param maxDepth the deepest place that it wants
    * @param gapNanos the least time that it wants between batches of blocks
    * @param epoch its {@link FeedHost#epoch}
-   * @param blockBytes the largest block that it takes
+   * @param blockBytes the largest block that it takes, or 0 from release 0.2.0, which takes any
    * @param level the highest feature level whose blocks it may be able to read
    */
   record Follow(
@@ -30,22 +30,28 @@ sealed interface Message {
       long gapNanos,
       long epoch,
       long blockBytes,
-      int level,
-      String zone)
-      implements Message {}
+      int level)
+      implements Message {
+    long mostBlockBytes() {
+      return blockBytes == 0 ? Long.MAX_VALUE : blockBytes;
+    }
+  }
 
   /**
    * A replica asks for a checkpoint.
    *
-   * @param head where the history that it will replace ends
-   * @param node null from 0.9.0 and earlier
+   * @param head where the history that it will replace ends, or empty from 0.5.0 and earlier
    */
-  record Copy(Head head, @Nullable Address node) implements Message {}
+  record Copy(Head head) implements Message {}
 
-  /** A follower opens its way to the leader. It gets its blocks through Raft. */
-  record Attach(Address voter) implements Message {}
+  /**
+   * A follower opens its way to the leader. It gets its blocks through Raft.
+   *
+   * @param voter null from 0.2.0
+   */
+  record Attach(@Nullable Address voter) implements Message {}
 
-  /** An operator's request, on its way to the leader. */
+  /** An operator's request, on its way to the leader. Release 0.4.0 closes the link on it. */
   record ChangeVoter(Address voter, boolean votes) implements Message {}
 
   /** Answers a {@link ChangeVoter}. */
@@ -57,12 +63,13 @@ sealed interface Message {
    * Asks for the leader's revision.
    *
    * @param urgent whether a client waits, and not only a measurement of lag
-   * @param head where the asker's history ends
+   * @param head where the asker's history ends, or null from 0.2.0
    * @param epoch the asker's {@link FeedHost#epoch}
    * @param index the head holds the log at least up to here
    */
-  record Confirm(long id, boolean urgent, Head head, long epoch, long index) implements Message {
-    /** The index of a replica. */
+  record Confirm(long id, boolean urgent, @Nullable Head head, long epoch, long index)
+      implements Message {
+    /** The index of a replica, and of a follower of 0.3.0 or earlier. */
     static final long NO_INDEX = -1;
   }
 
@@ -76,8 +83,8 @@ sealed interface Message {
    */
   record Report(Summary summary, int opening) implements Message {}
 
-  /** Grants a {@link Follow} or a {@link Copy}, and names the zone of the node that does. */
-  record Accept(boolean asGuest, String zone) implements Message {}
+  /** Grants a {@link Follow} or a {@link Copy}. */
+  record Accept(boolean asGuest) implements Message {}
 
   /**
    * Turns a replica away.
@@ -102,11 +109,6 @@ sealed interface Message {
   record Place(List<Address> path, boolean usable, boolean leaving, boolean leaderBusy)
       implements Message {
     static final Place NOWHERE = new Place(List.of(), false, false, false);
-
-    /** The same, for a child that must find another parent. */
-    Place toLeave() {
-      return new Place(path, usable, true, leaderBusy);
-    }
   }
 
   record Blocks(List<Block> blocks) implements Message {}
@@ -144,16 +146,7 @@ sealed interface Message {
   /**
    * A node to ask next.
    *
-   * @param opening the depth of the nearest node with a free place, at or below this one in its
-   *     zone
+   * @param opening the depth of the nearest node with a free place, at or below this one
    */
-  record Lead(Address node, int depth, int opening, String zone) {
-    Lead(Address node, int depth, int opening) {
-      this(node, depth, opening, Zone.NONE);
-    }
-
-    Lead in(String itsZone) {
-      return new Lead(node, depth, opening, itsZone);
-    }
-  }
+  record Lead(Address node, int depth, int opening) {}
 }

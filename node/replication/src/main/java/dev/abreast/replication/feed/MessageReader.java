@@ -1,6 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.Committed;
@@ -36,8 +37,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Decodes what {@link MessageWriter} wrote. */
@@ -65,20 +66,30 @@ final class MessageReader {
     byte tag = in.get();
     return switch (tag) {
       case 'F' -> follow();
-      case 'C' -> new Copy(head(), in.hasRemaining() ? address() : null);
-      case 'A' -> new Attach(address());
+      case 'C' -> new Copy(in.hasRemaining() ? head() : Head.EMPTY);
+      case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'V' -> new ChangeVoter(address(), flag());
       case 'v' -> new VotersChanged(list(this::address), flag() ? failure() : null);
       case 'W' -> new Forward(number(), list(this::bytes));
-      case 'Q' -> new Confirm(number(), flag(), head(), number(), number());
+      case 'Q' ->
+          new Confirm(
+              number(),
+              flag(),
+              in.hasRemaining() ? head() : null,
+              laterNumber(),
+              in.hasRemaining() ? number() : Confirm.NO_INDEX);
       case 'K' -> new Credit(integer());
       case 'S' -> report();
-      case 'a' -> new Accept(flag(), zone());
-      case 'r' -> refuse();
-      case 'p' -> new Place(list(this::address), flag(), flag(), flag());
+      case 'a' -> new Accept(flag());
+      case 'r' ->
+          new Refuse(
+              Reason.valueOf(text()),
+              list(this::lead),
+              in.hasRemaining() ? list(this::address) : List.of());
+      case 'p' -> new Place(list(this::address), flag(), flag(), in.hasRemaining() && flag());
       case 'b' -> new Blocks(list(() -> Block.of(bytes())));
       case 'w' -> new Outcomes(number(), list(this::outcome));
-      case 'q' -> new Confirmed(number(), new Confirmation(number(), number(), number(), number()));
+      case 'q' -> new Confirmed(number(), confirmation());
       case 'd' -> new Disputed();
       case 'o' -> new Outvoted(list(this::address));
       case 's' -> overview();
@@ -89,9 +100,32 @@ final class MessageReader {
   }
 
   private Follow follow() {
+    Address node = address();
+    Head head = head();
+    boolean verified = flag();
+    boolean asGuest = flag();
+    int maxDepth = integer();
+    long gapNanos = number();
+    // Release 0.2.0 ends here, and releases 0.3.0 and 0.4.0 before the level.
+    FeatureLevel unsaid = in.hasRemaining() ? FeatureLevel.THREE : FeatureLevel.ONE;
     return new Follow(
-        address(), head(), flag(), flag(), integer(), number(), number(), number(), integer(),
-        zone());
+        node,
+        head,
+        verified,
+        asGuest,
+        maxDepth,
+        gapNanos,
+        laterNumber(),
+        laterNumber(),
+        in.hasRemaining() ? integer() : unsaid.number());
+  }
+
+  private Confirmation confirmation() {
+    return new Confirmation(
+        number(),
+        in.hasRemaining() ? OptionalLong.of(number()) : OptionalLong.empty(),
+        laterNumber(),
+        laterNumber());
   }
 
   private Outcome outcome() {
@@ -111,49 +145,19 @@ final class MessageReader {
   private Report report() {
     Summary summary = summary();
     int opening = integer();
-    return new Report(withAdditions(summary), opening);
+    return new Report(withCores(summary), opening);
   }
 
   private Overview overview() {
     Summary summary = summary();
     List<Address> voters = list(this::address);
     Address leader = address();
-    return new Overview(withAdditions(summary), voters, leader);
+    return new Overview(withCores(summary), voters, leader);
   }
 
-  /** Release 0.7.0 ends its messages before the cores, and 0.9.0 before the zones. */
-  private Summary withAdditions(Summary summary) {
-    List<Offer> offers = amended(summary.offers(), this::integer, Offer::withCores);
-    return summary.with(
-        amended(summary.voters(), this::text, NodeStatus::in),
-        amended(summary.worstReplicas(), this::text, NodeStatus::in),
-        amended(offers, this::text, Offer::in),
-        laterList(() -> lead().in(text())));
-  }
-
-  private Refuse refuse() {
-    Reason reason = Reason.valueOf(text());
-    List<Lead> leads = list(this::lead);
-    List<Address> voters = list(this::address);
-    return new Refuse(reason, amended(leads, this::text, Lead::in), voters);
-  }
-
-  /** Gives each item one more field, from a list that an older node leaves out. */
-  private <T, F> List<T> amended(List<T> items, Supplier<F> field, BiFunction<T, F, T> amend) {
-    List<F> fields = laterList(field);
-    List<T> all = new ArrayList<>(items);
-    for (int i = 0; i < Math.min(fields.size(), all.size()); i++) {
-      all.set(i, amend.apply(all.get(i), fields.get(i)));
-    }
-    return all;
-  }
-
-  private <T> List<T> laterList(Supplier<T> item) {
-    return in.hasRemaining() ? list(item) : List.of();
-  }
-
-  private String zone() {
-    return in.hasRemaining() ? text() : Zone.NONE;
+  /** Release 0.7.0 and earlier ones end their messages before this list. */
+  private Summary withCores(Summary summary) {
+    return in.hasRemaining() ? summary.withCores(list(this::integer)) : summary;
   }
 
   private Summary summary() {
@@ -166,8 +170,7 @@ final class MessageReader {
         number(),
         list(this::node),
         list(this::node),
-        list(() -> new Offer(text(), integer(), 0, in.getFloat(), Zone.NONE)),
-        List.of());
+        list(() -> new Offer(text(), integer(), 0, in.getFloat())));
   }
 
   private NodeStatus node() {
@@ -180,8 +183,7 @@ final class MessageReader {
         number(),
         integer(),
         integer(),
-        new ClientLoad(integer(), integer(), flag()),
-        Zone.NONE);
+        new ClientLoad(integer(), integer(), flag()));
   }
 
   private Lead lead() {
@@ -238,6 +240,11 @@ final class MessageReader {
 
   private long number() {
     return in.getLong();
+  }
+
+  /** A field that 0.2.0 leaves out. */
+  private long laterNumber() {
+    return in.hasRemaining() ? number() : 0;
   }
 
   private boolean flag() {

@@ -67,10 +67,10 @@ final class MessageWriter {
       case Follow m -> {
         tag('F').address(m.node()).head(m.head());
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
-        number(m.epoch()).number(m.blockBytes()).number(m.level()).text(m.zone());
+        number(m.epoch()).number(m.blockBytes()).number(m.level());
       }
-      case Copy m -> tag('C').head(m.head()).address(Objects.requireNonNull(m.node()));
-      case Attach m -> tag('A').address(m.voter());
+      case Copy m -> tag('C').head(m.head());
+      case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));
       case ChangeVoter m -> tag('V').address(m.voter()).flag(m.votes());
       case VotersChanged(List<Address> voters, Failure failure) -> {
         tag('v').list(voters, this::address).flag(failure != null);
@@ -83,18 +83,17 @@ final class MessageWriter {
           tag('Q')
               .number(m.id())
               .flag(m.urgent())
-              .head(m.head())
+              .head(Objects.requireNonNull(m.head()))
               .number(m.epoch())
               .number(m.index());
       case Credit m -> tag('K').number(m.bytes());
-      case Report m -> tag('S').summary(m.summary()).number(m.opening()).additions(m.summary());
-      case Accept m -> tag('a').flag(m.asGuest()).text(m.zone());
+      case Report m -> tag('S').summary(m.summary()).number(m.opening()).cores(m.summary());
+      case Accept m -> tag('a').flag(m.asGuest());
       case Refuse m ->
           tag('r')
               .text(m.reason().name())
               .list(m.leads(), this::lead)
-              .list(m.voters(), this::address)
-              .list(m.leads(), lead -> text(lead.zone()));
+              .list(m.voters(), this::address);
       case Place m ->
           tag('p')
               .list(m.path(), this::address)
@@ -103,13 +102,13 @@ final class MessageWriter {
               .flag(m.leaderBusy());
       case Blocks m -> tag('b').list(m.blocks(), block -> bytes(block.bytes()));
       case Outcomes m -> tag('w').number(m.id()).list(m.outcomes(), this::outcome);
-      case Confirmed(long id, Confirmation leader) ->
-          tag('q')
-              .number(id)
-              .number(leader.revision())
-              .number(leader.digest())
-              .number(leader.epoch())
-              .number(leader.clockMillis());
+      case Confirmed(long id, Confirmation leader) -> {
+        tag('q').number(id).number(leader.revision());
+        leader
+            .digest()
+            .ifPresent(
+                digest -> number(digest).number(leader.epoch()).number(leader.clockMillis()));
+      }
       case Disputed _ -> tag('d');
       case Outvoted m -> tag('o').list(m.voters(), this::address);
       case Overview m ->
@@ -117,7 +116,7 @@ final class MessageWriter {
               .summary(m.summary())
               .list(m.voters(), this::address)
               .address(m.leader())
-              .additions(m.summary());
+              .cores(m.summary());
       case Chunk m -> tag('c').bytes(m.bytes());
       case CopyEnd _ -> tag('e');
     }
@@ -127,7 +126,7 @@ final class MessageWriter {
     switch (outcome) {
       case Committed done when done.results().isEmpty() ->
           flag(true).number(done.revision()).number(done.timeMillis());
-      // No revision is negative.
+      // No revision is negative. Release 0.2.0 never meets this, as it can't send a Cypher change.
       case Committed done ->
           flag(true)
               .number(-done.revision())
@@ -149,12 +148,8 @@ final class MessageWriter {
     return list(summary.offers(), this::offer);
   }
 
-  private MessageWriter additions(Summary summary) {
-    list(summary.offers(), offer -> number(offer.cores()));
-    list(summary.voters(), node -> text(node.zone()));
-    list(summary.worstReplicas(), node -> text(node.zone()));
-    list(summary.offers(), offer -> text(offer.zone()));
-    return list(summary.gates(), gate -> lead(gate).text(gate.zone()));
+  private MessageWriter cores(Summary summary) {
+    return list(summary.offers(), offer -> number(offer.cores()));
   }
 
   private void node(NodeStatus node) {
@@ -167,8 +162,8 @@ final class MessageWriter {
     text(offer.url()).number(offer.consoles()).room(Float.BYTES).putFloat(offer.ticket());
   }
 
-  private MessageWriter lead(Lead lead) {
-    return address(lead.node()).number(lead.depth()).number(lead.opening());
+  private void lead(Lead lead) {
+    address(lead.node()).number(lead.depth()).number(lead.opening());
   }
 
   private MessageWriter head(Head head) {

@@ -65,7 +65,7 @@ final class Parent implements Upstream, Connection.Handler {
       case Confirmed confirmed ->
           feed.freshness.onConfirmed(confirmed.id(), confirmed.leader(), true);
       case Disputed _ -> feed.freshness.distrust(Leadership.DISPUTED);
-      // Voters that this node is not among have no say over its data.
+      // An only voter of release 0.3.0 that was put back in time takes itself for a majority.
       case Outvoted(List<Address> voters) when !voters.contains(feed.options.self()) ->
           connection.close("this node is not one of its voters");
       case Outvoted(List<Address> voters) ->

@@ -14,7 +14,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ final class ParentSearch {
 
   /** Hears how the search ends, once, unless it is cancelled. */
   interface Listener {
-    void onAccepted(Address node, Connection connection, Accept accept);
+    void onAccepted(Address node, Connection connection, boolean asGuest);
 
     /** A node that was asked belongs to another cluster. It may be heard many times. */
     void onForeign(Address node, String reason);
@@ -58,8 +57,7 @@ final class ParentSearch {
   private final long timeoutNanos;
   private final Listener listener;
   private final PriorityQueue<Candidate> candidates;
-  private final Predicate<Lead> mayAsk;
-  private final Set<Address> seen = new HashSet<>();
+  private final Set<Address> seen;
   private final List<Connection> unanswered = new ArrayList<>();
   private final Set<Reason> refusals = EnumSet.noneOf(Reason.class);
   private final SortedSet<String> troubles = new TreeSet<>();
@@ -69,21 +67,21 @@ final class ParentSearch {
   /**
    * Prepares a search.
    *
-   * @param mayAsk which nodes will do
+   * @param avoid nodes not to ask
    * @param timeoutNanos how long a node has to answer
    */
   ParentSearch(
       Environment environment,
       Supplier<Message> request,
       Comparator<Lead> order,
-      Predicate<Lead> mayAsk,
+      List<Address> avoid,
       long timeoutNanos,
       Listener listener) {
     this.environment = environment;
     this.request = request;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;
-    this.mayAsk = mayAsk;
+    seen = new HashSet<>(avoid);
     candidates =
         new PriorityQueue<>(
             Comparator.comparing(Candidate::lead, order).thenComparingDouble(Candidate::tieBreak));
@@ -95,7 +93,7 @@ final class ParentSearch {
       return;
     }
     for (Lead lead : leads) {
-      if (mayAsk.test(lead) && seen.add(lead.node())) {
+      if (seen.add(lead.node())) {
         candidates.add(new Candidate(lead, environment.random().nextDouble()));
       }
     }
@@ -143,7 +141,7 @@ final class ParentSearch {
   private void onAnswer(Address node, Connection connection, Message answer) {
     if (answer instanceof Accept accept && connection.clusterId() != null) {
       cancel();
-      listener.onAccepted(node, connection, accept);
+      listener.onAccepted(node, connection, accept.asGuest());
       return;
     }
     connection.close("it refused");

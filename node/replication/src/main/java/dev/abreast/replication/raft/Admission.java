@@ -197,8 +197,8 @@ final class Admission {
     private void hear(Address voter, Object answer) {
       unanswered--;
       loneLeaders.remove(voter);
-      if (answer instanceof VoterStatus status) {
-        lonePeers.hear(voter, status);
+      if (answer instanceof VoterStatus said) {
+        VoterStatus status = lonePeers.hear(voter, said);
         onStatus.accept(voter, status);
         silences.remove(voter);
         answers.put(voter, status);

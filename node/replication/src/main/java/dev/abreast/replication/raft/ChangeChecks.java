@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -40,14 +39,11 @@ final class ChangeChecks {
 
   private final Address self;
   private final RaftDisk disk;
-  private final Supplier<LogPosition> logEnd;
   private final DataFolder folder;
   private final Transport transport;
   private final Executor workers;
 
-  /** {@code logEnd} counts what this disk lacks as yet, since the others may have committed it. */
-  ChangeChecks(RunningRaft.Parts parts, Supplier<LogPosition> logEnd) {
-    this.logEnd = logEnd;
+  ChangeChecks(RunningRaft.Parts parts) {
     self = parts.config().self();
     disk = parts.disk();
     folder = parts.config().folder();
@@ -126,7 +122,7 @@ final class ChangeChecks {
                 alive,
                 staying,
                 majority,
-                logEnd.get(),
+                disk.position(),
                 System.nanoTime() + PATIENCE_NANOS,
                 behind -> "%s: wait until %s has caught up".formatted(tooFew, behind)))
         .thenAcceptAsync(
@@ -157,7 +153,7 @@ final class ChangeChecks {
             voters,
             voters,
             voters.size(),
-            logEnd.get(),
+            disk.position(),
             System.nanoTime() + PATIENCE_NANOS,
             behind ->
                 "%d voters grow to %d only while all are up: wait until %s has caught up, or remove it first"

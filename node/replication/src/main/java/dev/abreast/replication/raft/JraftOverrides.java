@@ -24,7 +24,6 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 
 /**
@@ -74,8 +73,6 @@ final class JraftOverrides {
   private static final Field LOG_MANAGER = field(NodeImpl.class, "logManager");
   private static final Method CLEAR_MEMORY =
       open(() -> LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class));
-  private static final Field LOG_LOCK = field(LogManagerImpl.class, "writeLock");
-  private static final Field LAST_CUT = field(LogManagerImpl.class, "lastSnapshotId");
   private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
   private static final Field BALLOT_LISTENER = field(BallotBox.class, "waiter");
   private static final Field APPEND_DATA = field(AppendEntriesRequest.class, "data_");
@@ -256,30 +253,6 @@ final class JraftOverrides {
   }
 
   /**
-   * Has the next checkpoint drop no entry from this index on. JRaft drops those up to the
-   * checkpoint before it, so its log is told that that one was cut earlier. It still holds all
-   * entries since.
-   *
-   * <p>Test: {@code KeptLogTest}.
-   */
-  void keepLogFrom(long index) {
-    LogManagerImpl entries = log();
-    Lock lock = (Lock) reach(() -> LOG_LOCK.get(entries));
-    lock.lock();
-    try {
-      long cut = Math.max(index, entries.getFirstLogIndex()) - 1;
-      if (cut < ((LogId) reach(() -> LAST_CUT.get(entries))).getIndex()) {
-        reach(() -> {
-          LAST_CUT.set(entries, new LogId(cut, entries.getTerm(cut)));
-          return entries;
-        });
-      }
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /**
    * Who votes by the newest entry, which may not be on disk yet. JRaft doesn't tell the outgoing
    * voters.
    *
@@ -290,17 +263,6 @@ final class JraftOverrides {
     return new Membership(
         Peers.addresses(entry.getConf().getPeers()),
         Peers.addresses(entry.getOldConf().getPeers()));
-  }
-
-  /**
-   * The newest entry, which may not be on disk yet. JRaft tells only its index.
-   *
-   * <p>Test: {@code
-   * VoterChangeTest.aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved}.
-   */
-  LogPosition logEnd() {
-    LogId last = log().getLastLogId(false);
-    return new LogPosition(last.getTerm(), last.getIndex());
   }
 
   /** Whether the newest entry that names the voters has committed, and ends any change. */

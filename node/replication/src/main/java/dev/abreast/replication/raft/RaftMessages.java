@@ -62,6 +62,7 @@ final class RaftMessages {
               LeaderLost.class,
               RaftMessages::writeLoss,
               in -> new LeaderLost(in.readLong(), readPosition(in))),
+          // A voter of version 0.2.0 closes the link on any of the rest.
           own(Done.class, (_, _) -> {}, _ -> Done.DONE),
           own(
               Deposit.class,
@@ -83,10 +84,12 @@ final class RaftMessages {
               Padding.class,
               (padding, out) -> out.write(new byte[padding.bytes()]),
               in -> new Padding(in.available())),
+          // So does one of version 0.3.0.
           own(
               SettingAside.class,
               (setting, out) -> out.writeLong(setting.index()),
               in -> new SettingAside(in.readLong())),
+          // And one of version 0.4.0.
           own(
               Welcome.class,
               RaftMessages::writeWelcome,
@@ -102,7 +105,10 @@ final class RaftMessages {
     STATUS("STANDING"),
     BARRIER("BARRIER"),
 
-    /** A status that admits nobody, and so spends no stop token. */
+    /**
+     * A status that admits nobody, and so spends no stop token. Releases before 0.6.0 close the
+     * link on it.
+     */
     GLANCE("GLANCE"),
 
     /** That the sender, which has just handed over, lose its vote. */
@@ -307,18 +313,25 @@ final class RaftMessages {
   }
 
   private static VoterStatus readStatus(DataInputStream in) throws IOException {
+    long nonce = in.readLong();
+    long term = in.readLong();
+    LogPosition position = readPosition(in);
+    List<Address> voters = Peers.parseList(in.readUTF());
+    // Version 0.2.0 ends the message before the capabilities, and ignores whatever follows.
     return new VoterStatus(
-        in.readLong(),
-        in.readLong(),
-        readPosition(in),
-        Peers.parseList(in.readUTF()),
+        nonce,
+        term,
+        position,
+        voters,
         in.readUTF(),
         in.readBoolean(),
         in.readBoolean(),
-        new Capabilities(in.readInt(), in.readLong(), in.readLong()),
-        in.readInt(),
-        in.readLong(),
-        in.readLong(),
-        Peers.parseList(in.readUTF()));
+        in.available() == 0
+            ? Capabilities.UNREPORTED
+            : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
+        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
+        in.available() > 0 ? in.readLong() : 0,
+        in.available() > 0 ? in.readLong() : 0,
+        in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of());
   }
 }

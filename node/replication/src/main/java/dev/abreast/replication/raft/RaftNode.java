@@ -7,7 +7,6 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.peer.Address;
-import dev.abreast.replication.storage.Rewrite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -71,7 +70,7 @@ public final class RaftNode implements AutoCloseable {
     clock = new ClusterClock(config.clockMillis());
     transport = new Transport(config, clock);
     Supplier<VoterStatus> own = () -> status(Objects.requireNonNull(disk));
-    lonePeers = new LonePeers(transport, own);
+    lonePeers = new LonePeers(transport, machine, own);
     removalCheck = new RemovalCheck(config, transport, lonePeers);
     growthCheck = new GrowthCheck(config.self(), transport, own, this::fail);
     setAside = new SetAsideCheck(config, transport);
@@ -173,12 +172,6 @@ public final class RaftNode implements AutoCloseable {
     if (running != null) {
       running.renewCheckpoint();
     }
-  }
-
-  /** Needs entries to go on coming. It is null until the voter has been admitted. */
-  public @Nullable Rewrite rewriteFiles() {
-    RunningRaft running = consensus;
-    return running == null ? null : running.rewriteFiles();
   }
 
   public List<Address> voters() {

@@ -65,8 +65,8 @@ final class RemovalCheck {
         RaftMessages.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
-          if (answer instanceof VoterStatus status) {
-            lonePeers.hear(voter, status);
+          if (answer instanceof VoterStatus said) {
+            VoterStatus status = lonePeers.hear(voter, said);
             if (own.position().isBelow(status.position()) && !status.isOutgrownBy(own)) {
               laterVoters = status.voters();
             }

@@ -16,7 +16,6 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.CheckpointSchedule;
-import dev.abreast.replication.storage.Rewrite;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -72,7 +71,6 @@ final class RunningRaft {
   /** The checkpoint is to be replaced if it is below this. */
   private volatile LogPosition renewal = LogPosition.NONE;
 
-  private volatile @Nullable VoterRewrite rewrite;
   private volatile CompletableFuture<Void> handedOver = CompletableFuture.completedFuture(null);
 
   /** What an admitted voter brings along. */
@@ -179,21 +177,6 @@ final class RunningRaft {
     }
   }
 
-  Rewrite rewriteFiles() {
-    snapshots.dropPartial();
-    // The graph shows an entry a moment before the applier counts it.
-    var next = new VoterRewrite(disk.log(), schedule, applier.applied().index() + 1);
-    rewrite = next;
-    return next;
-  }
-
-  private boolean isRewriteDue() {
-    VoterRewrite current = rewrite;
-    return current != null
-        && current.wantsCheckpoint()
-        && applier.applied().index() > disk.checkpointPosition().index();
-  }
-
   private boolean isOutdated(LogPosition checkpoint) {
     return checkpoint.isBelow(renewal);
   }
@@ -247,10 +230,11 @@ final class RunningRaft {
       var _ = barrier();
       return;
     }
-    boolean urgent =
-        snapshots.isDamaged() || isOutdated(disk.checkpointPosition()) || isRewriteDue();
+    if (voters().stream().anyMatch(this::isAway)) {
+      schedule.onVoterAway();
+    }
+    boolean urgent = snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
     if (schedule.begin(urgent, snapshots.isBeingFetched())) {
-      keepLogForOthers();
       node.snapshot(status -> {
         if (!status.isOk()) {
           renewal = LogPosition.NONE;
@@ -260,15 +244,8 @@ final class RunningRaft {
     }
   }
 
-  /**
-   * Has a leader's next checkpoint spare the log that another voter lacks. That one would have to
-   * copy the graph, and the log would move on again while it loaded the copy.
-   */
-  private void keepLogForOthers() {
-    if (leadingTerm != 0) {
-      long needed = changes.isAdding() ? 0 : exchange.heldByAll(voters);
-      overrides.keepLogFrom(Math.max(needed, disk.log().startOfNewest(schedule.usefulLogBytes())));
-    }
+  private boolean isAway(Address voter) {
+    return !voter.equals(self) && !transport.isOpen(voter, Transport.Channel.CONTROL);
   }
 
   void onRequest(Address from, Object request, Consumer<Object> reply) {

@@ -1,10 +1,12 @@
 package dev.abreast.replication.raft;
 
 import dev.abreast.graph.Head;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the log is applied to. The calls that touch its state come one at a time. */
@@ -50,6 +52,12 @@ public interface StateMachine {
 
   /** Any thread may ask. */
   Capabilities capabilities();
+
+  /**
+   * Asks a leader of release 0.3.0 for its epoch, which its status lacks. Any thread may ask, and
+   * the answer comes on any thread, or never.
+   */
+  default void askEpoch(Address leader, LongConsumer answer) {}
 
   /** Something that {@link RaftNode} reports may have changed. Called on any thread. */
   void onChange();

@@ -178,16 +178,11 @@ public final class BlockLog {
    * Deletes the segments that start at or before a revision, at which a segment must have ended.
    */
   public void deleteThrough(long revision) throws IOException {
-    for (Path file : segmentsThrough(revision)) {
-      Files.delete(file);
+    for (Path file : Disk.list(folder, SEGMENTS)) {
+      if (firstRevisionOf(file) <= revision) {
+        Files.delete(file);
+      }
     }
-  }
-
-  /** The segments that start at or before a revision. Any thread may ask. */
-  public List<Path> segmentsThrough(long revision) throws IOException {
-    return Disk.list(folder, SEGMENTS).stream()
-        .filter(file -> firstRevisionOf(file) <= revision)
-        .toList();
   }
 
   public void clear() throws IOException {

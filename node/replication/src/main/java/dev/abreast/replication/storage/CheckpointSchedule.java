@@ -38,8 +38,8 @@ public final class CheckpointSchedule {
    */
   private static final int OVERDUE_FACTOR = 4;
 
-  /** A log of more than this part of the state's size takes longer to apply than that to copy. */
-  private static final int STATE_BYTES_PER_KEPT_BYTE = 4;
+  /** A voter that is back needs about this long to load its checkpoint and to copy the log. */
+  private static final long RETURN_NANOS = SECONDS.toNanos(15);
 
   private final Checkpoints checkpoints;
   private final long leastLogBytes;
@@ -57,15 +57,9 @@ public final class CheckpointSchedule {
   private long logBytes;
   private long applyNanos;
   private long notBeforeNanos = System.nanoTime();
+  private long unhurriedUntilNanos = System.nanoTime();
   private boolean writing;
   private long written;
-  private boolean hasFailed;
-
-  // How many calls of requestWhole there have been: so far, by the last cut, and by the last saved
-  // one.
-  private long wholeRequests;
-  private long requestsAtCut;
-  private long requestsMet;
 
   /** Takes the state's present logical size, which any thread may ask for. */
   public CheckpointSchedule(
@@ -84,40 +78,27 @@ public final class CheckpointSchedule {
   /** The log so far is covered by a state of this size, just loaded or about to be saved. */
   public synchronized void onCut(long bytes) {
     stateBytes = bytes;
-    requestsAtCut = wholeRequests;
     peakBytes = 0;
     logBytes = 0;
     applyNanos = 0;
     stagger = drawStagger();
   }
 
-  /** The most log that is worth keeping for a voter that lacks it. */
-  public synchronized long usefulLogBytes() {
-    return Math.max(leastLogBytes, stateBytes / STATE_BYTES_PER_KEPT_BYTE);
-  }
-
-  /** Makes the next checkpoint that is cut a whole one, which replaces all earlier files. */
-  public synchronized void requestWhole() {
-    wholeRequests++;
-  }
-
-  public synchronized boolean owesWhole() {
-    return requestsMet < wholeRequests;
-  }
-
-  /** Throws if the last attempt at a checkpoint failed. */
-  public synchronized void requireNoFailure() throws IOException {
-    if (hasFailed) {
-      throw new IOException("it cannot write a checkpoint; see its log");
-    }
+  /**
+   * Another voter is away. Each checkpoint drops some of the log that it will need, and it would
+   * then have to copy the whole graph. So for a while none comes sooner than it must.
+   */
+  public synchronized void onVoterAway() {
+    unhurriedUntilNanos = System.nanoTime() + RETURN_NANOS;
   }
 
   /** Whether to begin one now. After true, {@link #end} must follow. */
   public synchronized boolean begin(boolean urgent, boolean beingFetched) {
+    long mostApplyNanos = System.nanoTime() - unhurriedUntilNanos < 0 ? REPLAY_NANOS : replayNanos;
     boolean wanted =
         urgent
             || (hasShrunk() && !beingFetched)
-            || due(replayNanos) >= stagger * (beingFetched ? OVERDUE_FACTOR : 1);
+            || due(mostApplyNanos) >= stagger * (beingFetched ? OVERDUE_FACTOR : 1);
     if (writing || !wanted || System.nanoTime() - notBeforeNanos < 0) {
       return false;
     }
@@ -133,9 +114,8 @@ public final class CheckpointSchedule {
   public void save(String clusterId, byte[] label, Capture state, boolean repairs)
       throws IOException {
     long startNanos = System.nanoTime();
-    boolean mayAdd = !repairs && !mustCutBeWhole();
     Checkpoints.Saved saved =
-        checkpoints.save(clusterId, label, state, mayAdd, bytes -> repairs || isLate(bytes));
+        checkpoints.save(clusterId, label, state, !repairs, bytes -> repairs || isLate(bytes));
     onSaved(saved.bytes());
     LOG.info(
         "Wrote {} checkpoint of {} MiB in {} ms.",
@@ -146,7 +126,6 @@ public final class CheckpointSchedule {
 
   public synchronized void end(boolean succeeded) {
     writing = false;
-    hasFailed = !succeeded;
     if (succeeded) {
       written++;
     } else {
@@ -159,12 +138,7 @@ public final class CheckpointSchedule {
     return written;
   }
 
-  private synchronized boolean mustCutBeWhole() {
-    return requestsMet < requestsAtCut;
-  }
-
   private synchronized void onSaved(long bytes) {
-    requestsMet = requestsAtCut;
     long nanos = SECONDS.toNanos(bytes / WRITTEN_BYTES_PER_SECOND);
     replayNanos = Math.clamp(nanos, LEAST_REPLAY_NANOS, REPLAY_NANOS);
   }

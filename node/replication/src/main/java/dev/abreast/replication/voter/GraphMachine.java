@@ -7,6 +7,7 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
@@ -15,6 +16,7 @@ import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -147,6 +149,11 @@ final class GraphMachine implements StateMachine {
       revision = applied.block().lastRevision();
     }
     return applied;
+  }
+
+  @Override
+  public void askEpoch(Address leader, LongConsumer answer) {
+    listener.askEpoch(leader, answer);
   }
 
   @Override

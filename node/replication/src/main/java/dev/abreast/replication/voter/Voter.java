@@ -14,12 +14,12 @@ import dev.abreast.replication.raft.Progress;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
 import dev.abreast.replication.raft.RaftStats;
-import dev.abreast.replication.storage.Rewrite;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +63,9 @@ public final class Voter implements AutoCloseable {
     default @Nullable GuardViews openViews(byte[] commit) {
       return null;
     }
+
+    /** Asks a leader of release 0.3.0 for its epoch. There may be no answer. */
+    default void askEpoch(Address leader, LongConsumer answer) {}
   }
 
   /**
@@ -146,11 +149,6 @@ public final class Voter implements AutoCloseable {
   /** Writes a checkpoint soon, and offers no older one to another voter meanwhile. */
   public void renewCheckpoint() {
     raft.renewCheckpoint();
-  }
-
-  /** As {@link RaftNode#rewriteFiles}. */
-  public @Nullable Rewrite rewriteFiles() {
-    return raft.rewriteFiles();
   }
 
   /** The voters as this one knows them, which may differ from those that it was started with. */
@@ -240,11 +238,6 @@ public final class Voter implements AutoCloseable {
     @Override
     public void execute(Runnable task) {
       deciders.execute(task);
-    }
-
-    @Override
-    public void executeLong(Runnable task) {
-      deciders.executeLong(task);
     }
 
     @Override

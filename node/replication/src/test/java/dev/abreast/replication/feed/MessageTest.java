@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
+import dev.abreast.replication.feed.Message.Attach;
 import dev.abreast.replication.feed.Message.Blocks;
+import dev.abreast.replication.feed.Message.Confirm;
+import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Follow;
+import dev.abreast.replication.feed.Message.Place;
 import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.peer.Address;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Random;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class MessageTest {
@@ -22,16 +26,28 @@ class MessageTest {
   /** The lengths are those of earlier releases' messages, each up to its last field. */
   @Test
   void aMessageOfAnOlderNodeIsTheStartOfOurs() {
-    assertExtends(new Message.Copy(HEAD, NODE), 25, new Message.Copy(HEAD, null));
-    Follow follow = new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 4, "east");
-    assertExtends(follow, 80, new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 4, ""));
-    assertExtends(new Message.Accept(true, "east"), 2, new Message.Accept(true, ""));
-    var lead = new Message.Lead(NODE, 1, 2);
+    assertExtends(new Attach(NODE), 1, new Attach(null));
+    assertExtends(new Message.Copy(HEAD), 1, new Message.Copy(Head.EMPTY));
+    Confirm confirm = new Confirm(5, true, HEAD, 2, 6);
+    assertExtends(confirm, 10, new Confirm(5, true, null, 0, Confirm.NO_INDEX));
+    assertExtends(confirm, 42, new Confirm(5, true, HEAD, 2, Confirm.NO_INDEX));
     assertExtends(
-        new Refuse(Reason.FULL, List.of(lead.in("east"))),
-        46,
-        new Refuse(Reason.FULL, List.of(lead)));
-    assertExtends(report("east", List.of(lead.in("east"))), 169, report("", List.of()));
+        new Confirmed(5, Confirmation.of(HEAD, 2, 9)),
+        33,
+        new Confirmed(5, Confirmation.of(HEAD, 2, Confirmation.NO_CLOCK)));
+    assertExtends(
+        new Confirmed(5, Confirmation.of(HEAD, 2, 9)),
+        17,
+        new Confirmed(5, new Confirmation(7, OptionalLong.empty(), 0, 0)));
+    assertExtends(
+        new Place(List.of(), true, true, true), 7, new Place(List.of(), true, true, false));
+    assertExtends(
+        new Refuse(Reason.UNFIT, List.of(), List.of(NODE)),
+        14,
+        new Refuse(Reason.UNFIT, List.of()));
+    Follow follow = new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 4);
+    assertExtends(follow, 56, new Follow(NODE, HEAD, true, true, 3, 4, 0, 0, 1));
+    assertExtends(follow, 72, new Follow(NODE, HEAD, true, true, 3, 4, 2, 9, 3));
   }
 
   @Test
@@ -50,12 +66,6 @@ class MessageTest {
       Blocks read = (Blocks) MessageReader.decode(SimNetwork.join(parts));
       assertThat(read.blocks().getFirst().head()).isEqualTo(HEAD);
     }
-  }
-
-  private static Message report(String zone, List<Message.Lead> gates) {
-    var node =
-        new NodeStatus("a", "u", Role.REPLICA, true, 7, 0, 1, 0, new ClientLoad(5, 6, false), zone);
-    return new Message.Report(Summary.of(node, gates, new Random(1)), 3);
   }
 
   private static void assertExtends(Message ours, int oldBytes, Message asFromOld) {

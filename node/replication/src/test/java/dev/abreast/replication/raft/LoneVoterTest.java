@@ -9,15 +9,20 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter that was put back to when it was the only one, as others see it and as it sees them. */
 class LoneVoterTest extends PlayedVotersTestBase {
   private static final LogPosition FAR = new LogPosition(50, 90);
 
-  @Test
-  void itsLogIsNotTakenForTheLongest() throws Exception {
+  /** A voter of an earlier release gives its epoch only through the feed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void itsLogIsNotTakenForTheLongest(int epoch) throws Exception {
     Played lone = playLoneLeader(2);
-    lone.epoch = 1;
+    lone.epoch = epoch;
+    machine.leadersEpoch = 1;
     others.getLast().epoch = 2;
     start();
 
@@ -63,10 +68,12 @@ class LoneVoterTest extends PlayedVotersTestBase {
     assertSetAside();
   }
 
-  @Test
-  void aClusterThatHasShrunkToOneVoterIsBelieved() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aClusterThatHasShrunkToOneVoterIsBelieved(int epoch) throws Exception {
     Played lone = playLoneLeader(2);
-    lone.epoch = 3;
+    lone.epoch = epoch;
+    machine.leadersEpoch = 3;
     others.getLast().epoch = 2;
     start();
 

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,8 +41,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One real voter with an empty disk, among voters that the test plays over real links. */
 abstract class PlayedVotersTestBase {
-  static final Capabilities FIRST_LEVEL = new Capabilities(1, Long.MAX_VALUE, Long.MAX_VALUE);
-
   static final long TIMEOUT_SECONDS = 30;
 
   @TempDir Path root;
@@ -153,7 +152,7 @@ abstract class PlayedVotersTestBase {
           clusterId,
           true,
           barrier != null,
-          FIRST_LEVEL,
+          Capabilities.UNREPORTED,
           Peers.majorityOf(voters),
           epoch,
           0,
@@ -348,6 +347,16 @@ abstract class PlayedVotersTestBase {
           throw new AssertionError("no checkpoint is due");
         };
 
+    /** What a leader says when it is asked for its epoch through the feed. 0 is no answer. */
+    volatile long leadersEpoch;
+
+    @Override
+    public void askEpoch(Address leader, LongConsumer answer) {
+      if (leadersEpoch != 0) {
+        answer.accept(leadersEpoch);
+      }
+    }
+
     @Override
     public int level() {
       return level;
@@ -355,7 +364,7 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public Capabilities capabilities() {
-      return FIRST_LEVEL;
+      return Capabilities.UNREPORTED;
     }
 
     @Override

@@ -85,7 +85,7 @@ class RestartRulesTest {
               "id",
               !voters(emptied).contains(voter),
               false,
-              PlayedVotersTestBase.FIRST_LEVEL,
+              Capabilities.UNREPORTED,
               Peers.majorityOf(members.staying()),
               2,
               0,

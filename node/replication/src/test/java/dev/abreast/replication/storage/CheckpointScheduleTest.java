@@ -11,12 +11,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class CheckpointScheduleTest {
   @Test
-  void aSmallCheckpointIsDueAfterAFewSecondsOfApplying(@TempDir Path folder) throws IOException {
+  void whileAVoterIsAwayNoCheckpointComesEarly(@TempDir Path folder) throws IOException {
     CheckpointSchedule schedule = new CheckpointSchedule(new Checkpoints(folder), 100, () -> 0);
-    schedule.onApplied(1, Duration.ofSeconds(1).toNanos());
+    schedule.onApplied(1, Duration.ofSeconds(3).toNanos());
+    assertThat(schedule.begin(false, false)).isTrue();
+    schedule.end(true);
+
+    schedule.onVoterAway();
     assertThat(schedule.begin(false, false)).isFalse();
 
-    schedule.onApplied(1, Duration.ofSeconds(2).toNanos());
+    schedule.onApplied(1, Duration.ofSeconds(13).toNanos());
     assertThat(schedule.begin(false, false)).isTrue();
   }
 

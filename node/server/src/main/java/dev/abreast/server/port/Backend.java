@@ -3,8 +3,6 @@ package dev.abreast.server.port;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
-import dev.abreast.graph.Envelope;
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.read.Call;
@@ -45,11 +43,6 @@ public record Backend(
 
   static final Failure TOO_MUCH_UNSENT =
       new Failure(ErrorCode.OVERLOADED, "too many large answers wait for slow clients on this node")
-          .retryAfter(RETRY_MILLIS);
-
-  /** An empty graph is at the newest level until a first revision tells it the cluster's. */
-  private static final Failure LEVEL_UNKNOWN =
-      new Failure(ErrorCode.OVERLOADED, "this node has yet to learn the cluster's feature level")
           .retryAfter(RETRY_MILLIS);
 
   /** Whether clients should be sent here. */
@@ -108,12 +101,7 @@ public record Backend(
         outcome -> {
           charge.release();
           traffic.commitEnded(arrivedNanos, outcome);
-          if (OutcomeCodec.LEVEL_TOO_LOW.equals(outcome) && Envelope.hasAuthor(commit)) {
-            replication.requestEmptyCommit();
-            answer.accept(LEVEL_UNKNOWN);
-          } else {
-            answer.accept(outcome);
-          }
+          answer.accept(outcome);
         };
     try {
       charge.add((long) COMMIT_COPIES * commit.length);

@@ -21,9 +21,7 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +45,6 @@ final class Session {
 
   /** How often a connection that has heard of no other node is checked for news of one. */
   private static final long ALONE_MILLIS = 1000;
-
-  /**
-   * Clients are sent back to their zone after one to three times this long, and so not as a crowd.
-   */
-  private static final long ZONE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long FULL_RETRY_MILLIS = 1000;
   private static final Failure NO_TOKEN =
@@ -77,12 +70,7 @@ final class Session {
   }
 
   /** A request, with the log's form of it if it is a commit. */
-  record Decoded(Request request, @Nullable CommitEncoder commit) {
-    /** Whether it decides how later requests are decoded, or whether they are taken at all. */
-    boolean governsLaterOnes() {
-      return request instanceof Request.Auth || request instanceof Request.Leave;
-    }
-  }
+  record Decoded(Request request, @Nullable CommitEncoder commit) {}
 
   private final Socket socket;
   private final Outlet outlet;
@@ -92,9 +80,8 @@ final class Session {
   private final SessionThread thread;
   private final Console console;
   private final ChangeFeeds feeds;
-  private final Consumer<byte[]> news = this::sendAfterNotices;
+  private final Consumer<byte[]> news = this::send;
   private final long openedNanos;
-  private final long zoneCheckGapNanos;
   private volatile @Nullable Grant grant;
 
   /**
@@ -104,12 +91,7 @@ final class Session {
   private @Nullable Grant formerGrant;
 
   /** The key by which the client has asked to be placed, if any. */
-  private @Nullable String near;
-
-  /** The client's zone, or empty. */
-  private String zone = "";
-
-  private long zoneCheckedNanos;
+  @Nullable String near;
 
   private long toldEpoch;
   private boolean hasNamedOthers;
@@ -134,20 +116,11 @@ final class Session {
     this.backend = backend;
     this.thread = thread;
     openedNanos = thread.nanoTime();
-    zoneCheckedNanos = openedNanos;
-    zoneCheckGapNanos =
-        new SplittableRandom(openedNanos).nextLong(ZONE_CHECK_NANOS, 3 * ZONE_CHECK_NANOS);
     untilExpiry =
         new ExpiringOutlet(
             outlet, thread, () -> fail(Grant.EXPIRED, WebSocketCloseStatus.POLICY_VIOLATION));
     console = thread.lane().open(untilExpiry);
     feeds = new ChangeFeeds(untilExpiry, backend, thread);
-  }
-
-  /** Takes the parameters of the client's URL. */
-  void placeBy(Map<String, List<String>> parameters) {
-    near = parameters.getOrDefault(Protocol.NEAR, List.of()).stream().findFirst().orElse(null);
-    zone = parameters.getOrDefault(Protocol.ZONE, List.of("")).getFirst();
   }
 
   /** Any thread may call this, with a codec that no other is using. */
@@ -172,10 +145,6 @@ final class Session {
         && formerGrant == null
         && openCommits < MAX_OPEN_COMMITS
         && openCommitBytes < MAX_OPEN_COMMIT_BYTES;
-  }
-
-  boolean hasOpenCommits() {
-    return openCommits > 0;
   }
 
   void handle(Decoded decoded) {
@@ -296,7 +265,11 @@ final class Session {
     }
     long revision = backend.replication().status().revision();
     toldEpoch = backend.replication().epoch();
-    Placement placement = place(accepted);
+    Object key = near != null ? near : accepted.caller().claims().get(Protocol.NEAR);
+    Placement placement =
+        backend
+            .replication()
+            .place(key == null ? null : key.toString(), backend.traffic().consoles());
     boolean isFull = backend.engine().isFull();
     List<String> others = placement.others();
     hasNamedOthers = !others.isEmpty();
@@ -331,28 +304,6 @@ final class Session {
     }
   }
 
-  private Placement place(Grant allowed) {
-    Object key = near != null ? near : allowed.caller().claims().get(Protocol.NEAR);
-    return backend
-        .replication()
-        .place(key == null ? null : key.toString(), zone, backend.traffic().consoles());
-  }
-
-  /**
-   * Now and then tells a client from another zone if that has room. Returns the nanoseconds until
-   * the next time.
-   */
-  private long checkZone(Grant allowed) {
-    if (thread.nanoTime() - zoneCheckedNanos >= zoneCheckGapNanos) {
-      zoneCheckedNanos = thread.nanoTime();
-      Placement placement = place(allowed);
-      // Its hints are renewed in any case, since those of its greeting may lack a zone that was
-      // down.
-      send(ResponseJson.encode(new Response.Hints(placement.others(), placement.isAway())));
-    }
-    return zoneCheckedNanos + zoneCheckGapNanos - thread.nanoTime();
-  }
-
   private static boolean leavesQueue(Grant before, Grant after) {
     return before.caller().isConfined()
         && !(after.caller().isConfined() && after.subject().equals(before.subject()));
@@ -360,7 +311,6 @@ final class Session {
 
   /** Returns for how many nanoseconds nothing but a silence needs another call. */
   long onTimer(boolean silent) {
-    long zoneCheckNanos = Long.MAX_VALUE;
     if (grant == null) {
       if (thread.nanoTime() - openedNanos > AUTH_NANOS) {
         fail(
@@ -371,25 +321,19 @@ final class Session {
       if (thread.lane().isSweepLate()) {
         console.checkLag();
       }
-      if (!zone.isEmpty() && outlet.isWritable() && !backend.traffic().isDraining()) {
-        zoneCheckNanos = checkZone(grant);
-      }
       // A client that came while this node knew of no other could never fail over.
-      List<String> others = hasNamedOthers ? List.of() : place(grant).others();
+      List<String> others = hasNamedOthers ? List.of() : backend.replication().hints();
       if (backend.replication().epoch() > toldEpoch || !others.isEmpty()) {
         hasNamedOthers |= !others.isEmpty();
         toldEpoch = backend.replication().epoch();
-        console.checkLag();
         send(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
       } else if (silent) {
         console.keepAlive();
       }
     }
     long leftMillis = grant == null ? 0 : grant.expiresMillis() - thread.unixMillis();
-    return Math.min(
-        zoneCheckNanos,
-        TimeUnit.MILLISECONDS.toNanos(
-            Math.min(leftMillis, hasNamedOthers ? CALM_MILLIS : ALONE_MILLIS)));
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.min(leftMillis, hasNamedOthers ? CALM_MILLIS : ALONE_MILLIS));
   }
 
   private boolean endIfExpired(@Nullable Grant token, long id) {
@@ -444,12 +388,6 @@ final class Session {
   private void refuseAndClose(long id, Failure failure, WebSocketCloseStatus status) {
     send(ResponseJson.encode(new Response.Refused(id, failure)));
     socket.close(status);
-  }
-
-  /** Any message ends the silence by which a client would come to doubt its groups. */
-  private void sendAfterNotices(byte[] message) {
-    console.checkLag();
-    send(message);
   }
 
   private void send(byte[] message) {

@@ -37,10 +37,7 @@ public enum Fault {
   SWAP_ADDRESSES,
   FREEZE_LEADER_DISK,
   CROWD,
-  REDEFINE,
-  KILL_ZONE,
-  PAUSE_ZONE,
-  OVERLOAD;
+  REDEFINE;
 
   /** Those of a run that names none. The list is fixed, so that a seed keeps its meaning. */
   public static List<Fault> usual() {
@@ -57,9 +54,6 @@ public enum Fault {
           SURGE,
           CROWD,
           REDEFINE,
-          KILL_ZONE,
-          PAUSE_ZONE,
-          OVERLOAD,
           FIREWALL_LEADER,
           FREEZE_LEADER_DISK ->
           true;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.abreast.client.Client;
-import dev.abreast.client.ConnectionState;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.client.JdkEnvironment;
@@ -26,13 +25,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
 public final class Load implements AutoCloseable {
@@ -55,11 +50,9 @@ public final class Load implements AutoCloseable {
   private final List<Writer> writers = new ArrayList<>();
   private final List<Client> readers = new ArrayList<>();
   private final List<Group> consoles = new ArrayList<>();
-  private final Map<Client, String> zonesOfConsoles = new HashMap<>();
   private final Map<Integer, Group> crowd = new HashMap<>();
   private final List<Thread> pacers = new ArrayList<>();
   private final LongAdder states = new LongAdder();
-  private final LongAdder shed = new LongAdder();
   private final LongAdder offered = new LongAdder();
   private final AtomicLong ballast = new AtomicLong();
   private final ScheduledExecutorService chores =
@@ -102,15 +95,7 @@ public final class Load implements AutoCloseable {
         thread = newThread();
       }
       Map<String, Member> members = bank.console(i < 0 ? STALLING_WIDTH : 1, random);
-      String zone =
-          options.zones().isEmpty()
-              ? null
-              : options.zones().get(consoles.size() % options.zones().size());
-      Client client = connect(thread, urls, zone);
-      if (zone != null) {
-        zonesOfConsoles.put(client, zone);
-      }
-      consoles.add(client.watch(members, _ -> states.increment()));
+      consoles.add(connect(thread, urls).watch(members, _ -> states.increment()));
     }
     Await.until(TIMEOUT, () -> consoles.stream().allMatch(it -> it.state().isPresent()));
     for (int i = 0; i < writers.size(); i++) {
@@ -228,62 +213,23 @@ public final class Load implements AutoCloseable {
       Client client = connect(thread, urls);
       crowd.put(
           clients.size() - 1,
-          client.watch(form.apply(bank.console(STALLING_WIDTH, own)), countShedding(client)));
+          client.watch(form.apply(bank.console(STALLING_WIDTH, own)), _ -> states.increment()));
     }
   }
 
-  /**
-   * Counts a group's states, and each time that the node which served it ends it for want of time.
-   */
-  private Consumer<GroupState> countShedding(Client client) {
-    var servedOn = new AtomicReference<@Nullable ConnectionState>();
-    return state -> {
-      states.increment();
-      String reason = state.staleReason();
-      if (reason == null) {
-        servedOn.set(client.connection());
-      } else if (reason.contains("cannot keep more groups fresh")
-          && client.connection().equals(servedOn.getAndSet(null))) {
-        shed.increment();
-      }
-    };
-  }
-
-  /** How often nodes have ended a crowd's group for want of time. */
-  public long shedGroups() {
-    return shed.sum();
-  }
-
-  /** Says whether every console became live at the last acknowledged revision, or a later one. */
-  public boolean awaitFresh() throws InterruptedException {
+  /** Closes those once every console is live at a recent revision, and says whether all were. */
+  public boolean dismissCrowd() throws InterruptedException {
     long recent = lastRevision();
     List<Group> stale = new ArrayList<>(consoles);
     stale.addAll(crowd.values());
-    return Await.until(
-        TIMEOUT,
-        () -> {
-          stale.removeIf(
-              it -> it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
-          return stale.isEmpty();
-        });
-  }
-
-  /**
-   * How many consoles are on a node for which this holds, given the node's URL and their own zone.
-   */
-  public long countConsoles(BiPredicate<String, String> isCounted) {
-    return zonesOfConsoles.entrySet().stream()
-        .filter(it ->
-            it.getKey()
-                .node()
-                .filter(url -> isCounted.test(url.toString(), it.getValue()))
-                .isPresent())
-        .count();
-  }
-
-  /** Closes the crowd once every console is fresh, and says whether all were. */
-  public boolean dismissCrowd() throws InterruptedException {
-    boolean recovered = awaitFresh();
+    boolean recovered =
+        Await.until(
+            TIMEOUT,
+            () -> {
+              stale.removeIf(it ->
+                  it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
+              return stale.isEmpty();
+            });
     for (int number : crowd.keySet()) {
       clients.get(number).close();
       recorder.note(Event.Kind.LEFT, number, "");
@@ -293,8 +239,8 @@ public final class Load implements AutoCloseable {
   }
 
   /** Sets the rate of commits to a multiple of the usual one. */
-  public void multiplyRate(double factor) {
-    rate = (int) Math.ceil(options.rate() * factor);
+  public void multiplyRate(int factor) {
+    rate = options.rate() * factor;
   }
 
   /** While this is on, a commit that the client library gives up on breaks a promise. */
@@ -368,14 +314,7 @@ public final class Load implements AutoCloseable {
   }
 
   private Client connect(JdkEnvironment thread, List<String> nodes) {
-    return connect(thread, nodes, null);
-  }
-
-  private Client connect(JdkEnvironment thread, List<String> nodes, @Nullable String zone) {
     var builder = Client.builder(nodes).followHints(nodes.size() > 1);
-    if (zone != null) {
-      builder.zone(zone);
-    }
     if (options.token() != null) {
       builder.token(options.token());
     }

@@ -1,6 +1,5 @@
 package dev.abreast.faults.load;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +9,4 @@ import org.jspecify.annotations.Nullable;
  * @param stallingConsoles how many of the consoles stop reading in a stall
  */
 public record LoadOptions(
-    int rate,
-    int consoles,
-    int stallingConsoles,
-    long seed,
-    @Nullable String token,
-    List<String> zones) {}
+    int rate, int consoles, int stallingConsoles, long seed, @Nullable String token) {}

@@ -8,7 +8,6 @@ import dev.abreast.live.console.Outlet;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.replication.peer.Link;
 import dev.abreast.server.access.Grant;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -43,7 +42,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
   private boolean stalled;
   private boolean closed;
 
-  public SimulatedSocket(SimulatedSocketThread thread, Link link, Hooks hooks, String query) {
+  public SimulatedSocket(SimulatedSocketThread thread, Link link, Hooks hooks, String near) {
     this.thread = thread;
     this.link = link;
     this.hooks = hooks;
@@ -52,7 +51,7 @@ public final class SimulatedSocket implements Link.Listener, Session.Socket, Out
       Backend backend = thread.backend;
       session = new Session(this, this, backend.replication().clusterId(), backend, thread);
       timerSlot = thread.timers.add(silent -> session.onTimer(silent && !full));
-      session.placeBy(new QueryStringDecoder(query, false).parameters());
+      session.near = near;
       backend.traffic().addConsoles(1);
       session.accept(Grant.UNRESTRICTED);
     });

@@ -22,6 +22,7 @@ import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -59,12 +60,6 @@ public final class SeekStep extends LookupStep {
 
   private final @Nullable IndexDefinition ofValues;
   private boolean keepsUnmatched;
-
-  /**
-   * Whether it may walk vertices that its value or range rules out. Under a permission, its work
-   * would tell of those.
-   */
-  public boolean mayLeaveItsStart;
 
   /** What was typed, if the step itself tests for all of its starts. */
   private @Nullable Code typed;
@@ -316,7 +311,8 @@ public final class SeekStep extends LookupStep {
 
   @Override
   public Task newTask(Run run) {
-    return anchorAt == Shelf.NOWHERE || run.state.isLoose(this)
+    BitSet loose = run.state.looseSteps();
+    return anchorAt == Shelf.NOWHERE || (loose != null && loose.get(stateIndex))
         ? super.newTask(run)
         : new Anchor(run, this);
   }

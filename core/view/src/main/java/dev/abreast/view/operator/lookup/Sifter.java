@@ -1,5 +1,7 @@
 package dev.abreast.view.operator.lookup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.eval.Conditions;
@@ -51,10 +53,6 @@ final class Sifter implements Sieve.Test {
   private final int[] seen;
   private final int[] rowSlots;
   private final int[] parameters;
-
-  /** Whether its screen may read other arguments than those. */
-  private final boolean screenReadsAny;
-
   private final List<Constraint> constraints;
 
   /** The loads that only comparisons read, and all the others. */
@@ -111,9 +109,6 @@ final class Sifter implements Sieve.Test {
       read.set(screen.origin);
     }
     rowSlots = read.stream().toArray();
-    BitSet ofScreen = screen == null ? used : screen.parameters();
-    screenReadsAny = ofScreen == null;
-    used.or(ofScreen == null ? used : ofScreen);
     parameters = used.stream().toArray();
     constraints = tests.stream().map(Condition::constraint).filter(Objects::nonNull).toList();
 
@@ -144,7 +139,7 @@ final class Sifter implements Sieve.Test {
   Sieve sieve(Run run, long bound) {
     boolean isBound = screen != null && bound != Sieve.NO_BOUND;
     @Nullable Object[] arguments = run.arguments();
-    if (!isBound || !screenReadsAny) {
+    if (!isBound || !requireNonNull(screen).computes()) {
       arguments = parameters.length == 0 ? NOTHING : new Object[arguments.length];
       for (int index : parameters) {
         arguments[index] = run.arguments()[index];

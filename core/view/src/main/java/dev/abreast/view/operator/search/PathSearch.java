@@ -32,10 +32,10 @@ final class PathSearch {
   private static final int FOUND_BYTES = 48;
   private static final int END_BYTES = 120;
 
-  /** One path. Its edges are null, and their number is 0, unless a later step reads that. */
-  record Found(int end, @Nullable List<EdgeRef> edges, int length, @Nullable QueryError error) {
+  /** One path. Its edges are null unless a later step reads them. */
+  record Found(int end, @Nullable List<EdgeRef> edges, @Nullable QueryError error) {
     Found(int end) {
-      this(end, null, 0, null);
+      this(end, null, null);
     }
 
     long bytes() {
@@ -77,10 +77,6 @@ final class PathSearch {
 
   private int readsCounted;
   private @Nullable Corridor corridor;
-
-  /** If it has needed these, no repair can keep them up to date. */
-  private @Nullable NegativeWays negativeWays;
-
   private @Nullable Sweep onlySweep;
   private boolean soughtCycleApart;
   private @Nullable Trail lastTaken;
@@ -100,7 +96,7 @@ final class PathSearch {
     this.explorer = new Explorer(step, run);
     this.distances = new Distances(step, explorer, root, target, needsOnlyEnds());
     SearchStep.Cost cost = step.rules.cost();
-    this.costs = cost == null ? null : new CostCheck(run, cost, explorer, oldCosts);
+    this.costs = cost == null ? null : new CostCheck(run, cost.terms(), explorer, oldCosts);
     if (count == SearchStep.Wanted.ALL) {
       jobs.push(() -> listFrom(root));
     } else if (count > 0 && step.wanted.length().min() <= step.wanted.length().max()) {
@@ -129,7 +125,7 @@ final class PathSearch {
 
   /** Once finished: what can show that a change leaves the paths alone, if anything can. */
   @Nullable Distances distances() {
-    if (step.isTracked || run.watches == null || negativeWays != null) {
+    if (step.isTracked || run.watches == null) {
       return null;
     }
     if (keepsOnlyItsPath()) {
@@ -148,7 +144,7 @@ final class PathSearch {
 
   /** Once finished: the same, for a search that has no {@link #distances}. */
   @Nullable Corridor corridor() {
-    return run.watches == null || keepsOnlyItsPath() || negativeWays != null ? null : corridor;
+    return run.watches == null || keepsOnlyItsPath() ? null : corridor;
   }
 
   private boolean keepsOnlyItsPath() {
@@ -166,25 +162,7 @@ final class PathSearch {
   private void checkCosts() {
     if (costs != null && !costs.proceed(run)) {
       jobs.push(this::checkCosts);
-    } else if (costs != null
-        && costs.foundNegative
-        && requireNonNull(step.rules.cost()).isConfined()) {
-      NegativeWays ways = new NegativeWays(explorer, root.vertex);
-      negativeWays = ways;
-      jobs.push(() -> follow(ways));
     }
-  }
-
-  private void follow(NegativeWays ways) {
-    long before = ways.bytes();
-    if (!ways.proceed(run)) {
-      hold(ways.bytes() - before);
-      jobs.push(() -> follow(ways));
-    }
-  }
-
-  private boolean failsOnNegativeCost(int end) {
-    return negativeWays != null ? negativeWays.leadTo(end) : costs != null && costs.foundNegative;
   }
 
   private void narrow(TwoWaySearch search) {
@@ -215,7 +193,7 @@ final class PathSearch {
   }
 
   private boolean needsOnlyEnds() {
-    return count == 1 && !step.wanted.allBest() && !step.tellsPathsApart() && !step.needsLength;
+    return count == 1 && !step.wanted.allBest() && !step.tellsPathsApart();
   }
 
   /** Adds every path that begins with a trail. */
@@ -224,7 +202,7 @@ final class PathSearch {
         && (target == Snapshot.NONE || target == trail.vertex)) {
       spell(trail, null);
     }
-    if (step.mayExtend(trail, run)) {
+    if (trail.hops < step.wanted.length().max()) {
       hold(END_BYTES + Trail.BYTES);
       jobs.push(() -> hold(-END_BYTES - Trail.BYTES));
       branch(trail, explorer.from(trail), Walk.NO_EDGE, this::listFrom);
@@ -358,7 +336,7 @@ final class PathSearch {
     if (at.hops > path.fixed) {
       jobs.push(() -> branchOff(path, requireNonNull(at.before), at.edge));
     }
-    if (step.mayExtend(at, run)) {
+    if (at.hops < step.wanted.length().max()) {
       branch(at, explorer.from(at), edgeTaken, next -> sweepPrefixes(next, path.trail.vertex));
     }
   }
@@ -376,14 +354,12 @@ final class PathSearch {
       suffix = new Suffix(at, suffix);
     }
     List<EdgeRef> edges = new ArrayList<>();
-    QueryError least = null;
+    QueryError least = costs != null && costs.foundNegative ? Costs.NEGATIVE : null;
     int end = root.vertex;
-    int length = 0;
     for (; suffix != null; suffix = suffix.rest) {
       run.charge(1);
       Trail at = suffix.first;
       end = at.vertex;
-      length++;
       least = at.error == null ? least : at.error.least(least);
       distances.putOnPath(at);
       if (corridor != null) {
@@ -393,9 +369,8 @@ final class PathSearch {
         edges.add(EdgeRef.of(run.graph(), at.edge));
       }
     }
-    least = failsOnNegativeCost(end) ? Costs.NEGATIVE.least(least) : least;
     List<EdgeRef> written = List.copyOf(step.wanted.fromLeft() ? edges : edges.reversed());
-    add(new Found(end, step.needsPath ? written : null, step.needsLength ? length : 0, least));
+    add(new Found(end, step.needsPath ? written : null, least));
   }
 
   private void add(Found path) {
