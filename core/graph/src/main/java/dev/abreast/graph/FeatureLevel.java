@@ -29,11 +29,14 @@ public enum FeatureLevel {
   /** The rules of release 0.8.0. */
   SEVEN,
 
-  /** The rules from release 0.9.0. */
-  EIGHT;
+  /** The rules of release 0.9.0. */
+  EIGHT,
+
+  /** The rules from release 0.9.1. */
+  NINE;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = EIGHT;
+  public static final FeatureLevel NEWEST = NINE;
 
   /**
    * The level with this {@link #number}.
