@@ -85,6 +85,73 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave() throws Exception {
+    Program follower = followFleet();
+    database.execute("INSERT INTO depots VALUES (3)");
+    awaitRows(follower, "MATCH (d:depots) RETURN count(d)", "[[3]]");
+    // The one beside the follower's edge gets a key.
+    write("MATCH (t:trucks), (d:depots) WHERE d.id < 3 CREATE (t)-[:DEPOT {mine: true}]->(d)");
+    String state = "MATCH (t:trucks)-[e:DEPOT]->() RETURN min(t.km), count(e.mine), count(e)";
+
+    database.execute("UPDATE trucks SET km = 1");
+    awaitRows(follower, state, "[[1, 4, 5]]");
+    database.execute("UPDATE trucks SET km = 2, depot_id = 3");
+    awaitRows(follower, state, "[[2, 4, 6]]");
+    database.execute("UPDATE trucks SET km = 3, depot_id = NULL");
+    awaitRows(follower, state, "[[3, 4, 4]]");
+  }
+
+  @Test
+  void theOldEdgeIsFoundForEveryTypeOfKey() throws Exception {
+    String[][] keys = {
+      {"text", "'a'", "'ab'", "'abc'"},
+      {"char(4)", "'ab'", "'a'", "'b'"},
+      {"text", "repeat('x', 1100)", "repeat('x', 1101)", "''"},
+      {"numeric", "1.50", "2.0", "3"},
+      {"numeric", "2.0", "1.50", "3"},
+      {"float8", "0.1", "1e30", "2"},
+      {"date", "'infinity'", "'9999-12-31'", "'2027-01-05'"},
+      {"timestamptz", "'2027-01-05 10:00+02'", "'2027-01-06'", "'2027-01-07'"},
+      {"int[]", "'{1,2}'", "'{1}'", "'{}'"}
+    };
+    for (int i = 0; i < keys.length; i++) {
+      database.execute(
+          """
+          CREATE TABLE p%1$d (id %2$s PRIMARY KEY, n int); INSERT INTO p%1$d VALUES (%3$s, 1), (%4$s, 2), (%5$s, 3);
+          CREATE TABLE c%1$d (id int PRIMARY KEY, p %2$s REFERENCES p%1$d); INSERT INTO c%1$d VALUES (1, %3$s)\
+          """
+              .formatted(i, keys[i][0], keys[i][1], keys[i][2], keys[i][3]));
+    }
+    Program follower = follow().awaitOutput("Following");
+    for (int i = 0; i < keys.length; i++) {
+      write("MATCH (c:c%d), (p:p%1$d {n: 2}) CREATE (c)-[:P]->(p)".formatted(i));
+      database.execute("UPDATE c%d SET p = %s".formatted(i, keys[i][3]));
+      awaitRows(follower, "MATCH (:c%d)-->(p) RETURN p.n ORDER BY p.n".formatted(i), "[[2], [3]]");
+    }
+  }
+
+  @Test
+  void anEdgeThatNothingTellsFromItsOwnStopsIt() throws Exception {
+    database.execute(FLEET);
+    Path mapping =
+        Files.writeString(
+            shell.folder.resolve("bare.json"),
+            """
+            {"tables": {"public.depots": {"label": "depots"},
+              "public.trucks": {"label": "trucks", "edges": {"depot_id": "DEPOT"}}}}
+            """);
+    Program follower = follow("--mapping", mapping).awaitOutput("Following");
+    write("MATCH (t:trucks {id: 7}), (d:depots) CREATE (t)-[:DEPOT {mine: true}]->(d)");
+    String ends = "MATCH ()-[e]->(d) RETURN d.id, e.mine ORDER BY d.id, e.mine";
+    database.execute("UPDATE trucks SET depot_id = NULL");
+    expectStop(follower, "link them with a key");
+    assertThat(rows(ends)).hasToString("[[1, true], [1, null], [2, true]]");
+
+    write("MATCH ()-[e]->(:depots {id: 2}) DELETE e");
+    awaitRows(follow(), ends, "[[1, true]]");
+  }
+
+  @Test
   void aKeyInAnotherCaseStopsItAndANewCopyLeavesThatEdgeOut() throws Exception {
     database.execute(
         """

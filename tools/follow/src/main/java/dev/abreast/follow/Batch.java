@@ -196,10 +196,7 @@ final class Batch implements RowChanges {
   private void readBack(
       Table table, Table.Reference reference, Object oldKey, @Nullable Object[] values) {
     List<Integer> places = reference.to().parts().stream().map(Table.KeyPart::place).toList();
-    readBack(
-        table.properties.stream().filter(property -> places.contains(property.place())).toList(),
-        oldKey,
-        values);
+    readBack(table.propertiesOf(reference.to()), oldKey, values);
     if (places.stream().anyMatch(place -> Table.isUnchanged(values[place]))) {
       List<VertexId> start = List.of((VertexId) oldKey);
       var edges = before.get().edgesAt(start, true, reference.type(), reference.to().label());

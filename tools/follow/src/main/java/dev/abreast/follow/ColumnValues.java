@@ -103,6 +103,19 @@ final class ColumnValues {
         || (mayBeInfinite && isSame(parse(withFourDigitYears(text)), stored));
   }
 
+  /** Whether a property has the value of a part of an id, which may be any text. */
+  boolean isKey(String text, Object stored) {
+    try {
+      return isSame(typed(text), stored);
+    } catch (DateTimeException | IllegalArgumentException | ArithmeticException | CannotFollow _) {
+      return false;
+    }
+  }
+
+  private Object typed(String text) {
+    return isArray ? list(text) : scalar.apply(text);
+  }
+
   /** Releases before 0.5.0 stored the infinities as these. */
   private String withFourDigitYears(String text) {
     return text.replace("-infinity", isDate ? "0001-01-01" : "0001-01-01 00:00")
@@ -122,7 +135,7 @@ final class ColumnValues {
   /** A value that its property type can't hold stays text. */
   Object parse(String text) {
     try {
-      return isArray ? list(text) : scalar.apply(text);
+      return typed(text);
     } catch (DateTimeException | IllegalArgumentException | ArithmeticException _) {
       if (!hasWarned) {
         hasWarned = true;

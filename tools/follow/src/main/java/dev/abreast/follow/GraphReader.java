@@ -1,6 +1,7 @@
 package dev.abreast.follow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
@@ -19,7 +20,10 @@ import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Reads back from the graph what PostgreSQL does not send. */
+/**
+ * Reads back from the graph what PostgreSQL does not send. It passes over edges with a key, which
+ * the follower never writes.
+ */
 final class GraphReader {
   private static final int PAGE_ROWS = 50_000;
 
@@ -61,8 +65,18 @@ final class GraphReader {
 
   /** The same for keys of one table, without those that are absent. */
   Map<Object, Map<?, ?>> properties(List<Object> keys) {
+    return mapsOf(keys, "properties(x)");
+  }
+
+  /** The same with only these properties, since others may be large. */
+  Map<Object, Map<?, ?>> properties(List<Object> keys, List<String> names) {
+    return mapsOf(
+        keys, names.stream().map(name -> "." + quoted(name)).collect(joining(", ", "x {", "}")));
+  }
+
+  private Map<Object, Map<?, ?>> mapsOf(List<Object> keys, String map) {
     Map<Object, Map<?, ?>> found = new HashMap<>();
-    for (var row : rowsOf(keys, "key[0], properties(x)")) {
+    for (var row : rowsOf(keys, "key[0], " + map)) {
       found.putIfAbsent(
           keys.get(((Long) requireNonNull(row.getFirst())).intValue()),
           (Map<?, ?>) requireNonNull(row.getLast()));
@@ -82,8 +96,8 @@ final class GraphReader {
     String query =
         link == null
             ? "MATCH (a:%s) WHERE labels(a)[0] = $own".formatted(quoted(label))
-            : "MATCH (a:%s)-[:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other"
-                .formatted(quoted(label), quoted(link.type()));
+            : "MATCH (a:%s)-[x:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other AND %s"
+                .formatted(quoted(label), quoted(link.type()), hasNoKey("b"));
     String other = link == null ? label : link.to().label();
     return sum(rows(patient, query + " RETURN count(*)", Map.of("own", label, "other", other)));
   }
@@ -104,13 +118,14 @@ final class GraphReader {
     for (List<List<Object>> page : pages(ids)) {
       Object first = keys.getFirst();
       String own = (first instanceof EdgeId edge ? edge.from() : (VertexId) first).label();
+      String other = first instanceof EdgeId edge ? edge.to().label() : own;
       String pattern =
           first instanceof EdgeId edge
-              ? "(a:%s {id: key[1]})-[x:%s]->(:%s {id: key[2]}) WHERE labels(a)[0] = $own"
-                  .formatted(quoted(own), quoted(edge.type()), quoted(edge.to().label()))
+              ? "(a:%s {id: key[1]})-[x:%s]->(b:%s {id: key[2]}) WHERE labels(a)[0] = $own AND labels(b)[0] = $other AND %s"
+                  .formatted(quoted(own), quoted(edge.type()), quoted(other), hasNoKey("b"))
               : "(x:%s {id: key[1]}) WHERE labels(x)[0] = $own".formatted(quoted(own));
       String query = "UNWIND $keys AS key MATCH " + pattern + " RETURN " + columns;
-      found.addAll(rows(query, Map.of("keys", page, "own", own)));
+      found.addAll(rows(query, Map.of("keys", page, "own", own, "other", other)));
     }
     return found;
   }
@@ -227,15 +242,25 @@ final class GraphReader {
       List<VertexId> vertices, boolean isOutward, String type, String label, String columns) {
     String own = vertices.getFirst().label();
     String query =
-        "UNWIND $ids AS id MATCH (v:%s {id: id})%s[:%s]%s(other) WHERE labels(v)[0] = $own AND labels(other)[0] = $label RETURN %s"
+        "UNWIND $ids AS id MATCH (v:%s {id: id})%s[x:%s]%s(other) WHERE labels(v)[0] = $own AND labels(other)[0] = $label AND %s RETURN %s"
             .formatted(
-                quoted(own), isOutward ? "-" : "<-", quoted(type), isOutward ? "->" : "-", columns);
+                quoted(own),
+                isOutward ? "-" : "<-",
+                quoted(type),
+                isOutward ? "->" : "-",
+                hasNoKey(isOutward ? "other" : "v"),
+                columns);
     List<List<@Nullable Object>> found = new ArrayList<>();
     for (List<VertexId> page : pages(vertices)) {
       List<Object> ids = page.stream().map(VertexId::id).toList();
       found.addAll(rows(query, Map.of("ids", ids, "own", own, "label", label)));
     }
     return found;
+  }
+
+  /** A condition on the edge {@code x}, whose element id has any key after that of its end. */
+  private static String hasNoKey(String end) {
+    return "elementId(x) ENDS WITH ('->' + elementId(%s))".formatted(end);
   }
 
   private static <T> List<List<T>> pages(List<T> all) {

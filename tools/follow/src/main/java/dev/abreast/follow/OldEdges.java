@@ -1,10 +1,11 @@
 package dev.abreast.follow;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.abreast.follow.Batch.Row;
 import dev.abreast.follow.Table.Reference;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
-import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * What becomes of the edges that the graph has before a {@link Batch}.
  *
  * <p>PostgreSQL doesn't say what a foreign key was before an update, so that is read from the
- * graph. An edge that stays is left alone, since it may carry a user's own properties. And a
- * deleted vertex must not take with it an edge whose row still refers to it, which would never come
- * back.
+ * graph. Of a row's edges, only the one to the vertex that its stored key names is the follower's.
+ * An edge that stays is left alone, since it may carry a user's own properties. And a deleted
+ * vertex must not take with it an edge whose row still refers to it, which would never come back.
  */
 final class OldEdges {
   /**
@@ -76,12 +78,7 @@ final class OldEdges {
       for (Reference reference : table.references) {
         List<EdgeId> rewritten = rewritten(table, reference);
         requireOnly(rewritten, table, reference, false);
-        for (EdgeId edge : rewritten) {
-          var values = valuesOf(edge.from());
-          if (values != null && !edge.to().equals(table.vertex(reference.to(), values))) {
-            unlinks.add(new Change.Unlink(new EdgePattern(edge.from(), edge.type(), edge.to())));
-          }
-        }
+        superseded(rewritten, table, reference).forEach(edge -> unlinks.add(Table.removal(edge)));
       }
       if (table.link != null) {
         List<EdgeId> removed =
@@ -111,6 +108,32 @@ final class OldEdges {
         : before.get().edgesAt(starts, true, reference.type(), reference.to().label());
   }
 
+  /** Those of the edges that a foreign key gave, and gives no longer. */
+  private List<EdgeId> superseded(List<EdgeId> rewritten, Table table, Reference reference) {
+    Predicate<EdgeId> isLeft =
+        edge -> {
+          var values = valuesOf(edge.from());
+          return values != null
+              && !deleted.contains(edge.from())
+              && !edge.to().equals(table.vertex(reference.to(), values));
+        };
+    Set<VertexId> starts = rewritten.stream().filter(isLeft).map(EdgeId::from).collect(toSet());
+    List<EdgeId> given =
+        fittingTheirRows(
+            rewritten.stream().filter(edge -> starts.contains(edge.from())).toList(),
+            table,
+            reference);
+    Set<VertexId> seen = new HashSet<>();
+    for (EdgeId edge : given) {
+      if (!seen.add(edge.from())) {
+        throw new CannotFollow(
+            "%s has several edges of the type %s, and nothing shows which one its foreign key gave. Remove your own, or link them with a key, and run this again"
+                .formatted(edge.from(), edge.type()));
+      }
+    }
+    return given.stream().filter(isLeft).toList();
+  }
+
   /**
    * Throws unless the edges at deleted vertices are all among {@code rewritten}, or the user's own.
    * If one of those still leads there, the commit that links it again is refused.
@@ -129,10 +152,10 @@ final class OldEdges {
     if (before.get().countEdges(ends, isAtStart, reference.type(), other) <= released.size()) {
       return;
     }
-    for (EdgeId edge : before.get().edgesAt(ends, isAtStart, reference.type(), other)) {
-      if (!released.contains(edge)
-          && !isRuledOut(edge, table, reference)
-          && isOfRow(edge, table, reference)) {
+    List<EdgeId> others = before.get().edgesAt(ends, isAtStart, reference.type(), other);
+    others.removeIf(released::contains);
+    for (EdgeId edge : fittingTheirRows(others, table, reference)) {
+      if (isOfRow(edge, table, reference)) {
         throw CannotFollow.withoutNewCopy(
             "a foreign key does not hold, or spells its key otherwise: a row of %s still refers to a row under %s that is gone"
                 .formatted(table.relation.name(), label));
@@ -140,28 +163,19 @@ final class OldEdges {
     }
   }
 
-  /** Whether the graph's own row shows that an edge is not its foreign key's. */
-  private boolean isRuledOut(EdgeId edge, Table table, Reference reference) {
-    if (table.link != null) {
-      return false;
+  /** Leaves out the edges whose rows in the graph show that they are not the foreign key's. */
+  private List<EdgeId> fittingTheirRows(List<EdgeId> edges, Table table, Reference reference) {
+    List<String> names =
+        table.propertiesOf(reference.to()).stream().map(Table.Property::name).toList();
+    if (table.link != null || names.isEmpty() || edges.isEmpty()) {
+      return edges;
     }
-    Map<Integer, String> key = Table.texts(reference.to(), edge.to());
-    Map<?, ?> stored = before.get().properties(edge.from());
-    for (Table.Property property : table.properties) {
-      String text = key.get(property.place());
-      Object value = stored.get(property.name());
-      if (text != null && (value == null || differs(value, text))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Other types can spell one key in several ways, and a text may be padded. */
-  private static boolean differs(Object stored, String key) {
-    return stored instanceof Long number
-        ? !number.toString().equals(key)
-        : stored instanceof String text && !text.startsWith(key);
+    List<Object> starts = edges.stream().<Object>map(EdgeId::from).distinct().toList();
+    Map<Object, Map<?, ?>> stored = before.get().properties(starts, names);
+    return edges.stream()
+        .filter(edge ->
+            table.mayName(reference.to(), stored.getOrDefault(edge.from(), Map.of()), edge.to()))
+        .toList();
   }
 
   /** Whether PostgreSQL has a row for an edge, which is otherwise the user's own. */

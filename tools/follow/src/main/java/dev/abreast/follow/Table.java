@@ -219,6 +219,34 @@ final class Table {
     return texts;
   }
 
+  /** The properties that hold columns of an end. */
+  List<Property> propertiesOf(End end) {
+    return properties.stream()
+        .filter(property -> end.parts().stream().anyMatch(part -> part.place() == property.place()))
+        .toList();
+  }
+
+  /** Whether an end names this vertex, as far as a row's stored properties tell. */
+  boolean mayName(End end, Map<?, ?> stored, VertexId vertex) {
+    @Nullable Object[] row = new Object[columns.size()];
+    texts(end, vertex).forEach((place, text) -> row[place] = text);
+    for (Property property : propertiesOf(end)) {
+      Object value = stored.get(property.name());
+      if (value instanceof String || value instanceof Long) {
+        row[property.place()] = value.toString();
+      } else if (value == null
+          || (row[property.place()] instanceof String text
+              && !property.values().isKey(text, value))) {
+        return false;
+      }
+    }
+    try {
+      return hasNull(end, row) || vertex.equals(vertex(end, row));
+    } catch (NumberFormatException _) {
+      return false; // The id is no value of the key's type.
+    }
+  }
+
   /** Whether a vertex or an edge has the properties of a row, apart from any {@link #UNCHANGED}. */
   boolean matches(@Nullable Object[] row, Map<?, ?> stored) {
     return properties.stream()
