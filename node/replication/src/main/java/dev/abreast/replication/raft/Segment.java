@@ -39,7 +39,7 @@ final class Segment implements Closeable {
   private static final int ZEROS_AT_ONCE = 256 << 10;
 
   private final Path file;
-  private final FileChannel channel;
+  private volatile FileChannel channel;
 
   /** Where each record starts, and last where the next one will. */
   private final IntArrayList offsets = IntArrayList.of(START);
@@ -80,8 +80,6 @@ final class Segment implements Closeable {
     }
     segment.scan(
         Disk.salvage(file, segment.channel, end -> segment.unreadableUpTo = end), coveredIndex);
-    // What a killed process left in the page cache is about to be reported as durable.
-    segment.channel.force(false);
     return segment;
   }
 
@@ -204,6 +202,27 @@ final class Segment implements Closeable {
       throw new DamagedFileException(file, "entry " + index + " fails its checksum");
     }
     return record.entry();
+  }
+
+  /**
+   * Makes sure that the disk has the entries that were read at the opening, if the file didn't
+   * prove it. After a failed flush the kernel keeps pages that it will never write, and reports
+   * that only once. So they go into a new file.
+   */
+  void secure() throws IOException {
+    if (flushedBelow >= nextIndex()) {
+      return;
+    }
+    ByteBuffer content = Disk.salvage(file, channel, _ -> {}).limit(bytes());
+    for (int i = 0; i < offsets.size() - 1; i++) {
+      if (LogRecord.at(content, offsets.getInt(i)) == null) {
+        throw new DamagedFileException(file, "entry " + (firstIndex + i) + " fails its checksum");
+      }
+    }
+    Disk.replace(file, content);
+    try (FileChannel _ = channel) {
+      channel = FileChannel.open(file, READ, WRITE);
+    }
   }
 
   /** Durably drops the entries from {@code index} on, and all else that the file has there. */

@@ -82,8 +82,11 @@ final class SegmentLog implements LogStorage {
     }
   }
 
-  /** Durably removes all that the scan left out, and gets ready for appends. */
+  /** Makes what the scan kept durable, removes all that it left out, and gets ready for appends. */
   void repair() throws IOException {
+    if (!segments.isEmpty()) {
+      segments.lastEntry().getValue().secure();
+    }
     end = new LogEnd(folder, last().index() + 1);
     delete(dropped);
     dropped.clear();

@@ -17,6 +17,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +45,21 @@ public final class BlockLog {
   /** Left to the kernel, half a minute's blocks would go out at once, and stall other flushes. */
   private static final int MAX_UNFLUSHED_BYTES = 256 << 10;
 
+  /** More than can have waited for a flush when a process ended, apart from its last block. */
+  private static final int DOUBTFUL_BYTES = 4 * MAX_UNFLUSHED_BYTES;
+
   private static final int REACHED_BYTES = 6 * Long.BYTES;
 
   private final Path folder;
   private final Path reachedFile;
   private @Nullable FileChannel segment;
+
+  /**
+   * The blocks that no flush is known to have stored. Unless they are in the open segment, they
+   * must be written again: after a failed flush the kernel keeps pages that it will never write.
+   */
+  private Deque<Block> unflushed = new ArrayDeque<>();
+
   private long unflushedBytes;
   private Head appended = Head.EMPTY;
 
@@ -74,7 +87,10 @@ public final class BlockLog {
   /** The same, where {@code replay} applies each block to the graph. */
   public Replayed replayInto(Graph graph, Consumer<Block> replay) throws IOException {
     long[] bytes = {0};
-    long reached = reached();
+    long flushed = reached();
+    long reached = flushed;
+    Deque<Block> doubtful = new ArrayDeque<>();
+    long[] doubtfulBytes = {0};
     End torn = null;
     for (Path file : Disk.list(folder, SEGMENTS)) {
       End end =
@@ -84,6 +100,13 @@ public final class BlockLog {
                 if (block.follows(graph.head())) {
                   replay.accept(block);
                   bytes[0] += block.bytes().length;
+                  while (doubtfulBytes[0] > DOUBTFUL_BYTES) {
+                    doubtfulBytes[0] -= doubtful.removeFirst().bytes().length;
+                  }
+                  if (block.lastRevision() > flushed) {
+                    doubtful.add(block);
+                    doubtfulBytes[0] += block.bytes().length;
+                  }
                 }
               });
       reached = Math.max(reached, Math.max(end.revision(), firstRevisionOf(file)));
@@ -91,6 +114,7 @@ public final class BlockLog {
         torn = end;
       }
     }
+    unflushed = doubtful;
     long kept = graph.revision();
     String damage =
         torn == null || torn.revision() < kept
@@ -120,28 +144,30 @@ public final class BlockLog {
 
   /** Once this returns, the blocks outlast the process. It takes {@link #flush} for a power cut. */
   public void append(List<Block> blocks) throws IOException {
-    ByteBuffer records =
-        ByteBuffer.allocate(
-            blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum());
-    blocks.forEach(block -> records.putInt(block.bytes().length).put(block.bytes()));
+    if (segment == null) {
+      flushBlocks();
+    }
+    ByteBuffer records = records(ByteBuffer.allocate(0), blocks);
     try {
       FileChannel channel = segment != null ? segment : begin(blocks.getFirst().firstRevision());
-      Disk.write(channel, records.flip(), channel.size());
-      appended = blocks.getLast().head();
-      unflushedBytes += records.limit();
-      if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
-        flushSegment();
-      }
+      Disk.write(channel, records, channel.size());
     } catch (IOException e) {
       // The segment may end in a torn record, which would hide anything added to it.
       endSegment();
       throw e;
     }
+    unflushedBytes += records.limit();
+    if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+      flushBlocks();
+    } else {
+      unflushed.addAll(blocks);
+    }
+    appended = blocks.getLast().head();
   }
 
   /** Makes the appended blocks durable, and records how far the replica has got since them. */
   public void flush(Head head) throws IOException {
-    flushSegment();
+    flushBlocks();
     if (head.revision() > reached()) {
       ByteBuffer fields = ByteBuffer.allocate(REACHED_BYTES);
       for (Head each : List.of(head, appended)) {
@@ -168,7 +194,7 @@ public final class BlockLog {
   /** Closes the segment, so that the next block will start a new one. */
   public void endSegment() throws IOException {
     try (FileChannel _ = segment) {
-      flushSegment();
+      flushBlocks();
     } finally {
       segment = null;
     }
@@ -178,6 +204,7 @@ public final class BlockLog {
    * Deletes the segments that start at or before a revision, at which a segment must have ended.
    */
   public void deleteThrough(long revision) throws IOException {
+    unflushed.removeIf(block -> block.lastRevision() <= revision);
     for (Path file : Disk.list(folder, SEGMENTS)) {
       if (firstRevisionOf(file) <= revision) {
         Files.delete(file);
@@ -187,6 +214,7 @@ public final class BlockLog {
 
   public void clear() throws IOException {
     appended = Head.EMPTY;
+    unflushed.clear();
     endSegment();
     deleteThrough(Long.MAX_VALUE);
     Files.deleteIfExists(reachedFile);
@@ -194,7 +222,7 @@ public final class BlockLog {
   }
 
   private FileChannel begin(long revision) throws IOException {
-    Path file = folder.resolve("%018d.blocks".formatted(revision));
+    Path file = segmentFrom(revision);
     // An earlier segment of this name may have a second one, in a kept folder.
     if (Files.isRegularFile(file)) {
       Files.delete(file);
@@ -206,11 +234,35 @@ public final class BlockLog {
     return channel;
   }
 
-  private void flushSegment() throws IOException {
-    if (segment != null && unflushedBytes > 0) {
+  private Path segmentFrom(long revision) {
+    return folder.resolve("%018d.blocks".formatted(revision));
+  }
+
+  private void flushBlocks() throws IOException {
+    FileChannel open = segment;
+    if (open != null && unflushedBytes > 0) {
       unflushedBytes = 0;
-      segment.force(false);
+      try {
+        open.force(false);
+      } catch (IOException e) {
+        segment = null;
+        open.close();
+        throw e;
+      }
+    } else if (!unflushed.isEmpty()) {
+      Disk.replace(
+          segmentFrom(unflushed.getFirst().firstRevision()),
+          records(FORMAT.header(new byte[0]), unflushed));
+      appended = unflushed.getLast().head();
     }
+    unflushed.clear();
+  }
+
+  private static ByteBuffer records(ByteBuffer header, Collection<Block> blocks) {
+    int bytes = blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum();
+    ByteBuffer records = ByteBuffer.allocate(header.remaining() + bytes).put(header);
+    blocks.forEach(block -> records.putInt(block.bytes().length).put(block.bytes()));
+    return records.flip();
   }
 
   private long reached() throws IOException {

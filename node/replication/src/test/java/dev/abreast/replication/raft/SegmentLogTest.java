@@ -87,6 +87,30 @@ class SegmentLogTest {
   }
 
   @Test
+  void anEntryWhoseFlushFailedIsWrittenAgainBeforeItCounts() throws IOException {
+    reopen(LogPosition.NONE);
+    append(1, 1, 100);
+    LogEntry unflushed = append(1, 1, 20_000).getFirst();
+    log.close();
+    new LogEnd(folder, 2).close();
+    try (FileChannel cached =
+        FileChannel.open(Disk.list(folder, Segment.NAMES).getFirst(), WRITE)) {
+      cached.truncate(FileFormat.headerBytes(0) + 2 * LogRecord.HEADER_BYTES + 20_100);
+      open(LogPosition.NONE);
+      log.repair();
+      append(1, 1, 100);
+
+      // The machine restarts, and the page that only its cache held is gone.
+      Disk.write(cached, ByteBuffer.allocate(4_096), 8_192);
+    }
+    reopen(LogPosition.NONE);
+
+    assertThat(damage).isNull();
+    assertThat(log.read(2)).isEqualTo(unflushed);
+    assertThat(log.last().index()).isEqualTo(3);
+  }
+
+  @Test
   void aFileThatCouldNotBeMadeAheadOfTimeIsMadeWhenNeeded() throws IOException {
     long first = LogScan.of(folder, LogPosition.NONE).nextNumber();
     Files.createDirectory(folder.resolve("%018d.segment.draft".formatted(first)));
