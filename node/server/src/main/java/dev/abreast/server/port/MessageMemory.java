@@ -68,7 +68,7 @@ final class MessageMemory {
     void release() {
       synchronized (MessageMemory.this) {
         if (shares.remove(this)) {
-          count(subject, -bytes);
+          count(this, -bytes);
         }
       }
     }
@@ -77,6 +77,7 @@ final class MessageMemory {
   private final long capacityBytes;
   private final SequencedSet<Share> shares = new LinkedHashSet<>();
   private final Map<String, Long> bytesBySubject = new HashMap<>();
+  private final Map<Channel, Long> bytesByChannel = new HashMap<>();
   private long usedBytes;
 
   MessageMemory(long capacityBytes) {
@@ -114,15 +115,24 @@ final class MessageMemory {
     }
     Share share = new Share(channel, subject, bytes, goesOnWithout);
     shares.add(share);
-    count(subject, bytes);
+    count(share, bytes);
     return share;
   }
 
-  private void count(@Nullable String subject, long bytes) {
+  private void count(Share share, long bytes) {
     usedBytes += bytes;
-    if (subject != null) {
-      bytesBySubject.merge(subject, bytes, (a, b) -> a + b == 0 ? null : a + b);
+    bytesByChannel.merge(share.channel, bytes, MessageMemory::sumUnlessZero);
+    if (share.subject != null) {
+      bytesBySubject.merge(share.subject, bytes, MessageMemory::sumUnlessZero);
     }
+  }
+
+  private static @Nullable Long sumUnlessZero(long a, long b) {
+    return a + b == 0 ? null : a + b;
+  }
+
+  synchronized long heldBy(Channel channel) {
+    return bytesByChannel.getOrDefault(channel, 0L);
   }
 
   synchronized long usedBytes() {
