@@ -149,24 +149,27 @@ public final class CommitFormat {
 
   /**
    * Has a commit from {@link CommitCodec#defining} apply only while the definitions are those of a
-   * revision. That is no part of what its retry key stands for, so it is added after the key.
+   * revision, and only from a feature level on. Neither is part of what its retry key stands for,
+   * so they are added after the key.
    */
-  public static byte[] whileDefinedAt(byte[] defining, long definitionsRevision) {
-    int flagsAt = Envelope.commitStart(defining) + 1;
-    Bytes in = new Bytes(0).wrap(defining).seek(flagsAt + 1);
+  public static byte[] whileDefinedAt(
+      byte[] defining, long definitionsRevision, FeatureLevel leastLevel) {
+    FeatureLevel level =
+        leastLevel.max(definitionsRevision == NEVER_DEFINED ? FeatureLevel.FOUR : FeatureLevel.TWO);
+    int start = Envelope.commitStart(defining);
+    Bytes in = new Bytes(0).wrap(defining).seek(start + 2);
+    NamedRequest request = null;
     if (hasRetryKey(defining)) {
       in.readString();
       in.readVarlong();
-      in.readLong();
+      request = new NamedRequest(in.readLong(), ClaimHashes.NONE, ClaimHashes.NONE, false);
     }
-    byte[] guarded =
-        new Bytes()
-            .write(defining, 0, in.at)
-            .writeVarint(definitionsRevision)
-            .write(defining, in.at, defining.length)
-            .toArray();
-    guarded[flagsAt] |= (byte) USES_NAMES;
-    return guarded;
+    Bytes guarded = new Bytes().write(defining, start, in.at).writeVarint(definitionsRevision);
+    guarded.data[1] |= (byte) USES_NAMES;
+    if (request != null && definitionsRevision != 0 && level.atLeast(FeatureLevel.THREE)) {
+      request.write(guarded);
+    }
+    return Envelope.needing(level, guarded.write(defining, in.at, defining.length).toArray());
   }
 
   /** The writer that an encoded commit names, or null. */

@@ -57,6 +57,10 @@ public enum FeatureLevel {
     return ordinal() + 1;
   }
 
+  public FeatureLevel max(FeatureLevel other) {
+    return atLeast(other) ? this : other;
+  }
+
   public boolean atLeast(FeatureLevel other) {
     return compareTo(other) >= 0;
   }

@@ -68,15 +68,14 @@ class DefinitionsTest {
   @Test
   void aChangeThatNamesOlderDefinitionsIsRefusedUnlessItHasApplied() {
     byte[] keyed = CommitFormat.withRetryKey(define("a", "2"), new RetryKey("w", 1));
-    apply(CommitFormat.whileDefinedAt(define("a", "1"), CommitFormat.NEVER_DEFINED));
-    assertThat(apply(CommitFormat.whileDefinedAt(keyed, CommitFormat.NEVER_DEFINED)))
+    apply(whileDefinedAt(define("a", "1"), CommitFormat.NEVER_DEFINED));
+    assertThat(apply(whileDefinedAt(keyed, CommitFormat.NEVER_DEFINED)))
         .isEqualTo(Definitions.OUTDATED);
 
-    Outcome applied = apply(CommitFormat.whileDefinedAt(keyed, 1));
+    Outcome applied = apply(whileDefinedAt(keyed, 1));
 
     assertThat(graph.definitions().find("a")).isEqualTo(query("2"));
-    assertThat(apply(CommitFormat.whileDefinedAt(keyed, CommitFormat.OTHER_DEFINITIONS)))
-        .isEqualTo(applied);
+    assertThat(apply(whileDefinedAt(keyed, CommitFormat.OTHER_DEFINITIONS))).isEqualTo(applied);
   }
 
   @Test
@@ -105,6 +104,10 @@ class DefinitionsTest {
 
   private Outcome apply(byte[] commit) {
     return graph.apply(1, List.of(commit)).outcomes().getFirst();
+  }
+
+  private static byte[] whileDefinedAt(byte[] defining, long revision) {
+    return CommitFormat.whileDefinedAt(defining, revision, FeatureLevel.TWO);
   }
 
   private static byte[] expandedBy(Definitions definitions) {

@@ -1,9 +1,9 @@
 package dev.abreast.server;
 
 import dev.abreast.cypher.Policies;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
@@ -13,28 +13,37 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Checks that a file of definitions fits those that are there. Two files may pass side by side and
- * not fit each other. That is safe, since each use by a console is checked again.
- */
-record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given, Mode mode) {
-  void check(FeatureLevel level) {
+/** A file of definitions, and what it does to those that are there. */
+record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
+  /** The commit, with no condition yet. */
+  byte[] encode() {
+    return CommitCodec.defining(given, mode == Mode.REPLACE);
+  }
+
+  /** The lowest level at which every node can read and obey these definitions. */
+  FeatureLevel levelNeeded() {
+    return given.values().stream()
+        .filter(Objects::nonNull)
+        .map(DefinitionChange::levelOf)
+        .reduce(FeatureLevel.TWO, FeatureLevel::max);
+  }
+
+  /** Throws unless the file fits these definitions. */
+  void check(Definitions old) {
     Map<String, Definition> all = new TreeMap<>(mode == Mode.REPLACE ? Map.of() : old.all());
     given.forEach((name, definition) -> all.compute(name, (_, _) -> definition));
-    if (!all.values().stream().map(DefinitionChange::levelNeeded).allMatch(level::atLeast)) {
-      throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
-    }
     if (mode != Mode.RESTORE) {
       requireOnePolicyEach(all);
       all.forEach(DefinitionChange::requirePermissionsFirst);
-      requireFit(all);
+      requireFit(old, all);
     }
   }
 
-  private static FeatureLevel levelNeeded(Definition definition) {
+  private static FeatureLevel levelOf(Definition definition) {
     return switch (definition) {
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
@@ -67,7 +76,7 @@ record DefinitionChange(Definitions old, Map<String, @Nullable Definition> given
   }
 
   /** One that was unfit before may stay as it is. */
-  private void requireFit(Map<String, Definition> all) {
+  private static void requireFit(Definitions old, Map<String, Definition> all) {
     Policies before = old.policies().forAnyGraph();
     Policies after = Policies.among(all.values());
     boolean keepsPolicies = after.equals(before);

@@ -4,17 +4,12 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.graph.CommitFormat;
-import dev.abreast.graph.Definitions;
-import dev.abreast.graph.FeatureLevel;
-import dev.abreast.graph.Graph;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -32,13 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the named queries, writes and policies, and checks new ones before they enter the log. */
-record DefinitionEndpoints(Backend backend) {
+record DefinitionEndpoints(Backend backend, Definer definer) {
   /** A JSON string value such as {@code "$auth.carrier"}. */
   private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
 
@@ -68,57 +62,10 @@ record DefinitionEndpoints(Backend backend) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
-    return CompletableFuture.completedFuture(file)
-        .thenComposeAsync(json -> commitOf(json, mode), backend.background())
-        .thenApply(bytes -> key == null ? bytes : CommitFormat.withRetryKey(bytes, key))
-        .thenCompose(bytes ->
-            body.unchangedSince() == Long.MAX_VALUE
-                ? Endpoints.replyTo(answer -> backend.commit(bytes, answer))
-                : backend
-                    .awaitLatest()
-                    .thenCompose(_ -> defineUnlessChanged(bytes, body.unchangedSince())));
-  }
-
-  /** Only a node that has seen every definition so far refuses a file for what is there already. */
-  private CompletableFuture<byte[]> commitOf(byte[] file, Mode mode) {
-    Map<String, @Nullable Definition> given = checked(file);
-    Graph graph = backend.engine().context.graph;
-    Supplier<byte[]> commit =
-        () -> {
-          new DefinitionChange(graph.definitions(), given, mode).check(graph.level());
-          return CommitCodec.defining(given, mode == Mode.REPLACE);
-        };
-    try {
-      return CompletableFuture.completedFuture(commit.get());
-    } catch (AbreastException _) {
-      return backend.awaitLatest().thenApplyAsync(_ -> commit.get(), backend.background());
-    }
-  }
-
-  /** It goes to the log in any case, which knows whether another copy of it has applied. */
-  private CompletableFuture<Reply> defineUnlessChanged(byte[] commit, long since) {
-    Graph graph = backend.engine().context.graph;
-    long defined = graph.definitions().revision();
-    if (defined > since) {
-      defined = CommitFormat.OTHER_DEFINITIONS;
-    } else if (defined == 0 && graph.level().atLeast(FeatureLevel.FOUR)) {
-      defined = CommitFormat.NEVER_DEFINED;
-    }
-    byte[] guarded = CommitFormat.whileDefinedAt(commit, defined);
-    return Endpoints.replyTo(answer ->
-        backend.commit(
-            guarded,
-            outcome ->
-                answer.accept(Definitions.isOutdated(outcome) ? changedSince(since) : outcome)));
-  }
-
-  private Failure changedSince(long since) {
-    return new Failure(
-        ErrorCode.GUARD_FAILED,
-        "the definitions have changed since revision " + since + "; nothing was applied",
-        Failure.NONE,
-        backend.engine().context.graph.revision(),
-        Failure.NONE);
+    long since = body.unchangedSince();
+    return CompletableFuture.supplyAsync(() -> checked(file), backend.background())
+        .thenCompose(given -> definer.define(new DefinitionChange(given, mode), key, since))
+        .thenCompose(outcome -> Endpoints.replyTo(answer -> answer.accept(outcome)));
   }
 
   private static Map<String, @Nullable Definition> checked(byte[] file) {

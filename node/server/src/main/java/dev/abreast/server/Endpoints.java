@@ -70,7 +70,8 @@ final class Endpoints {
 
   private List<Route> ownRoutes() {
     Backup backup = new Backup(backend);
-    DefinitionEndpoints definitionEndpoints = new DefinitionEndpoints(backend);
+    DefinitionEndpoints definitionEndpoints =
+        new DefinitionEndpoints(backend, new Definer(backend));
     return List.of(
         new Route(POST, "/v1/commit", Role.CONSOLE, this::commit),
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),

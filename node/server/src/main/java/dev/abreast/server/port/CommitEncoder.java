@@ -189,6 +189,7 @@ public final class CommitEncoder {
     if (call != null && rest.stage() != null) {
       throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
     }
+    requirePoliciesObeyed();
     usesNames = call != null;
     OptionalLong request = hashOfRequest(rest);
     try {
@@ -317,14 +318,29 @@ public final class CommitEncoder {
     if (level == FeatureLevel.TWO
         && guard instanceof Guard.ByQuery byQuery
         && Program.parse(byQuery.query(), false).ordersElements()) {
-      askForLevel.run();
-      throw new AbreastException(
-          new Failure(
-                  ErrorCode.OVERLOADED,
-                  "a guard that compares vertices, edges, paths or maps by their order must wait"
-                      + " for feature level 3; finish the upgrade")
-              .retryAfter(LEVEL_WAIT_MILLIS));
+      throw waitFor(
+          FeatureLevel.THREE,
+          "a guard that compares vertices, edges, paths or maps by their order");
     }
+  }
+
+  /** Release 0.9.0 could store a policy below level 7, whose commits know nothing of policies. */
+  private void requirePoliciesObeyed() {
+    if (caller.isConfined()
+        && !definitions.policies().isEmpty()
+        && !level.atLeast(FeatureLevel.SEVEN)) {
+      throw waitFor(FeatureLevel.SEVEN, "a console's write under policies");
+    }
+  }
+
+  private AbreastException waitFor(FeatureLevel needed, String what) {
+    askForLevel.run();
+    return new AbreastException(
+        new Failure(
+                ErrorCode.OVERLOADED,
+                "%s must wait for feature level %d; finish the upgrade"
+                    .formatted(what, needed.number()))
+            .retryAfter(LEVEL_WAIT_MILLIS));
   }
 
   /** A write's own guards come after the caller's, so that an error's index fits the request. */

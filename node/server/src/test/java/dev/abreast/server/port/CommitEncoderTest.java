@@ -139,6 +139,20 @@ class CommitEncoderTest {
     assertThat(subjectInLog(Role.WRITE, "ann", FeatureLevel.FOUR)).isEqualTo(Envelope.NO_SUBJECT);
   }
 
+  @Test
+  void aConsolesWriteWaitsForALevelThatObeysTheStoredPolicies() {
+    var byName = new TreeMap<>(NAMES.byName());
+    byName.put("none", new Definitions.Entry(new Definition.Policy(false, "Load", "false"), 1));
+    var grant = new Grant(Role.CONSOLE, "ann", new Caller(Map.of(), true), 0);
+    var encoder =
+        new CommitEncoder(
+            new CommitCodec(), grant, new Definitions(1, byName), FeatureLevel.SIX, () -> {});
+    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
+
+    assertThatThrownBy(() -> encoder.finish(Commit.of()))
+        .hasMessageContaining("must wait for feature level 7");
+  }
+
   private static long subjectInLog(Role role, String subject, FeatureLevel level) {
     var grant = new Grant(role, subject, new Caller(Map.of(), role == Role.CONSOLE), 0);
     var encoder = new CommitEncoder(new CommitCodec(), grant, NAMES, level, () -> {});

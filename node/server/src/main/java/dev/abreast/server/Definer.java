@@ -1,0 +1,117 @@
+package dev.abreast.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.server.port.Backend;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a node's changes of definitions to the log. Each commit names the definitions that it was
+ * checked against and the feature level that it needs, so the log refuses it if this node's graph
+ * was out of date. It is then checked again. Any thread may call.
+ */
+final class Definer {
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final Failure CROWDED_OUT =
+      new Failure(
+              ErrorCode.OVERLOADED,
+              "other changes of definitions kept this one waiting; nothing was applied")
+          .retryAfter(1000);
+
+  private final Supplier<CompletableFuture<Graph>> latest;
+  private final BiConsumer<byte[], Consumer<Outcome>> log;
+
+  /** Changes go one at a time, since of two that are checked side by side only one can apply. */
+  private CompletableFuture<?> last = completedFuture(true);
+
+  private record Request(
+      DefinitionChange change, @Nullable RetryKey key, long unchangedSince, long arrivedNanos) {}
+
+  Definer(Backend backend) {
+    this(
+        () ->
+            backend
+                .awaitLatest()
+                .thenApplyAsync(_ -> backend.engine().context.graph, backend.background()),
+        backend::commit);
+  }
+
+  /** {@code latest} gives a graph with every commit so far, on a thread that has time to check. */
+  Definer(Supplier<CompletableFuture<Graph>> latest, BiConsumer<byte[], Consumer<Outcome>> log) {
+    this.latest = latest;
+    this.log = log;
+  }
+
+  /** Makes the change, unless any definition has changed after {@code unchangedSince}. */
+  synchronized CompletableFuture<Outcome> define(
+      DefinitionChange change, @Nullable RetryKey key, long unchangedSince) {
+    var request = new Request(change, key, unchangedSince, System.nanoTime());
+    CompletableFuture<Outcome> outcome = last.thenCompose(_ -> attempt(request));
+    last = outcome.handle((_, _) -> true);
+    return outcome;
+  }
+
+  private CompletableFuture<Outcome> attempt(Request request) {
+    return System.nanoTime() - request.arrivedNanos > PATIENCE_NANOS
+        ? completedFuture(CROWDED_OUT)
+        : latest.get().thenCompose(graph -> attempt(request, graph));
+  }
+
+  private CompletableFuture<Outcome> attempt(Request request, Graph graph) {
+    Definitions seen = graph.definitions();
+    Failure refusal = refusal(request, seen, graph.revision());
+    if (refusal == null) {
+      boolean canNameNone = seen.revision() == 0 && graph.level().atLeast(FeatureLevel.FOUR);
+      return send(request, canNameNone ? CommitFormat.NEVER_DEFINED : seen.revision())
+          .thenCompose(outcome ->
+              Definitions.isOutdated(outcome) ? attempt(request) : completedFuture(outcome));
+    }
+    // Only the log knows whether another copy of this request has applied.
+    return request.key == null
+        ? completedFuture(refusal)
+        : send(request, CommitFormat.OTHER_DEFINITIONS)
+            .thenApply(outcome -> Definitions.isOutdated(outcome) ? refusal : outcome);
+  }
+
+  private static @Nullable Failure refusal(Request request, Definitions seen, long revision) {
+    try {
+      request.change.check(seen);
+    } catch (AbreastException unfit) {
+      return unfit.failure();
+    }
+    return seen.revision() <= request.unchangedSince
+        ? null
+        : new Failure(
+            ErrorCode.GUARD_FAILED,
+            "the definitions have changed since revision %d; nothing was applied"
+                .formatted(request.unchangedSince),
+            Failure.NONE,
+            revision,
+            Failure.NONE);
+  }
+
+  private CompletableFuture<Outcome> send(Request request, long definitionsRevision) {
+    byte[] commit = request.change.encode();
+    byte[] keyed = request.key == null ? commit : CommitFormat.withRetryKey(commit, request.key);
+    var outcome = new CompletableFuture<Outcome>();
+    log.accept(
+        CommitFormat.whileDefinedAt(keyed, definitionsRevision, request.change.levelNeeded()),
+        outcome::complete);
+    return outcome;
+  }
+}

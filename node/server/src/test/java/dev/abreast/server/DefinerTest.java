@@ -1,0 +1,99 @@
+package dev.abreast.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.OutcomeCodec;
+import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.server.DefinitionEndpoints.Mode;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class DefinerTest {
+  private static final String POLICY =
+      "{'mine':{'label':'Load','visible':'this.owner = $auth.sub'}}";
+  private static final String RIVAL =
+      "{'ours':{'label':'Load','visible':'this.team = $auth.team'}}";
+  private static final String TYPED = "{'q':{'query':'RETURN $n','types':{'n':'INTEGER'}}}";
+  private static final RetryKey KEY = new RetryKey("w", 1);
+
+  @AutoClose private final Graph empty = new Graph();
+  @AutoClose private final Graph leader = new Graph();
+
+  @Test
+  void theLogRefusesWhatItsLevelLacksThoughTheNodesGraphIsEmpty() {
+    try (Graph six = new Graph(GraphOptions.DEFAULT, FeatureLevel.SIX);
+        Graph seven = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN)) {
+      for (RetryKey key : new RetryKey[] {null, KEY}) {
+        assertThat(define(POLICY, key, six, empty)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
+        assertThat(define(TYPED, key, seven, empty)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);
+      }
+      assertThat(define(POLICY, KEY, seven, empty)).isInstanceOf(Committed.class);
+      assertThat(seven.definitions().all()).containsOnlyKeys("mine");
+    }
+  }
+
+  @Test
+  void aNodeThatHasNotSeenTheLevelRiseRefusesNothingForIt() {
+    try (Graph idle = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN)) {
+      assertThat(define(TYPED, null, leader, idle)).isInstanceOf(Committed.class);
+    }
+  }
+
+  @Test
+  void aChangeIsCheckedAgainIfAnotherGotInFirst() {
+    define(POLICY, null, leader, leader);
+
+    assertThat(((Failure) define(RIVAL, KEY, leader, empty, leader)).code())
+        .isEqualTo(ErrorCode.BAD_REQUEST);
+    assertThat(leader.definitions().all()).containsOnlyKeys("mine");
+  }
+
+  @Test
+  void aResendGetsItsFirstOutcomeThoughItNoLongerFits() {
+    Outcome first = define(POLICY, KEY, leader, leader);
+    define("{'mine':null}", null, leader, leader);
+    define(RIVAL, null, leader, leader);
+
+    assertThat(define(POLICY, KEY, leader, leader)).isInstanceOf(Committed.class).isEqualTo(first);
+  }
+
+  @Test
+  void aResendIsKnownThoughItsFirstCopyNamedNoLevel() {
+    Outcome first = apply(leader, CommitFormat.withRetryKey(change(TYPED).encode(), KEY));
+
+    assertThat(define(TYPED, KEY, leader, leader)).isInstanceOf(Committed.class).isEqualTo(first);
+  }
+
+  /** Sends a file to {@code log} through a node that sees these graphs in turn. */
+  private static Outcome define(String file, @Nullable RetryKey key, Graph log, Graph... seen) {
+    Iterator<Graph> graphs = List.of(seen).iterator();
+    return new Definer(
+            () -> completedFuture(graphs.next()),
+            (commit, answer) -> answer.accept(apply(log, commit)))
+        .define(change(file), key, Long.MAX_VALUE)
+        .join();
+  }
+
+  private static DefinitionChange change(String file) {
+    byte[] json = file.replace('\'', '"').getBytes(UTF_8);
+    return new DefinitionChange(DefinitionJson.decode(json, 0, json.length), Mode.ADD);
+  }
+
+  private static Outcome apply(Graph graph, byte[] commit) {
+    return graph.apply(1, List.of(commit)).outcomes().getFirst();
+  }
+}
