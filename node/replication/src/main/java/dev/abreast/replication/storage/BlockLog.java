@@ -158,6 +158,7 @@ public final class BlockLog {
     }
     unflushedBytes += records.limit();
     if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
+      // If this fails, the caller appends these blocks again.
       flushBlocks();
     } else {
       unflushed.addAll(blocks);

@@ -17,14 +17,15 @@ import org.jspecify.annotations.Nullable;
  * Its socket thread owns it.
  */
 final class Backlog extends ChannelDuplexHandler {
-  /** Whatever is unsent beyond this is a large answer, which has a share of its own. */
-  private static final long MOST_UNSENT_BYTES = 2L * Backend.LARGE_ANSWER_BYTES;
+  /** So much of what is unsent always counts. The rest does unless it has a share of its own. */
+  private static final long SHORT_UNSENT_BYTES = 2L * Backend.LARGE_ANSWER_BYTES;
 
   private static final Failure NO_ROOM =
       Refusals.overloaded("too many requests are arriving at this node");
 
   private final Channel channel;
   private final Backlogs all;
+  private final MessageMemory largeAnswers;
   private final ReadControl readControl;
   private final @Nullable Tls tls;
   private final SocketThread thread;
@@ -35,12 +36,14 @@ final class Backlog extends ChannelDuplexHandler {
   Backlog(
       Channel channel,
       Backlogs all,
+      MessageMemory largeAnswers,
       ReadControl readControl,
       @Nullable Tls tls,
       SocketThread thread) {
     this.tls = tls;
     this.channel = channel;
     this.all = all;
+    this.largeAnswers = largeAnswers;
     this.readControl = readControl;
     this.thread = thread;
   }
@@ -141,12 +144,18 @@ final class Backlog extends ChannelDuplexHandler {
     }
   }
 
+  private long withoutShares(long unsent) {
+    return unsent <= SHORT_UNSENT_BYTES
+        ? unsent
+        : Math.max(SHORT_UNSENT_BYTES, unsent - largeAnswers.heldBy(channel));
+  }
+
   private long heldBytes() {
     ChannelOutboundBuffer held = channel.unsafe().outboundBuffer();
     // A buffer is kept whole until all of it has been sent.
     return held == null
         ? 0
-        : Math.min(held.totalPendingWriteBytes(), MOST_UNSENT_BYTES)
+        : withoutShares(held.totalPendingWriteBytes())
             + readControl.shortBytes()
             + (tls == null ? 0 : tls.heldBytes());
   }

@@ -139,7 +139,14 @@ public final class ClientPort implements AutoCloseable {
     Tls records = tls == null ? null : new Tls(tls.get().newEngine(channel.alloc()));
     channel
         .pipeline()
-        .addLast(new Backlog(channel, backend.traffic().backlogs, readControl, records, thread));
+        .addLast(
+            new Backlog(
+                channel,
+                backend.traffic().backlogs,
+                backend.traffic().answers,
+                readControl,
+                records,
+                thread));
     if (records != null) {
       channel.pipeline().addLast(records);
     }

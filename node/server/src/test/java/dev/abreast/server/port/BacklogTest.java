@@ -40,6 +40,7 @@ class BacklogTest extends WithBackend {
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<String> messages = new ArrayList<>();
   private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
+  private final MessageMemory answers = new MessageMemory(Limits.REQUEST_BYTES);
   private final Beginnings beginnings = new Beginnings(1 << 20);
   private Backlogs backlogs = new Backlogs(ROOM);
 
@@ -92,6 +93,30 @@ class BacklogTest extends WithBackend {
 
     read(channel, next.substring(20), 0);
     assertThat(messages).containsExactly("x".repeat(60_000), "x".repeat(200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allUnsentAnswersCountUnlessTheyHaveAShare(boolean haveShare) {
+    backlogs = new Backlogs(1 << 20);
+    EmbeddedChannel channel = open(null);
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext stalled) {}
+            });
+    if (haveShare) {
+      assertThat(answers.tryTake(channel, 1_500_000)).isNotNull();
+    }
+
+    for (int i = 0; i < 100 && channel.isOpen(); i++) {
+      var _ = channel.writeAndFlush(channel.alloc().directBuffer(15_000).writeZero(15_000));
+      channel.runPendingTasks();
+    }
+
+    assertThat(channel.isOpen()).isEqualTo(haveShare);
   }
 
   @Test
@@ -293,7 +318,7 @@ class BacklogTest extends WithBackend {
     channels.add(channel);
     var thread = shared == null ? new SocketThread(channel.eventLoop(), backend) : shared;
     var control = new ReadControl(channel, shares, beginnings, thread);
-    channel.pipeline().addLast(new Backlog(channel, backlogs, control, tls, thread));
+    channel.pipeline().addLast(new Backlog(channel, backlogs, answers, control, tls, thread));
     if (tls != null) {
       channel.pipeline().addLast(tls);
     }

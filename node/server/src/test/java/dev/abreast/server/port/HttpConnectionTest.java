@@ -286,7 +286,7 @@ class HttpConnectionTest extends WithBackend {
               @Override
               public void flush(ChannelHandlerContext context) {}
             },
-            new Backlog(channel, backlogs, control, null, thread),
+            new Backlog(channel, backlogs, backend.traffic().answers, control, null, thread),
             control);
     List<Route> routes = List.of(new Route(HttpMethod.POST, "/", null, waits));
     HttpConnection.addTo(channel.pipeline(), backend, routes, thread, control);
