@@ -197,6 +197,15 @@ public final class Graph implements AutoCloseable {
     return store.history.pin(revision);
   }
 
+  /** Whether it was {@link dev.abreast.model.HalfLoaded} at this revision or a later one. */
+  public boolean wasHalfLoadedSince(long revision) {
+    return writer.loads.wasHalfLoadedSince(revision);
+  }
+
+  public boolean isHalfLoaded() {
+    return wasHalfLoadedSince(revision());
+  }
+
   /** The named queries and writes at the newest revision that can be read. */
   public Definitions definitions() {
     Definitions newest;

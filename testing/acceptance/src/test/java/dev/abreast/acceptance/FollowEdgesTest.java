@@ -203,6 +203,20 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void itAppliesNothingWhileTheGraphIsHalfLoaded() throws Exception {
+    Program follower = followFleet();
+    write("CREATE (:_Import {id: 'loading'})");
+    database.execute("UPDATE trucks SET depot_id = 2 WHERE id = 7");
+    follower.awaitOutput("has not finished").process().destroyForcibly().waitFor();
+    follower = follow().awaitOutput("has not finished");
+    assertThat(follower.err()).doesNotContain("ready");
+    assertThat(rows(EDGES)).hasToString(ALL);
+
+    write("MATCH (m:_Import) DELETE m");
+    awaitRows(follower, EDGES, "[[7, DEPOT, 2], [8, VISITS, 2]]");
+  }
+
+  @Test
   void noFollowerTakesAnothersLabel() throws Exception {
     Program first = followFleet();
     expectStop(follow("--name", "second", "--recopy"), "the follower abreast has the label");

@@ -5,20 +5,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.client.Client;
+import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.OutcomeCodec;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.transfer.Http;
 import dev.abreast.transfer.Restore;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** A restore into a real node, whose answers about definitions are played by the test. */
 class RestoreTest extends InShell implements Http {
+  private static final Map<String, Definition> GUARDED =
+      Map.of(
+          "docs", new Definition.Query(new Member("MATCH (d:Doc) RETURN d.id"), true),
+          "policy", new Definition.Policy(false, "Doc", "this.open"));
+
+  private Consumer<String> onDefinitions =
+      _ -> {
+        throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
+      };
+
   @Test
   void definitionsThatMustWaitForAnUpgradeAreNotLeftOut() throws Exception {
     shell.cluster(port, "--voters", 1);
@@ -32,6 +53,92 @@ class RestoreTest extends InShell implements Http {
     }
   }
 
+  @Test
+  void aRefusedPolicyLeavesTheClusterEmpty() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    onDefinitions =
+        json -> {
+          assertThat(json).contains("visible");
+          throw new AbreastException(ErrorCode.BAD_QUERY, "unknown function");
+        };
+    try (Graph saved = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      saved.apply(0, List.of(CommitCodec.defining(GUARDED, false)));
+      assertThatThrownBy(() -> restore(saved, client, "saved"))
+          .hasMessageContaining("refuses a policy");
+      assertThat(rows(client, "MATCH (v) RETURN v")).isEmpty();
+    }
+  }
+
+  @Test
+  void anotherBackupDoesNotInheritThePoliciesOfAnInterruptedRestore() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    onDefinitions =
+        _ -> {
+          throw new AbreastException(ErrorCode.UNKNOWN_OUTCOME, "no answer");
+        };
+    try (Graph saved = docs();
+        Graph other = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      saved.apply(0, List.of(CommitCodec.defining(GUARDED, false)));
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("no answer");
+      assertThatThrownBy(() -> restore(other, client, "other")).hasMessageContaining("very file");
+      onDefinitions = _ -> {};
+      restore(saved, client, "saved");
+      assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[1]]");
+    }
+  }
+
+  @Test
+  void aConstraintThatAnotherWriterHasBrokenHoldsUpNoOther() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Graph saved = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      saved.apply(0, List.of(CommitCodec.defining(GUARDED, false)));
+      for (String label : List.of("A", "B")) {
+        String text = "CREATE CONSTRAINT %s FOR (v:%<s) REQUIRE v.n IS NOT NULL".formatted(label);
+        Constraint rule = ConstraintStatement.parse(text).constraint();
+        saved.apply(0, List.of(new ConstraintCommand.Try(rule).asCommit(Commit.of())));
+        var add = new ConstraintCommand.Add(label, rule, false, saved.revision(), "");
+        saved.apply(0, List.of(add.asCommit(Commit.of())));
+      }
+      VertexId offender = new VertexId("A", 1);
+      onDefinitions = _ -> client.commit(Commit.of(new Change.Put(offender, Update.NONE))).join();
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("constraint");
+      assertThat(rows(client, "SHOW CONSTRAINTS")).hasSize(1);
+
+      onDefinitions = _ -> {};
+      client.commit(Commit.of(new Change.Delete(offender))).join();
+      restore(saved, client, "saved");
+      assertThat(rows(client, "SHOW CONSTRAINTS")).hasSize(2);
+      assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[1]]");
+    }
+  }
+
+  @Test
+  void aMissingFileLeavesAFolderAsCutShortAsItWas() throws Exception {
+    Path mark = shell.folder.resolve("voter/restoring");
+    assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
+    assertThat(mark).doesNotExist();
+    Files.createFile(mark);
+    assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
+    assertThat(mark).exists();
+  }
+
+  private static Graph docs() {
+    Graph graph = new Graph();
+    graph.apply(0, Commit.of(new Change.Put(new VertexId("Doc", 1), Update.NONE)));
+    return graph;
+  }
+
+  private void restore(Graph saved, Client client, String fingerprint) throws Exception {
+    new Restore(saved, client, this, _ -> {}).load(fingerprint, _ -> {});
+  }
+
+  private static List<List<Object>> rows(Client client, String query) {
+    return client.query(Map.of("q", new Member(query))).join().rows("q");
+  }
+
   @Override
   public byte[] get(String path) {
     return "{}".getBytes(UTF_8);
@@ -39,6 +146,7 @@ class RestoreTest extends InShell implements Http {
 
   @Override
   public byte[] post(String path, byte[] body) {
-    throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
+    onDefinitions.accept(new String(body, UTF_8));
+    return body;
   }
 }

@@ -53,9 +53,10 @@ final class RestoreCommand implements Callable<Integer> {
         Backups.requireWhole(restore.leftOut());
       }
     } else {
+      boolean wasCutShort = DataFolder.isRestoring(data);
       try (DataFolder folder = DataFolder.openForRestore(ClusterFiles.requireNodeFolder(data));
           Closeable _ = folder::returnToOwner;
-          Graph graph = readFor(folder)) {
+          Graph graph = wasCutShort ? Backups.read(file) : readFor(folder)) {
         NewCluster cluster = NewCluster.restore(folder, graph);
         folder.endRestore();
         System.out.printf(
@@ -66,7 +67,7 @@ final class RestoreCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  /** A backup that can't be read leaves the folder empty, and free for any use. */
+  /** A backup that can't be read leaves a fresh folder empty, and free for any use. */
   private Graph readFor(DataFolder folder) throws IOException {
     try {
       return Backups.read(file);

@@ -88,8 +88,7 @@ public final class Follower {
     while (true) {
       String trouble;
       try (Sessions sessions = new Sessions(postgres)) {
-        attempt(sessions);
-        trouble = "another follower named " + options.name() + " is at work";
+        trouble = attempt(sessions);
       } catch (SQLException e) {
         if (!hasReachedBoth || !Postgres.isTransient(e)) {
           throw e;
@@ -113,7 +112,7 @@ public final class Follower {
   /** Describes a failure that starting again from the bookmark mends, and throws for any other. */
   private String passing(Failure failure) {
     return switch (failure.code()) {
-      case GUARD_FAILED -> "the bookmark has moved";
+      case GUARD_FAILED -> "the bookmark has moved, or a load has begun";
       case EXPIRED, OUTCOME_FORGOTTEN, COMPACTED -> failure.message();
       case MISSING_VERTEX ->
           throw CannotFollow.withoutNewCopy(
@@ -133,14 +132,19 @@ public final class Follower {
     };
   }
 
-  /** Returns only if another follower is at work. */
-  private void attempt(Sessions sessions) throws SQLException, InterruptedException {
+  /** Returns only if it must wait, and then says why. */
+  private String attempt(Sessions sessions) throws SQLException, InterruptedException {
     Slot slot = new Slot(options.name(), sessions.main);
     boolean isAlone = slot.take();
+    boolean isHalfLoaded = graph.isHalfLoaded();
     Bookmark bookmark = graph.bookmark(slot.name);
     hasReachedBoth = true;
+    if (isHalfLoaded) {
+      return "a restore or the import of an export has not finished. If it has stopped, run it again";
+    }
+    String rival = "another follower named " + options.name() + " is at work";
     if (!isAlone) {
-      return;
+      return rival;
     }
     slot.tryDropDraft();
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
@@ -169,6 +173,7 @@ public final class Follower {
         throw stop;
       }
     }
+    return rival;
   }
 
   /** Keeps a stop in the bookmark, since its cause may leave no trace for the next start. */

@@ -7,6 +7,7 @@ import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ final class GraphReader {
   @Nullable Bookmark bookmark(String name) {
     Map<?, ?> properties = properties(new VertexId(Bookmark.LABEL, name));
     return properties.isEmpty() ? null : Bookmark.of(properties);
+  }
+
+  boolean isHalfLoaded() {
+    return count(List.of(HalfLoaded.MARK)) > 0;
   }
 
   /** The bookmarks of all followers but one, by name. */

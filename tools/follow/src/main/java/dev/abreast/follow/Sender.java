@@ -6,6 +6,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -190,7 +191,7 @@ final class Sender implements Consumer<Change> {
   }
 
   private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part) {
-    List<Guard> guards = List.of(Bookmark.isAt(name, sent));
+    List<Guard> guards = List.of(Bookmark.isAt(name, sent), new Guard.Absent(HalfLoaded.MARK));
     return client.commit(new Commit(guards, all).asPart(part));
   }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.abreast.client.Client;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.Collections;
@@ -48,7 +49,7 @@ record Bookmark(
     List<?> reach,
     boolean isFinished,
     boolean isOvertaken) {
-  static final String LABEL = "_Import";
+  static final String LABEL = HalfLoaded.MARK.label();
 
   /** One that is not in the graph yet. */
   Bookmark(String id, List<?> files, long refusedLine) {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * it marks the bookmark finished, tells its user, and only then deletes it. So a run whose end
  * nobody saw is never taken for one that never began.
  *
- * <p>A line may delete any vertex, so each batch ends by writing the bookmark anew.
+ * <p>A line may delete any vertex, so each batch ends by writing the bookmark and the {@link
+ * Closure} anew.
  */
 final class Claim {
   /** The writer of the commits that no token guards. A later one makes the earlier ones expire. */
@@ -41,13 +42,20 @@ final class Claim {
   private final String run;
   private final List<Bookmark> refusal;
   private final @Nullable Fence fence;
+  private final Closure closure;
 
   /** The seq of the next commit that no token guards, or 0 unless it has stepped aside. */
   private long unguardedSeq;
 
   private Claim(
-      Client client, Bookmark bookmark, String run, List<Bookmark> refusal, @Nullable Fence fence) {
+      Client client,
+      Bookmark bookmark,
+      String run,
+      List<Bookmark> refusal,
+      @Nullable Fence fence,
+      Closure closure) {
     this.fence = fence;
+    this.closure = closure;
     this.refusal = refusal;
     this.client = client;
     this.bookmark = bookmark;
@@ -68,10 +76,11 @@ final class Claim {
       boolean goesOn,
       List<Bookmark> replaced,
       List<Bookmark> refusal,
-      @Nullable Fence fence) {
+      @Nullable Fence fence,
+      Closure closure) {
     String run = UUID.randomUUID().toString();
     List<Guard> guards = new ArrayList<>();
-    List<Change> changes = new ArrayList<>();
+    List<Change> changes = new ArrayList<>(closure.close());
     guards.add(
         wanted
             .findIn(existing)
@@ -107,7 +116,7 @@ final class Claim {
             .findIn(Bookmark.readAll(client))
             .filter(found -> run.equals(found.run()))
             .orElseThrow(Claim::lost);
-    return new Claim(client, held, run, refusal, fence);
+    return new Claim(client, held, run, refusal, fence, closure);
   }
 
   static AbreastException lost() {
@@ -141,8 +150,12 @@ final class Claim {
    * the token: their seqs rise from run to run, since they come from a revision.
    */
   void stepAside() {
-    Committed done = commit(client, new Commit(List.of(isAt(0)), List.of(bookmark.delete())));
-    unguardedSeq = done.revision() * MOST_UNGUARDED;
+    unguardedSeq = withdraw().revision() * MOST_UNGUARDED;
+  }
+
+  /** Takes out all that the claim has written, provided that no batch has applied. */
+  Committed withdraw() {
+    return commit(client, new Commit(List.of(isAt(0)), with(closure.open(), bookmark.delete())));
   }
 
   /** Commits what is left of the batch with this number before the line {@code part}. */
@@ -167,10 +180,10 @@ final class Claim {
     end(after(number - 1, List.of(), with(last, bookmark.delete()), Commit.NO_DEADLINE));
   }
 
-  /** Returns a revision that holds every batch. */
+  /** Opens the graph, and returns a revision that holds every batch. */
   long finish(long batches) {
     Change mark = bookmark.set(Map.of("finished", true));
-    return end(new Commit(List.of(isAt(batches)), List.of(mark))).revision();
+    return end(new Commit(List.of(isAt(batches)), with(closure.open(), mark))).revision();
   }
 
   /** A commit that has a key already is made in place of the first batch, so nothing is loaded. */
@@ -182,6 +195,9 @@ final class Claim {
 
   /** Tells the user, and then deletes the bookmark along with the refusal. */
   void release(Announcement done, long revision, Consumer<String> report) throws IOException {
+    if (!closure.equals(Closure.NONE)) {
+      Closure.reportOthers(client, report);
+    }
     done.make(revision);
     List<Bookmark> deleted = Stream.concat(refusal.stream(), Stream.of(bookmark)).toList();
     try {
@@ -211,7 +227,9 @@ final class Claim {
   }
 
   private List<Change> writeAll(long count) {
-    return with(refusal.stream().map(Bookmark::put).toList(), bookmark.withCount(count));
+    Stream<Change> others =
+        Stream.concat(refusal.stream().map(Bookmark::put), closure.close().stream());
+    return with(others.toList(), bookmark.withCount(count));
   }
 
   private Guard isAt(long batches) {

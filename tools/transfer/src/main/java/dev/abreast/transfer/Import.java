@@ -1,6 +1,7 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,7 @@ public final class Import {
   private final Reruns reruns = new Reruns();
   private final StringBuilder fingerprint = new StringBuilder();
   private final StringBuilder paths = new StringBuilder();
+  private final boolean hasExport;
   private long changes;
 
   /** Reads and checks every file. */
@@ -120,6 +123,7 @@ public final class Import {
       changes += source.check();
     }
     marks.requireEnded();
+    hasExport = marks.wereSeen();
     // Other values make other batches, so a count from before must not be gone on from.
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
@@ -127,7 +131,7 @@ public final class Import {
     if (tables.stream().anyMatch(CsvTable::quotesLessThanHeader) || catalog.hasIdLikeNull()) {
       fingerprint.append("\nthird reading");
     }
-    if (marks.wereSeen()) {
+    if (hasExport) {
       fingerprint.append("\nwithout marks");
     }
   }
@@ -245,21 +249,24 @@ public final class Import {
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
     Fence fence =
         bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look.revision);
+    Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
+    Closure closure = hasExport ? closureAmong(unfinished) : Closure.NONE;
+    boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
     Claim claim =
-        Claim.take(client, bookmark, existing, canGoOn(existing), replaced, refusal, fence);
+        Claim.take(
+            client, bookmark, existing, canGoOn(existing), replaced, refusal, fence, closure);
     Progress progress = new Progress(changes, report);
     Loader loader = new Loader(client, http, claim, progress);
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
-      Consumer<Batch> out =
-          batch ->
-              loader.add(
-                  batch,
-                  line ->
-                      Stream.concat(
-                              refusal.stream().map(Bookmark::delete),
-                              reruns.markRefusal(source, line))
-                          .toList());
+      LongFunction<List<Change>> atRefusal =
+          line -> {
+            List<Change> marks = new ArrayList<>(closingAt(source, line, closure, wasClosed));
+            refusal.forEach(earlier -> marks.add(earlier.delete()));
+            reruns.markRefusal(source, line).forEach(marks::add);
+            return marks;
+          };
+      Consumer<Batch> out = batch -> loader.add(batch, atRefusal);
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {
@@ -274,6 +281,25 @@ public final class Import {
               .formatted(loader.earlierChanges()));
     }
     claim.release(done, revision, report);
+  }
+
+  /** Corrected input takes the place of a refused load, if it holds all that this has loaded. */
+  private Closure closureAmong(Map<String, String> unfinished) {
+    List<String> corrected =
+        unfinished.entrySet().stream()
+            .filter(load -> reruns.beginsWith(load.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    return new Closure(bookmark(null).id(), "", corrected);
+  }
+
+  /** A refused line leaves the graph closed, unless nothing of an export can have been loaded. */
+  private List<Change> closingAt(int source, long line, Closure closure, boolean wasClosed) {
+    String loaded = hasExport ? reruns.prefixBefore(source, line) : null;
+    if (loaded != null) {
+      return closure.withNote(loaded).close();
+    }
+    return wasClosed ? closure.close() : closure.open();
   }
 
   private Bookmark bookmark(Reruns.@Nullable Start start) {

@@ -126,9 +126,13 @@ final class Loader {
     }
   }
 
+  void awaitAll() {
+    awaitFewerThan(1);
+  }
+
   /** Waits for every batch, and returns a revision that holds them all. */
   long finish() {
-    awaitFewerThan(1);
+    awaitAll();
     return claim.finish(batches);
   }
 
@@ -189,7 +193,7 @@ final class Loader {
 
   /** Applies a batch that is safe to repeat, and then counts it in the commit {@code after}. */
   private void sendAlone(Step step, Supplier<@Nullable Failure> sender, Commit after) {
-    awaitFewerThan(1);
+    awaitAll();
     Failure failure = sender.get();
     if (failure != null) {
       throw stop(step, failure);

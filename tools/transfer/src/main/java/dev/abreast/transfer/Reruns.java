@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +55,8 @@ final class Reruns {
 
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
+  private static final Pattern PREFIX = Pattern.compile("(\\d{1,18}) (.+)");
+
   private final List<Part> parts = new ArrayList<>();
 
   void add(int source, String earlierInput, CommitFile commits) {
@@ -76,6 +80,23 @@ final class Reruns {
     }
     Part last = begun.getLast();
     return Stream.of(new Bookmark(last.idOfRefusalAt(line), List.of(last.name()), line).put());
+  }
+
+  /** Stands for the input before a line of JSON, or is null if no such line comes before it. */
+  @Nullable String prefixBefore(int source, long line) {
+    List<Part> begun = parts.stream().filter(part -> part.source() <= source).toList();
+    return begun.isEmpty() || (begun.size() == 1 && line <= begun.getFirst().commits().firstLine())
+        ? null
+        : line + " " + begun.getLast().idOfRefusalAt(line);
+  }
+
+  /** Whether a text is a {@link #prefixBefore} of this input. */
+  boolean beginsWith(String prefix) {
+    Matcher fields = PREFIX.matcher(prefix);
+    return fields.matches()
+        && parts.stream()
+            .anyMatch(part ->
+                part.idOfRefusalAt(Long.parseLong(fields.group(1))).equals(fields.group(2)));
   }
 
   @Nullable Start findStart(List<Bookmark> existing) {

@@ -1,34 +1,24 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
-import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.OutcomeCodec;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
-import dev.abreast.model.Commit;
-import dev.abreast.model.Definition;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Member;
-import dev.abreast.protocol.DefinitionJson;
+import dev.abreast.model.HalfLoaded;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Loads a backup's definitions, graph and constraints into a running cluster. */
+/**
+ * Loads a backup into a running cluster, which is closed meanwhile.
+ *
+ * <p>The policies go first, so that no data is loaded without them. The constraints follow the
+ * data, since a large vertex may come in several commits. The named queries and writes go last,
+ * since a node of an earlier release would serve them from a closed graph.
+ */
 public final class Restore {
-  private static final String DEFINITIONS = "/v1/definitions";
-
-  /** The refusals that a definition gets for what it says, and would get again. */
-  private static final Set<ErrorCode> FAULTS =
-      Set.of(
-          ErrorCode.BAD_REQUEST, ErrorCode.BAD_QUERY, ErrorCode.UNSUPPORTED, ErrorCode.TOO_LARGE);
+  /** The {@link Closure#note} of a restore that may leave policies even if it loads no data. */
+  private static final String WITH_POLICIES = "with policies";
 
   private final Graph graph;
   private final Export export;
@@ -57,62 +47,66 @@ public final class Restore {
     Bookmark bookmark = new Bookmark(Bookmark.idOf("backup " + fingerprint), List.of(), 0);
     Optional<Bookmark> earlier = bookmark.findIn(existing);
     List<Bookmark> unused = existing.stream().filter(Bookmark::isUnused).toList();
-    long before = countVertices() - unused.size();
     boolean hasBegun = earlier.filter(own -> !own.isUnused()).isPresent();
-    if (!hasBegun && before > 0) {
-      throw new IllegalArgumentException(
-          "the cluster holds %,d vertices, and a backup is restored only into an empty one%s"
-              .formatted(
-                  before,
-                  existing.isEmpty()
-                      ? ""
-                      : ". If a restore was interrupted, run it again with the very file that it had"));
-    }
-    storeDefinitions();
     // Once it has begun, the others came with the backup.
     List<Bookmark> others =
         hasBegun
             ? List.of()
             : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
+    if (!hasBegun) {
+      requireEmpty(existing, others);
+    }
+    var definitions = new RestoredDefinitions(graph.definitions(), client, http, report);
+    Closure closure =
+        earlier.filter(Bookmark::isFinished).isPresent()
+            ? Closure.NONE
+            : new Closure(
+                bookmark.id(),
+                graph.definitions().policies().isEmpty() ? "" : WITH_POLICIES,
+                others.stream().map(Bookmark::id).toList());
     Claim claim =
-        Claim.take(client, bookmark, existing, earlier.isPresent(), others, List.of(), null);
+        Claim.take(
+            client, bookmark, existing, earlier.isPresent(), others, List.of(), null, closure);
+    String fault = definitions.storePolicies();
+    if (fault != null) {
+      if (!hasBegun) {
+        var _ = claim.withdraw();
+      }
+      throw new IOException(
+          "the cluster refuses a policy of the backup, so this has loaded nothing: "
+              + TextFile.plain(fault));
+    }
     Loader loader = new Loader(client, http, claim, export.newProgress());
     export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
-    long revision = loader.finish();
+    loader.awaitAll();
     long after = countVertices() - 1; // The bookmark is still there.
-    long sent = graph.stats().vertices() - export.omissions().vertices();
+    long sent =
+        graph.stats().vertices() - export.omissions().vertices() - (graph.isHalfLoaded() ? 1 : 0);
     if (after < sent) {
       throw new IOException(
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
               .formatted(sent, after));
     }
-    storeConstraints();
-    claim.release(done, revision, report);
+    definitions.storeConstraints();
+    definitions.storeNames(export.omissions());
+    claim.release(done, loader.finish(), report);
   }
 
-  /** They go last, since a large vertex may come in several commits. */
-  private void storeConstraints() {
-    graph
-        .definitions()
-        .constraints()
-        .forEach((name, constraint) -> {
-          String statement = new ConstraintStatement(name, constraint, true).text();
-          while (!isAnswered(Commit.of(new Change.Cypher(new Member(statement))))) {
-            report.accept("Still checking the constraint " + TextFile.shown(name));
-          }
-        });
-  }
-
-  private boolean isAnswered(Commit commit) {
-    try {
-      var _ = client.commit(commit).join();
-      return true;
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof AbreastException cause
-          && cause.code() == ErrorCode.UNKNOWN_OUTCOME) {
-        return false;
-      }
-      throw e;
+  /** {@code replaced} are the bookmarks of other input that have loaded nothing. */
+  private void requireEmpty(List<Bookmark> existing, List<Bookmark> replaced) {
+    long vertices = countVertices() - existing.stream().filter(Bookmark::isUnused).count();
+    Map<String, String> notes = Closure.readAll(client);
+    if (vertices > 0
+        || replaced.stream().anyMatch(other -> WITH_POLICIES.equals(notes.get(other.id())))) {
+      throw new IllegalArgumentException(
+          "the cluster %s, and a backup is restored only into an empty one%s"
+              .formatted(
+                  vertices > 0
+                      ? "holds %,d vertices".formatted(vertices)
+                      : "may hold another backup's policies",
+                  existing.isEmpty()
+                      ? ""
+                      : ". If a restore was interrupted, run it again with the very file that it had"));
     }
   }
 
@@ -121,68 +115,12 @@ public final class Restore {
     return export.leftOut();
   }
 
-  /** They go first, so that a token which can't store them stops the restore before it begins. */
-  private void storeDefinitions() throws IOException, InterruptedException {
-    Map<String, Definition> missing = graph.definitions().all();
-    if (missing.isEmpty() && graph.definitions().constraints().isEmpty()) {
-      return;
-    }
-    byte[] json = presentDefinitions();
-    DefinitionJson.decode(json, 0, json.length)
-        .forEach((name, present) -> {
-          Definition wanted = missing.remove(name);
-          if (present != null
-              && wanted != null
-              && !Arrays.equals(encode(name, present), encode(name, wanted))) {
-            throw new IllegalArgumentException(
-                "the cluster defines %s otherwise than the backup does; remove it with 'abreast define', and run this again"
-                    .formatted(TextFile.shown(name)));
-          }
-        });
-    if (missing.isEmpty() || define(DefinitionJson.encode(missing)) == null) {
-      return;
-    }
-    // This release may refuse a definition that an older one took.
-    for (var entry : missing.entrySet()) {
-      String fault = define(encode(entry.getKey(), entry.getValue()));
-      if (fault != null) {
-        export.omissions().add("definition " + TextFile.shown(entry.getKey()), fault);
-      }
-    }
-  }
-
-  private byte[] presentDefinitions() throws IOException, InterruptedException {
-    try {
-      return http.get(DEFINITIONS);
-    } catch (AbreastException e) {
-      throw e.code() == ErrorCode.FORBIDDEN
-          ? new AbreastException(
-              e.code(), "the backup holds definitions or constraints, so it needs an admin token")
-          : e;
-    }
-  }
-
-  /** Stores definitions, or returns what is wrong with them. */
-  private @Nullable String define(byte[] json) throws IOException, InterruptedException {
-    try {
-      var _ = http.post(DEFINITIONS + "/restore", json);
-      return null;
-    } catch (AbreastException e) {
-      if (FAULTS.contains(e.code())
-          && !e.failure().message().equals(OutcomeCodec.LEVEL_TOO_LOW.message())) {
-        return e.failure().message();
-      }
-      throw e;
-    }
-  }
-
-  private static byte[] encode(String name, Definition definition) {
-    return DefinitionJson.encode(Map.of(name, definition));
-  }
-
+  /** Counts all but the mark of a {@link HalfLoaded} graph. */
   private long countVertices() {
-    return Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
-        ? count
-        : 0;
+    long all =
+        Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
+            ? count
+            : 0;
+    return Closure.readAll(client).isEmpty() ? all : all - 1;
   }
 }

@@ -22,6 +22,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Stage;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class Writer {
   public final GraphLimit limit;
   public final DefinitionHistory definitions;
   public final QueryIndexes indexes;
+  public final LoadWatch loads;
 
   /** For the queries that run inside the log. */
   public final QueryShare queryShare;
@@ -89,6 +91,7 @@ public final class Writer {
     origins = new Origins(store.registers.get(Register.ORIGINS));
     definitions = new DefinitionHistory(store);
     Finder finder = new Finder(store);
+    loads = new LoadWatch(finder.snapshot, revision);
 
     prefetcher = new Prefetcher(store);
     refusedWork = new RefusedWork(store, retries.subjects);
@@ -435,6 +438,9 @@ public final class Writer {
     if (outdated != null) {
       return outdated;
     }
+    if (loads.holdsBack(commit, revision, store.level)) {
+      return HalfLoaded.REFUSAL;
+    }
     Decision decision = commit.decision;
     if (commit.hasQueries && decision == null) {
       queryDebt.age(retries.ageMillis());
@@ -512,6 +518,7 @@ public final class Writer {
 
   private Committed addRevision(long bodyHash) {
     digest = Hashes.combine(Hashes.combine(digest + clockMillis, bodyHash), editor.effect());
+    loads.note(revision + 1);
     store.history.addRevision(clockMillis, digest);
     return new Committed(++revision, clockMillis);
   }

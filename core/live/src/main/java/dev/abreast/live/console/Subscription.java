@@ -19,6 +19,7 @@ import dev.abreast.live.terms.Roster;
 import dev.abreast.live.upkeep.Coordinator;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Failure;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
@@ -394,6 +395,10 @@ final class Subscription {
 
   private void send(Cut cut, byte[][] bodies, Cursor at, Mailbox<Subscription> from) {
     console.noteServed(this);
+    if (console.caller().isConfined() && context.graph.wasHalfLoadedSince(cut.revision())) {
+      fail(HalfLoaded.REFUSAL);
+      return;
+    }
     if (!checkBinding()) {
       return;
     }

@@ -18,6 +18,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
@@ -224,6 +225,10 @@ public final class Reads {
       Call call,
       Consumer<Roster> next,
       Consumer<Failure> refuse) {
+    if (caller.isConfined() && context.graph.isHalfLoaded()) {
+      refuse.accept(HalfLoaded.REFUSAL); // Its names may be yet to come.
+      return;
+    }
     List<Panel> panels = new ArrayList<>(members.size());
     Predicate<Map.Entry<String, Member>> resolveOne =
         member -> {
@@ -346,6 +351,9 @@ public final class Reads {
         query.freshness() instanceof Freshness.Exactly(long revision)
             ? graph.pin(revision)
             : graph.pinNewest();
+    if (caller.isConfined() && graph.wasHalfLoadedSince(snapshot.revision())) {
+      throw new AbreastException(HalfLoaded.REFUSAL);
+    }
     Definitions definitions =
         (caller.isConfined() || usesDefinitions(query.members()))
             ? graph.definitionsAt(snapshot.revision())

@@ -80,7 +80,7 @@ public final class DataFolder implements Closeable {
     return lock(
         path,
         () -> {
-          if (Files.exists(path.resolve(RESTORING))) {
+          if (isRestoring(path)) {
             throw new IOException(
                 "the restore into %s was cut short: run `abreast restore` or `abreast grow` again, or empty the folder"
                     .formatted(path));
@@ -97,7 +97,7 @@ public final class DataFolder implements Closeable {
         lock(
             path,
             () -> {
-              if (Files.exists(path.resolve(RESTORING))) {
+              if (isRestoring(path)) {
                 for (String name : HISTORY) {
                   Disk.deleteTree(path.resolve(name));
                 }
@@ -273,6 +273,11 @@ public final class DataFolder implements Closeable {
   public static void endRestore(Path path) throws IOException {
     Files.deleteIfExists(path.resolve(RESTORING));
     Disk.syncFolder(path);
+  }
+
+  /** Whether a restore into this folder has begun, and has not ended. */
+  public static boolean isRestoring(Path path) {
+    return Files.exists(path.resolve(RESTORING));
   }
 
   /** Keeps the history, as it is now, in a new folder inside this one. */

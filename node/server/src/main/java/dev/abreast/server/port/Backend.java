@@ -68,12 +68,15 @@ public record Backend(
 
   /** Starts on a client's commit. */
   public CommitEncoder encoder(CommitCodec codec, Grant grant) {
-    return new CommitEncoder(
-        codec,
-        grant,
-        engine.context.graph.definitions(),
-        engine.context.graph.level(),
-        replication::requestEmptyCommit);
+    var encoder =
+        new CommitEncoder(
+            codec,
+            grant,
+            engine.context.graph.definitions(),
+            engine.context.graph.level(),
+            replication::requestEmptyCommit);
+    encoder.isHalfLoaded = engine.context.graph.isHalfLoaded();
+    return encoder;
   }
 
   /**

@@ -23,6 +23,7 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
@@ -63,6 +64,9 @@ public final class CommitEncoder {
 
   /** That of its WebSocket. Commits over HTTP share the first. */
   int lane;
+
+  /** Whether the node's graph is {@link HalfLoaded}. */
+  boolean isHalfLoaded;
 
   private final CommitCodec codec;
   private final Grant grant;
@@ -260,6 +264,9 @@ public final class CommitEncoder {
   }
 
   private byte[] encode(Commit rest, OptionalLong request) {
+    if (caller.isConfined() && isHalfLoaded) {
+      throw new AbreastException(HalfLoaded.REFUSAL);
+    }
     List<Guard> guards = new ArrayList<>(rest.guards().size());
     int named = 0;
     for (Guard guard : rest.guards()) {

@@ -17,6 +17,7 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
@@ -104,6 +105,23 @@ class CommitEncoderTest {
                   refused -> assertThat(refused.code()).isEqualTo(ErrorCode.SEQ_REUSED));
         }
       }
+    }
+  }
+
+  /** The encoder plays a node that has not yet seen the load begin. */
+  @Test
+  void theLogTakesNoNewWriteOfAConsoleWhileTheGraphIsHalfLoaded() {
+    Commit close = Commit.of(new Change.Put(HalfLoaded.MARK, Update.NONE));
+    try (Graph graph = new Graph()) {
+      graph.apply(0, List.of(CommitCodec.defining(NAMES.all(), false)));
+      graph.apply(0, close);
+      assertThat(book(graph, Map.of())).isEqualTo(HalfLoaded.REFUSAL);
+
+      graph.apply(0, Commit.of(new Change.Delete(HalfLoaded.MARK)));
+      Outcome first = book(graph, Map.of());
+      assertThat(first).isInstanceOf(Committed.class);
+      graph.apply(0, close);
+      assertThat(book(graph, Map.of())).as("a resend").isEqualTo(first);
     }
   }
 

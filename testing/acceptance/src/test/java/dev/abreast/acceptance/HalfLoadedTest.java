@@ -1,0 +1,108 @@
+package dev.abreast.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** Consoles get nothing from a graph that holds a part of a backup or an export. */
+class HalfLoadedTest extends WithTenants {
+  private static final String WEIGH = "{'name':'weigh','params':{'id':1,'kg':1}}";
+  private static final String SUBSCRIBE = "{'op':'subscribe','id':1," + MINE + "}";
+
+  private String ann;
+
+  @BeforeEach
+  void fill() throws Exception {
+    start(0);
+    ann = token("console", "ann", "carrier=bolt");
+    commit(eachScan("{'put':['Scan',%d],'set':{'n':%<d}}"));
+  }
+
+  private static String eachScan(String change) {
+    return IntStream.range(0, 20_000).mapToObj(change::formatted).collect(joining(","));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"backup,restore", "export,import"})
+  void anInterruptedLoadKeepsConsolesOutUntilItIsFinished(String save, String load)
+      throws Exception {
+    saveAndWipe(save);
+    try (Wire early = connect(port, ann);
+        var link = new HoldingLink(port, bytes -> bytes > 200_000)) {
+      send(early, SUBSCRIBE).next(m -> m.has("members"));
+      var run = shell.abreast(load, link.url(), "--token", admin, "saved");
+      Shell.await(() -> read("MATCH (l:Load) RETURN count(l)").equals("[[2]]"));
+      run.process().destroyForcibly().waitFor();
+      JsonNode message = early.next(m -> m.has("code") || m.path("members").has("m"));
+      assertThat(code(message)).isEqualTo("unavailable");
+    }
+    assertClosed();
+
+    run(load, "saved").result();
+    assertOpen();
+  }
+
+  @Test
+  void aRefusedExportOpensOnceItIsCorrectedAndNotAfterAnotherOne() throws Exception {
+    saveAndWipe("export");
+    run("export", "empty").result();
+    commit("{'cypher':'CREATE CONSTRAINT one FOR (s:Scan) REQUIRE s.n IS UNIQUE'}");
+    commit("{'put':['Scan',-1],'set':{'n':5}}");
+    assertThat(run("import", "saved").exitCode()).isEqualTo(3);
+    assertThat(code(post(port, ann, "/v1/query", "{" + MINE + "}")))
+        .as("with nothing loaded")
+        .isEqualTo("ok");
+
+    commit("{'put':['Scan',-1],'set':{'n':15000}}");
+    assertThat(run("import", "saved").exitCode()).isEqualTo(3);
+    run("import", "empty").awaitOutput("only partly loaded").result();
+    assertClosed();
+
+    Path saved = shell.folder.resolve("saved");
+    Files.writeString(saved, Files.readString(saved).replace(":15000}", ":-15000}"));
+    run("import", "saved").result();
+    assertOpen();
+  }
+
+  private void saveAndWipe(String command) throws Exception {
+    run(command, "saved").result();
+    commit(eachScan("{'delete':['Scan',%d]}"));
+    commit("{'delete':['Load',1]},{'delete':['Load',2]},{'delete':['User','ann']}");
+    assertThat(read("MATCH (v) RETURN count(v)")).isEqualTo("[[0]]");
+  }
+
+  private void assertClosed() throws Exception {
+    try (Wire late = connect(port, ann)) {
+      for (JsonNode answer :
+          List.of(
+              send(late, SUBSCRIBE).expect("error"),
+              post(port, ann, "/v1/query", "{" + MINE + "}"),
+              post(port, ann, "/v1/commit", WEIGH))) {
+        assertThat(code(answer)).as(answer.toString()).isEqualTo("unavailable");
+      }
+    }
+  }
+
+  private void assertOpen() throws Exception {
+    assertThat(rows(post(port, ann, "/v1/query", "{" + MINE + "}"))).isEqualTo("[[1]]");
+    assertThat(rows(post(port, ann, "/v1/commit", WEIGH))).isEqualTo("[[1]]");
+    assertThat(read("MATCH (v:_Import) RETURN v")).isEqualTo("[]");
+  }
+
+  private Shell.Program run(String command, String file) throws Exception {
+    return shell.abreast(command, url, "--token", admin, file);
+  }
+
+  private String read(String query) throws Exception {
+    return rows(post(port, admin, "/v1/query", "{'members':{'m':{'query':'" + query + "'}}}"));
+  }
+}
