@@ -176,13 +176,18 @@ export class Client {
   watchPages(member, options, onState, onError = report) {
     const pages = new Pages(new SharedGroup(this));
     pages.start(copy(member), options);
-    /** @type {AbreastError | undefined} */
-    let told;
+    const isClosed = () => this.connection.status === "closed";
+    const wasOpen = !isClosed();
+    let told = pages.getResult();
     pages.subscribe(() => {
-      const { state, error } = pages.getResult();
-      const isNew = error?.message !== told?.message && this.connection.status !== "closed";
-      told = error;
-      if (state) tell(onState, state);
+      const before = told;
+      told = pages.getResult();
+      const { state, error } = told;
+      const isNew = error?.message !== before.error?.message && !(wasOpen && isClosed());
+      if (state && state !== before.state) tell(onState, state);
+      if (error && !state && before.state?.live) {
+        tell(onState, Object.freeze({ ...before.state, live: false, staleReason: error.message }));
+      }
       if (error && isNew) tell(onError, error);
     });
     return { loadMore: pages.loadMore, close: () => pages.stop() };

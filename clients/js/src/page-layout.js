@@ -2,6 +2,7 @@
 /** @import { Member, PageOptions, Value } from "./types.js" */
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
+import { canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
 
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
@@ -49,13 +50,47 @@ export class PageLayout {
     this.#ends = ends;
     this.#isOpen = isOpen;
     this.#asked = asked;
-    /** @type {Want} */
-    this.want = new Map(
+    const want = new Map(
       [...ends, null].map((until, i) => [
         `page ${i + 1}`,
-        this.#memberKey(ends[i - 1] ?? null, until),
+        this.#memberKey(ends[i - 1] ?? null, until, until ? PINNED_LIMIT : size + 1),
       ]),
     );
+    // The client can't read a named query, so one more member shows whether it obeys the limit.
+    if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
+    /** @type {Want} */
+    this.want = want;
+  }
+
+  /**
+   * The rows of the pages and the tail.
+   * @param {Item[][]} members the rows of each member that it wants
+   */
+  pagesAmong(members) {
+    if (members[this.#ends.length + 1]?.length) {
+      refuse("the query must end with LIMIT $limit, and its definition must not fix $limit");
+    }
+    return members.slice(0, this.#ends.length + 1);
+  }
+
+  /**
+   * Whether the ends may no longer cut this list, since its keys have changed their type or order.
+   * An end that doesn't compare with a row hides it.
+   * @param {Item[][]} pages
+   */
+  isOutdated(pages) {
+    const keys = pages.map((rows) => rows.map((row) => this.#key(row)));
+    const all = keys.flat();
+    if (this.#ends.some((end) => !all.some((key) => haveSameTypes(key, end)))) return true;
+    // One end cuts a list in either order.
+    if (this.#ends.length < 2) return false;
+    const texts = keys.flatMap((page) => [...new Set(page.map(encode))]);
+    return new Set(texts).size < texts.length;
+  }
+
+  /** The layout of the first page. */
+  restarted() {
+    return this.#with([], true, 1);
   }
 
   /**
@@ -65,10 +100,15 @@ export class PageLayout {
   read(pages) {
     const overfull = pages.findIndex(({ length }) => length >= PINNED_LIMIT);
     const known = (overfull < 0 ? pages : pages.slice(0, overfull + 1)).flat();
-    if (new Set(known.map((row) => encode(this.#key(row)))).size < known.length) {
+    const keys = known.map((row) => this.#key(row));
+    if (new Set(keys.map(encode)).size < keys.length) {
       refuse(
         "two rows have the same key; end `by` with an id, and check the use of $after and $until",
       );
+    }
+    const isCut = this.#ends.length > 0 || keys.length > this.#size;
+    if (isCut && keys.some((key, i) => !canCompare(key, keys[i + 1] ?? key))) {
+      refuse("each column of `by` must hold values of one type, since > can't compare others");
     }
     const ahead = (pages.at(-1)?.length ?? 0) - (this.#isOpen ? this.#size : 0);
     const rows = overfull < 0 && ahead > 0 ? known.slice(0, -ahead) : known;
@@ -115,10 +155,9 @@ export class PageLayout {
     return new PageLayout(this.#member, { by: this.#by, size: this.#size }, ends, isOpen, asked);
   }
 
-  /** @type {(after: Value, until: Value) => string} */
-  #memberKey(after, until) {
-    const limit = BigInt(until ? PINNED_LIMIT : this.#size + 1);
-    const params = { ...this.#member.params, after, until, limit };
+  /** @type {(after: Value, until: Value, limit: number) => string} */
+  #memberKey(after, until, limit) {
+    const params = { ...this.#member.params, after, until, limit: BigInt(limit) };
     return JSON.stringify(copy({ ...this.#member, params }));
   }
 
@@ -127,25 +166,14 @@ export class PageLayout {
     return this.#by.map((name) => {
       const value = row?.[name];
       if (value === undefined) refuse(`the query must return the column "${name}"`);
-      if (!isComparable(value)) {
+      if (!canEndAPage(value)) {
         refuse(
-          `"${name}" must not hold a null, a NaN, a duration or a point, which > can't compare`,
+          `"${name}" must not hold anything but a string, a number other than NaN, a boolean, a date, a time or a list of those. For a vertex or an edge, sort by elementId()`,
         );
       }
       return value;
     });
   }
-}
-
-/**
- * `ORDER BY` sorts any values, but a comparison with some of them gives null, and so drops the row.
- * @param {Value} value
- * @returns {boolean}
- */
-function isComparable(value) {
-  if (Array.isArray(value)) return value.every(isComparable);
-  if (typeof value !== "object") return !Number.isNaN(value);
-  return value !== null && !("$duration" in value || "$point" in value);
 }
 
 /**

@@ -12,18 +12,21 @@ import { records } from "./records.js";
  * @property {AbreastError} [error]
  */
 
+const NOT_YET = "the rows asked for have not come yet";
+
 /**
  * A long list, whose pages are members of one group. The group changes from one layout's members
- * to the next one's in a single state, so there is always a layout that it has whole.
+ * to the next one's in a single state, so it has a whole layout unless the node lacks room.
  */
 export class Pages {
   /** @type {PagesResult} */
   #result = {};
   /** @type {Set<() => void>} */
   #listeners = new Set();
+  #untold = 0;
   #shared;
   /**
-   * From the one that is wanted back to the one that shows.
+   * From the one that is wanted back to the one that shows, and then any that are still on their way.
    * @type {{ layout: PageLayout, member: Member }[]}
    */
   #layouts = [];
@@ -62,7 +65,9 @@ export class Pages {
   loadMore = () => {
     const [wanted] = this.#layouts;
     if (!wanted || wanted.member !== this.#result.member || !this.#result.state?.hasMore) return;
-    this.#want(wanted.layout.opened(), wanted.member);
+    const opened = wanted.layout.opened();
+    if (opened === wanted.layout) return;
+    this.#want(opened, wanted.member);
     this.#update();
   };
 
@@ -92,7 +97,15 @@ export class Pages {
       if (!(error instanceof AbreastError)) throw error;
       this.#result = { error };
     }
-    for (const listener of [...this.#listeners]) listener();
+    // A listener that calls `loadMore` hears of that only once it has returned.
+    if (this.#untold++ > 0) return;
+    try {
+      for (; this.#untold > 0; this.#untold--) {
+        for (const listener of [...this.#listeners]) listener();
+      }
+    } finally {
+      this.#untold = 0;
+    }
   }
 
   /**
@@ -107,16 +120,24 @@ export class Pages {
       .map((key) => refusals.get(key))
       .find(Boolean);
     if (refusal) return { error: refusal };
-    const shown = this.#layouts.find(({ layout }) =>
-      keysOf(layout).every((key) => results.has(key)),
+    /** @param {{ layout: PageLayout }} one */
+    const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
+    const shown = this.#layouts.find(isWhole);
+    if (!shown || !state) return { ...this.#stale(), error };
+    const place = this.#layouts.indexOf(shown);
+    this.#layouts = this.#layouts.filter(
+      (one, i) => i <= place || (!isWhole(one) && this.#shared.has(one.layout.want)),
     );
-    if (!shown || !state) return { error };
-    this.#layouts.length = this.#layouts.indexOf(shown) + 1;
 
     const { layout, member } = shown;
     const own = keysOf(layout).map((key) => /** @type {MemberResult} */ (results.get(key)));
     if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
-      const pages = own.map((result) => records(result));
+      const pages = layout.pagesAmong(own.map((result) => records(result)));
+      if (layout.isOutdated(pages)) {
+        if (shown !== wanted) return { ...this.#stale(), error };
+        this.#want(layout.restarted(), member);
+        return this.#resultAt({ state, results, refusals, error });
+      }
       this.#read = { layout, results: own, ...layout.read(pages) };
       const fitted = shown === wanted ? layout.fit(pages) : layout;
       if (fitted !== layout) {
@@ -127,13 +148,22 @@ export class Pages {
     }
     const { rows, hasMore } = this.#read;
     const { revision, time } = state;
-    const staleReason =
-      member === wanted.member ? state.staleReason : "the rows asked for have not come yet";
+    const staleReason = member === wanted.member ? state.staleReason : NOT_YET;
     const live = staleReason === null;
     return {
       state: Object.freeze({ rows, hasMore, revision, time, live, staleReason }),
       member,
       error,
+    };
+  }
+
+  /** The last result, for while the group has no rows to take its place. */
+  #stale() {
+    const { state } = this.#result;
+    if (!state?.live) return this.#result;
+    return {
+      ...this.#result,
+      state: Object.freeze({ ...state, live: false, staleReason: NOT_YET }),
     };
   }
 }

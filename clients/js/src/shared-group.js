@@ -165,14 +165,17 @@ export class SharedGroup {
       if (this.#group?.state) this.#show(this.#group.state);
     }
     if (this.#awaited.length === 0) this.#postponed.clear();
-    const drop = [...this.#names].filter(([key]) => !wanted.has(key));
+    const unwanted = [...this.#names].filter(([key]) => !wanted.has(key));
     const missing = [...wanted].filter(
       ([key]) => !this.#names.has(key) && !this.#postponed.has(key),
     );
     if (missing.length === 0) this.#mostAdded = Infinity;
     const shown = missing.filter(([key]) => this.#snapshot.results.has(key));
-    const isSparing = this.#needsRoom && drop.length + shown.length > 0;
+    const isSparing = this.#needsRoom && unwanted.length + shown.length > 0;
     const added = isSparing ? shown : missing.slice(0, this.#mostAdded);
+    // The old members stay until all that take their place have come, if the group can hold both.
+    const isPartial = !isSparing && added.length < missing.length;
+    const drop = isPartial && this.#names.size + added.length <= MOST_MEMBERS ? [] : unwanted;
     this.#needsRoom = false;
     const isEmptyWanted = [...this.#wants].some(({ size }) => size === 0);
     if (added.length + drop.length === 0 && (this.#group || !isEmptyWanted)) return;

@@ -79,9 +79,38 @@ for (const unordered of [
   "duration({seconds: m.id % 9})",
   "point({x: m.id % 9, y: 0})",
   "[m.none, m.id]",
+  "m",
+  "{id: m.id}",
 ]) {
   const member = { query: query.replaceAll("m.at", unordered) };
   await assert.rejects(failure(member, options), /"at" must not hold/);
 }
 await assert.rejects(failure({ query: `${query} (` }, options), { code: "bad_query" });
+
+async function define(notes) {
+  const request = { method: "POST", body: JSON.stringify({ notes }) };
+  assert.ok((await fetch(`http://${process.argv[2]}/v1/definitions`, request)).ok);
+}
+for (const capped of [{ query, params: { limit: 5 } }, { query: query.replace("$limit", "5") }]) {
+  await define(capped);
+  await client.commit({ do: [] });
+  await assert.rejects(failure({ name: "notes" }, options), /must end with LIMIT \$limit/);
+}
+const mixed = query.replaceAll("m.at", "CASE m.id % 2 WHEN 0 THEN 'even' ELSE 1 END");
+await assert.rejects(failure({ query: mixed }, options), /values of one type/);
+
+// A list starts again when its keys get another type, and when they get the opposite order.
+await add(10, 55);
+await define({ query });
+const named = client.watchPages({ name: "notes" }, options, (state) => states.push(state));
+const asText = query.replaceAll("m.at", "toString(m.at)");
+const falling = asText
+  .replace("> $after", "< $after")
+  .replace("<= $until", ">= $until")
+  .replace("at, id", "at DESC, id DESC");
+for (const next of [asText, falling]) {
+  while (states.at(-1).rows.length < 18) await sleep(10, named.loadMore());
+  await define({ query: next });
+  await shows(5, true);
+}
 client.close();

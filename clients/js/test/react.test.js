@@ -456,3 +456,14 @@ test.for([0, 1, 2, 3, 4])(
     expect(shown()).toEqual([...[1, 2, 30].map((x) => `${x}@${revision}`), "bad_query"]);
   },
 );
+
+test("panels keep their old rows while the provider looks for a faulty query", async () => {
+  const panels = (x) => [h(Panel, { x }), h(Panel, { x: x + 1 })];
+  await show(provided(...panels(1)));
+  await serve();
+
+  await show(provided(...panels(3), h(Panel, { x: 0, query: "BAD" })));
+  while ((await serve(1)).length > 0) expect(shown().slice(0, 2)).not.toContain("loading");
+
+  expect(shown()).toEqual([`3@${revision}`, `4@${revision}`, "bad_query"]);
+});

@@ -1,0 +1,119 @@
+import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { connect } from "../src/index.js";
+import { Pages } from "../src/pages.js";
+import { SharedGroup } from "../src/shared-group.js";
+import { FakeSocket } from "./fake-socket.js";
+
+const query = "$after $until $limit";
+const options = { by: ["id"], size: 2 };
+
+let socket;
+let client;
+let revision;
+let version;
+
+beforeEach(() => {
+  vi.useFakeTimers();
+  socket = new FakeSocket("ws://a:1/v1/ws");
+  client = connect("a:1", { openSocket: () => socket });
+  revision = 1;
+  version = 0;
+  socket.open();
+  socket.receive({ op: "hello", protocol: 1, cluster: "c", revision });
+});
+
+afterEach(() => {
+  client.close();
+  vi.useRealTimers();
+});
+
+async function nextRequest() {
+  await vi.advanceTimersByTimeAsync(0);
+  return socket.sent.shift();
+}
+
+/** Answers the next subscribe or modify from a list with these ids. */
+async function serve(ids) {
+  const { op, id, members, set = members } = await nextRequest();
+  const results = Object.entries(set ?? {}).map(([name, { params }]) => {
+    const { after, until, limit } = params;
+    const between = ids.filter((one) => (!after || one > after[0]) && (!until || one <= until[0]));
+    const rows = between.slice(0, Number(limit.$int)).map((one) => [one]);
+    return [name, { columns: ["id"], rows }];
+  });
+  if (op === "subscribe") socket.receive({ op: "subscribed", id });
+  const kind = op === "subscribe" ? { op: "snapshot" } : { op: "delta", version: ++version };
+  const push = { id, base: revision, revision: ++revision, time: 1 };
+  socket.receive({ ...kind, ...push, members: Object.fromEntries(results) });
+  await vi.advanceTimersByTimeAsync(0);
+}
+
+async function refuse(code) {
+  const { op, id } = await nextRequest();
+  socket.receive({ op: "error", id, request: op, code, message: code });
+  await vi.advanceTimersByTimeAsync(0);
+}
+
+test("a list is stale while a full node refuses its pages", async () => {
+  const states = [];
+  client.watchPages({ query }, options, (state) => states.push(state));
+  await serve([1, 2, 3]);
+  expect(states.at(-1).live).toBe(true);
+
+  await refuse("overloaded");
+  await vi.advanceTimersByTimeAsync(1000);
+
+  expect(states.at(-1)).toMatchObject({ rows: [{ id: 1 }, { id: 2 }], live: false });
+});
+
+test("a list's last state is stale once it has an error", async () => {
+  const told = [];
+  client.watchPages(
+    { query },
+    options,
+    ({ live }) => told.push(live),
+    ({ code }) => told.push(code),
+  );
+  await serve([1, 2, 3]);
+
+  await refuse("too_expensive");
+  await refuse("too_expensive");
+
+  expect(told).toEqual([true, false, "too_expensive"]);
+});
+
+test("a listener that asks for more hears of it after it has returned", async () => {
+  const drawn = [];
+  const list = client.watchPages({ query }, options, ({ rows }) => {
+    list.loadMore();
+    drawn.push(rows.length);
+  });
+  await serve([1, 2, 3]);
+  await serve([1, 2, 3]);
+
+  expect(drawn.at(-1)).toBe(3);
+});
+
+test("a list keeps rows while its parameters change and change back", async () => {
+  const pages = new Pages(new SharedGroup(client));
+  const search = (typed) => pages.start({ query, params: { typed } }, options);
+  search("a");
+  await serve([1, 2]);
+
+  search("ab");
+  await vi.advanceTimersByTimeAsync(0);
+  search("a");
+  await serve([1]);
+
+  expect(pages.getResult().state).toMatchObject({ rows: [{ id: 1 }], revision, live: false });
+});
+
+test("a list that starts on a closed client is told so", async () => {
+  const onError = vi.fn();
+  client.close();
+
+  client.watchPages({ query }, options, () => {}, onError);
+  await vi.advanceTimersByTimeAsync(0);
+
+  expect(onError.mock.calls).toMatchObject([[{ code: "unavailable" }]]);
+});

@@ -1,0 +1,25 @@
+# A long list went empty for good when its key changed type
+
+## Who found it
+
+The tester of the clients, a model.
+
+## How it showed
+
+A named query began to return a date in place of text. An open list showed no rows, was live, and said that there were no more.
+
+## Cause
+
+The ends of its pages kept the old type, and compared with no row.
+
+## Fix
+
+A list starts again from its first page, stale meanwhile, if no row has the types of one of its ends. It also does if it has several ends and two pages share a key, as they do when the order is reversed. With one end that is an error, so a faulty query cannot make it start again for ever.
+
+## Test
+
+`clients/js/test/pages-on-a-node.js`.
+
+## Cost
+
+A long list whose rows all go takes one more round trip to show as empty.

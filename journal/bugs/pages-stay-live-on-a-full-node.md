@@ -1,0 +1,25 @@
+# A long list stayed live with old rows
+
+## Who found it
+
+The tester of the clients, a model.
+
+## How it showed
+
+A full node refused a change of pages. The listener heard nothing more, and its last state said `live` even after the node had died.
+
+## Cause
+
+After `overloaded`, the group drops its unwanted members to make room. No layout was then whole, and `Pages` gave neither a state nor an error. An error that did not end the group also left the last state live.
+
+## Fix
+
+With no whole layout, a list gives its last rows as stale. `watchPages` does the same before it reports an error. Holding the old pages until the new ones had come was turned down, since they may take the very room that the new ones need.
+
+## Test
+
+The first two tests of `clients/js/test/pages.test.js`.
+
+## Cost
+
+None.
