@@ -150,7 +150,10 @@ export class SharedGroup {
 
   #change() {
     this.#stopListening ??= this.client.onConnection(({ status }) => {
-      if (status === "closed") this.#update({ error: new AbreastError(CLOSED) });
+      if (status === "closed") {
+        clearTimeout(this.#retry);
+        this.#update({ error: new AbreastError(CLOSED) });
+      }
       if (status !== "connected" || !this.#snapshot.error) return;
       this.#update({ error: undefined });
       this.#schedule();

@@ -84,14 +84,17 @@ test("a list's last state is stale once it has an error", async () => {
 
 test("a listener that asks for more hears of it after it has returned", async () => {
   const drawn = [];
-  const list = client.watchPages({ query }, options, ({ rows }) => {
+  const list = client.watchPages({ query }, options, ({ rows, live }) => {
+    if (live) return;
     list.loadMore();
     drawn.push(rows.length);
   });
   await serve([1, 2, 3]);
   await serve([1, 2, 3]);
 
-  expect(drawn.at(-1)).toBe(3);
+  socket.drop(1006);
+
+  expect(drawn).toEqual([2, 3]);
 });
 
 test("a list keeps rows while its parameters change and change back", async () => {
@@ -106,6 +109,16 @@ test("a list keeps rows while its parameters change and change back", async () =
   await serve([1]);
 
   expect(pages.getResult().state).toMatchObject({ rows: [{ id: 1 }], revision, live: false });
+});
+
+test("a client that closes while a list changes leaves no timer", async () => {
+  client.watchPages({ query }, options, () => {});
+  await serve([1, 2, 3]);
+
+  client.close();
+  await vi.advanceTimersByTimeAsync(5000);
+
+  expect(vi.getTimerCount()).toBe(0);
 });
 
 test("a list that starts on a closed client is told so", async () => {
