@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -39,11 +40,14 @@ final class ChangeChecks {
 
   private final Address self;
   private final RaftDisk disk;
+  private final Supplier<LogPosition> logEnd;
   private final DataFolder folder;
   private final Transport transport;
   private final Executor workers;
 
-  ChangeChecks(RunningRaft.Parts parts) {
+  /** {@code logEnd} counts what this disk lacks as yet, since the others may have committed it. */
+  ChangeChecks(RunningRaft.Parts parts, Supplier<LogPosition> logEnd) {
+    this.logEnd = logEnd;
     self = parts.config().self();
     disk = parts.disk();
     folder = parts.config().folder();
@@ -122,7 +126,7 @@ final class ChangeChecks {
                 alive,
                 staying,
                 majority,
-                disk.position(),
+                logEnd.get(),
                 System.nanoTime() + PATIENCE_NANOS,
                 behind -> "%s: wait until %s has caught up".formatted(tooFew, behind)))
         .thenAcceptAsync(
@@ -153,7 +157,7 @@ final class ChangeChecks {
             voters,
             voters,
             voters.size(),
-            disk.position(),
+            logEnd.get(),
             System.nanoTime() + PATIENCE_NANOS,
             behind ->
                 "%d voters grow to %d only while all are up: wait until %s has caught up, or remove it first"

@@ -265,6 +265,16 @@ final class JraftOverrides {
         Peers.addresses(entry.getOldConf().getPeers()));
   }
 
+  /**
+   * The newest entry, which may not be on disk yet. JRaft tells only its index.
+   *
+   * <p>Test: {@code VoterChangeTest.aLeaderWhoseDiskIsSlowTakesNoLaggingVoterForCaughtUp}.
+   */
+  LogPosition logEnd() {
+    LogId last = log().getLastLogId(false);
+    return new LogPosition(last.getTerm(), last.getIndex());
+  }
+
   /** Whether the newest entry that names the voters has committed, and ends any change. */
   boolean areVotersSettled() {
     ConfigurationEntry entry = log().getConfiguration(Long.MAX_VALUE);

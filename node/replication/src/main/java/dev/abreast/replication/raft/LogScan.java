@@ -25,22 +25,26 @@ record LogScan(
     boolean isPastEnd) {
   /** Reads and checks every record, and changes nothing. */
   static LogScan of(Path folder, LogPosition checkpoint) throws IOException {
-    return of(folder, checkpoint, file -> Segment.open(file, checkpoint.index()));
+    return of(folder, checkpoint, Segment::open);
   }
 
   interface Opener {
-    Segment open(Path file) throws IOException;
+    Segment open(Path file, long coveredIndex) throws IOException;
   }
 
   static LogScan of(Path folder, LogPosition checkpoint, Opener opener) throws IOException {
     List<Path> files = Disk.list(folder, Segment.NAMES);
     List<Segment> all = new ArrayList<>();
+    long end = LogEnd.read(folder);
+    // Only flushed entries are looked for past a bad record. In a torn one, a client's text could
+    // pose as records.
+    boolean lacksFlushed = end > checkpoint.index() + 1;
     for (Path file : files) {
-      all.add(opener.open(file));
+      all.add(opener.open(file, lacksFlushed ? checkpoint.index() : Segment.NONE_COVERED));
+      lacksFlushed &= all.getLast().nextIndex() <= checkpoint.index();
     }
     List<Segment> kept = runAfter(checkpoint.index(), all);
     long next = kept.isEmpty() ? checkpoint.index() + 1 : kept.getLast().nextIndex();
-    long end = LogEnd.read(folder);
     long flushedBelow = all.stream().mapToLong(Segment::flushedBelow).reduce(end, Math::max);
     String damage =
         flushedBelow <= next

@@ -31,6 +31,9 @@ final class Segment implements Closeable {
   /** A segment takes no more entries once it is this long. */
   static final int FULL_BYTES = 16 << 20;
 
+  /** In place of a covered index, so that no bad record is passed over. */
+  static final long NONE_COVERED = -1;
+
   static final String NAMES = "\\d{18}\\.segment";
 
   private static final Logger LOG = LoggerFactory.getLogger(Segment.class);

@@ -56,7 +56,7 @@ final class VoterChanges {
       Supplier<List<Address>> listed) {
     self = parts.config().self();
     disk = parts.disk();
-    checks = new ChangeChecks(parts);
+    checks = new ChangeChecks(parts, overrides::logEnd);
     transport = parts.transport();
     workers = parts.workers();
     this.node = node;

@@ -77,7 +77,7 @@ class SegmentLogTest {
         LogScan.of(
             folder,
             LogPosition.NONE,
-            file ->
+            (file, _) ->
                 file.equals(first)
                     ? Segment.open(file, new BadPageChannel(file, 4_096), 0)
                     : Segment.open(file, 0));
@@ -147,6 +147,28 @@ class SegmentLogTest {
       assertThat(damage).isNull();
       assertThat(log.last().index()).isBetween(5L, 10L);
     }
+  }
+
+  @Test
+  void aTextInATornEntryIsNotTakenForTheLog() throws IOException {
+    reopen(LogPosition.NONE);
+    List<LogEntry> real = append(1, 3, 10);
+    reopen(LogPosition.NONE);
+    LogEntry forged = entry(9, 1, 0);
+    LogEntry torn = entry(1, 4, 1_000);
+    torn.getData().duplicate().put(LogRecord.header(forged, forged.getData(), 0));
+    assertThat(log.appendEntry(torn)).isTrue();
+    log.close();
+    new LogEnd(folder, 4).close();
+    try (FileChannel file = FileChannel.open(Disk.list(folder, Segment.NAMES).get(1), WRITE)) {
+      file.truncate(500);
+    }
+
+    reopen(LogPosition.NONE);
+
+    assertThat(damage).isNull();
+    assertThat(log.read(1)).isEqualTo(real.getFirst());
+    assertThat(log.last()).isEqualTo(LogPosition.of(real.getLast()));
   }
 
   @Test

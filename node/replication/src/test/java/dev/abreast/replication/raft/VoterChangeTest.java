@@ -9,6 +9,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,6 +141,20 @@ class VoterChangeTest extends PlayedVotersTestBase {
             .join());
 
     assertThat(hasSeenTheChange(first)).isFalse();
+  }
+
+  @Test
+  void aLeaderWhoseDiskIsSlowTakesNoLaggingVoterForCaughtUp() throws Exception {
+    // A pipe can't be opened for writing until it has a reader, so the log gets no first file.
+    Path pipe =
+        Files.createDirectories(RaftDisk.filesOf(folder))
+            .resolve("%018d.segment.draft".formatted(1));
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    try {
+      aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved();
+    } finally {
+      Files.newInputStream(pipe).close();
+    }
   }
 
   @Test
