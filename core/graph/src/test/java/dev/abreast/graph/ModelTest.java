@@ -17,6 +17,7 @@ import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
+import dev.abreast.oracle.Seeds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Runs random commits through the naive store, two voters and a replica. One voter keeps a short
  * history and is often restarted from a checkpoint, so its handles and layout drift from the
- * other's. With odd seeds, the first half runs at the first feature level. {@code
- * -Dabreast.seeds=N} runs more seeds.
+ * other's. With odd seeds, the first half runs at the first feature level. {@code -Dseeds=N} runs
+ * more seeds.
  */
 class ModelTest {
   private static final GraphOptions SHORT_HISTORY =
@@ -50,7 +51,7 @@ class ModelTest {
   private long timeMillis = 1_000_000;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("abreast.seeds", 6));
+    return Seeds.of(6);
   }
 
   @ParameterizedTest

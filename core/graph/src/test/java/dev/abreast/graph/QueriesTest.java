@@ -24,6 +24,7 @@ import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.protocol.RowDigest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Guards by query and Cypher changes, as the log applies them. */
 final class QueriesTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 30);
+  private static final long[] SEEDS = Seeds.of(30).toArray();
   private static final String RUNAWAY =
       "UNWIND range(1, 3000) AS a UNWIND range(1, 3000) AS b RETURN a";
 
@@ -69,7 +70,7 @@ final class QueriesTest {
   private void compareGuards(BiFunction<RandomQueries, Integer, Member> draw, int longPercent) {
     int withRows = 0;
     int tooExpensive = 0;
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       try (Graph graph = new Graph()) {
         NaiveStore model = populate(seed, graph);
         RandomQueries queries = new RandomQueries(seed);
@@ -99,14 +100,14 @@ final class QueriesTest {
         }
       }
     }
-    assertThat(withRows).isGreaterThan(SEEDS * 30);
-    assertThat(tooExpensive).isLessThan(SEEDS * longPercent);
+    assertThat(withRows).isGreaterThan(SEEDS.length * 30);
+    assertThat(tooExpensive).isLessThan(SEEDS.length * longPercent);
   }
 
   /** The twin has other handles, another order of edges, and indexes of its own. */
   @Test
   void votersThatStoreTheSameDataDifferentlyTakeTheSameSteps() {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       try (Graph one = new Graph();
           Graph twin = new Graph()) {
         List<Change> changes = new ArrayList<>();
@@ -433,7 +434,7 @@ final class QueriesTest {
   }
 
   /** A random graph, which is also put into {@code graph}. */
-  private NaiveStore populate(int seed, @Nullable Graph graph) {
+  private NaiveStore populate(long seed, @Nullable Graph graph) {
     NaiveStore model = new NaiveStore();
     RandomCommits commits = new RandomCommits(seed, true);
     commits = seed % 2 == 0 ? commits.withSeveralLabels() : commits;

@@ -10,6 +10,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.oracle.Seeds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * level 6, which rehearse on the real store and share none of the leader's bookkeeping.
  */
 final class RacingLeadersTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final long[] SEEDS = Seeds.of(60).toArray();
   private static final int STEPS = 2500;
   private static final int LANES = 3;
   private static final Failure UNKNOWN = new Failure(ErrorCode.UNKNOWN_OUTCOME, "it was lost");
@@ -38,7 +39,7 @@ final class RacingLeadersTest {
     long applied = 0;
     long secondRuns = 0;
     long voids = 0;
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       try (Race race = new Race(seed, walksIndexes)) {
         race.run();
         applied += race.alone.revision();
@@ -48,9 +49,9 @@ final class RacingLeadersTest {
         }
       }
     }
-    assertThat(applied).isGreaterThan(SEEDS * 300L);
-    assertThat(secondRuns).isGreaterThan(SEEDS * 100L);
-    assertThat(voids).isGreaterThan(SEEDS * 10L);
+    assertThat(applied).isGreaterThan(SEEDS.length * 300L);
+    assertThat(secondRuns).isGreaterThan(SEEDS.length * 100L);
+    assertThat(voids).isGreaterThan(SEEDS.length * 10L);
   }
 
   /** One sending of a commit, and what the log and the leader have said of it. */

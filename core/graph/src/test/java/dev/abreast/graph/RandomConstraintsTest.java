@@ -17,6 +17,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
+import dev.abreast.oracle.Seeds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,14 +33,14 @@ import org.junit.jupiter.api.Test;
  * where queries tell which it breaks.
  */
 final class RandomConstraintsTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 100);
+  private static final long[] SEEDS = Seeds.of(100).toArray();
   private static final int STEPS = 400;
 
   private final Map<String, Integer> seen = new TreeMap<>();
 
   @Test
   void aCommitIsRefusedJustIfItWouldBreakAConstraint() throws IOException {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       try (Run run = new Run(seed)) {
         for (int step = 0; step < STEPS; step++) {
           run.step();

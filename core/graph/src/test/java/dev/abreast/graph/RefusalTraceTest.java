@@ -14,6 +14,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.oracle.Seeds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +27,11 @@ import org.junit.jupiter.api.Test;
  * loaded its checkpoint. The shrunk run reuses names all the time.
  */
 final class RefusalTraceTest {
-  private static final int SEEDS = Integer.getInteger("seeds", Scale.of(1, 6));
+  private static final long[] SEEDS = Seeds.of(Scale.of(1, 6)).toArray();
 
   @Test
   void afterRandomRefusals() throws IOException {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       List<RecordedEntry> entries = new ArrayList<>();
       try (RecordedLog log = new RecordedLog("seed " + seed, entries)) {
         new RandomLog(log, seed).write();
@@ -41,7 +42,7 @@ final class RefusalTraceTest {
 
   @Test
   void afterRefusalsAmongNamesThatComeAndGo() throws IOException {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       SplittableRandom random = new SplittableRandom(seed);
       List<RecordedEntry> entries = new ArrayList<>();
       try (RecordedLog log = new RecordedLog("seed " + seed, entries)) {

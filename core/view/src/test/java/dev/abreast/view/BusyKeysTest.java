@@ -9,6 +9,7 @@ import static dev.abreast.view.Warehouse.unlink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Change;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
@@ -70,8 +71,7 @@ final class BusyKeysTest {
   private final List<Integer> spoilt = new ArrayList<>();
 
   static LongStream seeds() {
-    long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 12));
+    return Seeds.of(12);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.terms.ViewLimits;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -49,7 +50,7 @@ class CalendarTest {
   private final Planner planner = new Planner(ViewLimits.DEFAULT);
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 28));
+    return Seeds.of(28);
   }
 
   @ParameterizedTest

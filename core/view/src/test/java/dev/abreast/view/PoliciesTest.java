@@ -20,6 +20,7 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomPolicies;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
@@ -42,7 +43,7 @@ final class PoliciesTest {
   private static final int COMMITS = 12;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 24));
+    return Seeds.of(24);
   }
 
   @ParameterizedTest

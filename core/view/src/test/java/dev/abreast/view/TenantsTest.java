@@ -20,6 +20,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
@@ -54,7 +55,7 @@ final class TenantsTest {
       new Policies(Map.of("Load", "this.carrier = $auth.sub"), Map.of()).whereMixed(Set.of());
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 4));
+    return Seeds.of(4);
   }
 
   /** Each query as it is if consoles may run it, and else under a policy for its label. */

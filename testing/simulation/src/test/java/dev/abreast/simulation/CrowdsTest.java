@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.abreast.client.ClientBuilder;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Member;
+import dev.abreast.oracle.Seeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -33,7 +34,7 @@ final class CrowdsTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("crowds", 2));
+    return Seeds.of(2);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.kit.check.Promise;
+import dev.abreast.oracle.Seeds;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,11 +13,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 final class SimulationTest {
   static LongStream seeds() {
-    Long one = Long.getLong("seed");
-    long first = Long.getLong("firstSeed", 0);
-    return one != null
-        ? LongStream.of(one)
-        : LongStream.range(first, first + Long.getLong("seeds", 10));
+    return Seeds.of(10);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -12,6 +12,7 @@ import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.ThreeWays;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +25,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Queries that the checker accepts but nobody would write must still agree three ways. */
 final class OddQueriesTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 1500);
+  private static final long[] SEEDS = Seeds.of(1500).toArray();
 
   @Test
   void damagedQueriesAreRefusedOrAgree() {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       RandomQueries queries = new RandomQueries(seed);
       assertAgree(
           Stream.generate(queries::nextDamaged)
@@ -86,7 +87,7 @@ final class OddQueriesTest {
     }
   }
 
-  private static void assertAgree(Member member, int seed) {
+  private static void assertAgree(Member member, long seed) {
     RandomCommits random = new RandomCommits(seed);
     NaiveStore store = new NaiveStore();
     List<Commit> commits = new ArrayList<>(List.of(random.population(ThreeWays.TIME_MILLIS)));

@@ -9,6 +9,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.ThreeWays;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values at the edges of every encoding, which the random graphs' few small ones never reach. */
 final class OddValuesTest {
-  private static final int SEEDS = Integer.getInteger("valueSeeds", 5);
+  private static final long[] SEEDS = Seeds.of(5).toArray();
   private static final int VERTICES = 150;
   private static final int[] LETTERS = {0, 'a', 0x7f, 0xe9, 0xfe, 0xff, 0x100, 0xffff, 0x1f69a};
   private static final int[] PREFIX_LENGTHS = {0, 0, 5, 6, 7, 58, 62, 114, 118, 126, 254, 300};
@@ -48,7 +49,7 @@ final class OddValuesTest {
         "MATCH (v:V) WITH v.x AS x, count(*) AS n WHERE x < $values[1] RETURN x, n",
       })
   void theyAgreeThreeWays(String query) {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : SEEDS) {
       Random random = new Random(seed);
       List<Object> values = Stream.generate(() -> value(random)).limit(120).toList();
       var member = new Member(query, Map.of("values", values.subList(0, 60)));

@@ -15,15 +15,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Random faults on the real feed. {@code -Dfeed.seeds=N} runs more, and {@code -Dfeed.seed=S} one.
+ * Random faults on the real feed. {@code -Dseeds=N} runs more, and {@code -DfirstSeed=S} others.
  */
 class FeedChaosTest {
   static LongStream seeds() {
-    Long one = Long.getLong("feed.seed");
-    return one != null ? LongStream.of(one) : LongStream.range(0, Long.getLong("feed.seeds", 30));
+    long first = Long.getLong("firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("seeds", 30));
   }
 
-  @ParameterizedTest(name = "replay with -Dfeed.seed={0}")
+  @ParameterizedTest(name = "replay with -DfirstSeed={0} -Dseeds=1")
   @MethodSource("seeds")
   void noFaultBringsAWrongAnswerAndTheTreeHeals(long seed) {
     int voters = List.of(3, 5, 1, 3).get((int) (seed % 4));
