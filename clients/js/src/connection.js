@@ -2,6 +2,9 @@
 /** @import { Socket } from "./types.js" */
 import { ProtocolViolation } from "./error.js";
 
+/** A node breaks a silence within a second. */
+export const SILENCE_MS = 2000;
+
 /** A timer that is this late shows that the program was busy, so messages may be waiting unread. */
 const BUSY_MS = 100;
 
@@ -30,13 +33,13 @@ export class Connection {
    * @param {(url: string) => Socket} openSocket
    * @param {{
    *   onOpen(): void,
-   *   onPart(sinceFirstMs: number): void,
+   *   onSlow(waitedMs: number): void,
    *   onText(text: string): void,
    *   onEnd(reason: string, wasSilent: boolean): void,
    * }} listener
    * @param {string} [near] the key by which the node should place this client
    */
-  constructor(node, openSocket, { onOpen, onPart, onText, onEnd }, near) {
+  constructor(node, openSocket, { onOpen, onSlow, onText, onEnd }, near) {
     this.node = node;
     this.#onEnd = onEnd;
     const query = new URLSearchParams({ parts: "1", handover: "1" });
@@ -47,14 +50,17 @@ export class Connection {
       if (!this.#ended) onOpen();
     });
     this.#socket.addEventListener("message", ({ data }) => {
-      this.heardAt = performance.now();
+      const silentMs = performance.now() - this.heardAt;
+      this.heardAt += silentMs;
       if (this.#ended) return;
+      // Only a program that stood still outlasts a silence, and what it then reads may be as old.
+      if (silentMs > SILENCE_MS) onSlow(silentMs);
       // A browser shows nothing of a message until it is whole, so a long one comes in parts.
       const text = String(data);
       if (text[0] === "+" || text[0] === ".") {
         this.#parts ??= { text: "", firstAt: this.heardAt };
         this.#parts.text += text.slice(1);
-        onPart(this.heardAt - this.#parts.firstAt);
+        onSlow(this.heardAt - this.#parts.firstAt);
       }
       if (text[0] === "+") return;
       const whole = this.#parts?.text ?? text;

@@ -1,7 +1,7 @@
 /** @import { Failure, Hello, Loss, Message, Timer } from "./messages.js" */
 /** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
-import { Connection } from "./connection.js";
+import { Connection, SILENCE_MS } from "./connection.js";
 import { isTransient } from "./error.js";
 import { Handover } from "./handover.js";
 import { decode, encode } from "./json.js";
@@ -11,9 +11,6 @@ import { Tokens } from "./tokens.js";
 
 const PROTOCOL = 1;
 const LONGEST_KEY = 200;
-
-/** A node breaks a silence within a second. */
-const SILENCE_MS = 2000;
 
 /** How long a new client waits for a hinted node before it stays where it is. */
 const SPREAD_MS = 500;
@@ -193,7 +190,7 @@ export class Link {
     /** @type {Connection} */
     const probe = new Connection(node, this.#openSocket, {
       onOpen: () => this.#present(probe),
-      onPart: () => {},
+      onSlow: () => {},
       onText: (text) => {
         const message = decode(text);
         if (message.op === "hello" && !this.#objection(message)) onGreeted();
@@ -246,7 +243,7 @@ export class Link {
       this.#openSocket,
       {
         onOpen: () => this.#present(),
-        onPart: (ms) => {
+        onSlow: (ms) => {
           if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
         },
         onText: (text) => {
@@ -295,7 +292,7 @@ export class Link {
     /** @type {Connection} */
     const side = new Connection(node, this.#openSocket, {
       onOpen: () => this.#present(side),
-      onPart: () => {},
+      onSlow: () => {},
       onText: (text) => {
         const message = decode(text);
         if (message.op === "error" || (message.op === "hello" && this.#objection(message))) {

@@ -152,6 +152,10 @@ export class Watch {
   refused({ code, message }) {
     this.#wasOverloaded = code === "overloaded";
     this.disconnected(message);
+    // A group that was stale already must show that it no longer merely lags.
+    if (this.#wasOverloaded && this.state && this.state.staleReason !== message) {
+      this.#publish(Object.freeze({ ...this.state, staleReason: message }));
+    }
     return true;
   }
 

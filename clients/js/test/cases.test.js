@@ -24,6 +24,7 @@ beforeEach(() => {
   vi.spyOn(console, "warn").mockReturnValue();
 });
 afterEach(() => {
+  vi.unstubAllGlobals();
   vi.useRealTimers();
   vi.restoreAllMocks();
 });
@@ -175,6 +176,10 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     drop: () => socket().drop(),
     drain: () => socket().drop(1001),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
+    stall(ms) {
+      const now = performance.now.bind(performance);
+      vi.stubGlobal("performance", { now: () => now() + ms });
+    },
     async sent(message) {
       await until(() => socket().sent.length > 0, 500);
       match(message, socket().sent.shift());

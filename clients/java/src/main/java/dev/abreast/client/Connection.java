@@ -66,9 +66,18 @@ final class Connection implements Environment.SocketListener {
     link.onOpen(this);
   }
 
+  /** Only a program that stood still outlasts a silence, and what it then reads may be as old. */
+  private void hear() {
+    long silentMillis = environment.monotonicMillis() - heardAtMillis;
+    heardAtMillis += silentMillis;
+    if (silentMillis > Link.SILENCE_MILLIS) {
+      link.onSlowMessage(this, silentMillis);
+    }
+  }
+
   @Override
   public void onProgress() {
-    heardAtMillis = environment.monotonicMillis();
+    hear();
     if (firstPartAtMillis == null) {
       firstPartAtMillis = heardAtMillis;
     }
@@ -87,7 +96,7 @@ final class Connection implements Environment.SocketListener {
       return;
     }
     isWithinMessage = true;
-    heardAtMillis = environment.monotonicMillis();
+    hear();
     if (firstPartAtMillis != null) {
       onProgress();
       firstPartAtMillis = null;

@@ -301,6 +301,18 @@ final class Watch extends Subscription {
     mark(reason);
   }
 
+  /** A group that was stale already must show that it no longer merely lags. */
+  @Override
+  void onRefused(Failure refusal) {
+    super.onRefused(refusal);
+    GroupState held = state;
+    if (held != null
+        && refusal.code() == ErrorCode.OVERLOADED
+        && !refusal.message().equals(held.staleReason())) {
+      publish(held.withStaleReason(refusal.message()));
+    }
+  }
+
   @Override
   void onFailed(Failure reason) {
     failure = reason;

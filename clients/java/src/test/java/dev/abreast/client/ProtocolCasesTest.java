@@ -213,6 +213,7 @@ class ProtocolCasesTest {
             unanswered.get(((Long) step.get("request")).intValue()).complete((String) subject);
         case "drop" -> world.socket().listener.onClose((String) subject);
         case "drain" -> world.socket().listener.onDrain();
+        case "stall" -> world.stall((Long) subject);
         case "wait" -> world.advance((Long) subject);
         default -> expect(kind, subject, step);
       }
@@ -290,6 +291,8 @@ class ProtocolCasesTest {
     void expectState(GroupState state, Map<String, Object> step) {
       assertThat(state.revision()).isEqualTo(step.get("revision"));
       assertThat(state.isLive()).isEqualTo(step.get("live"));
+      assertThat(state.staleReason())
+          .isEqualTo(step.getOrDefault("staleReason", state.staleReason()));
       if (step.containsKey("members")) {
         var members = new HashMap<String, Object>();
         state

@@ -81,6 +81,11 @@ final class Screen implements Outlet {
     laneThread.execute(console::onWritable);
   }
 
+  /** The socket has no more room, and has not drained first. */
+  void fill() {
+    writable = false;
+  }
+
   /** What the connection's own timer does, whatever the lane has queued. */
   void onTimer() {
     laneThread.execute(console::checkLag);

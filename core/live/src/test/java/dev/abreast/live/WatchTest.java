@@ -21,6 +21,7 @@ import dev.abreast.protocol.Response.Delta;
 import dev.abreast.protocol.Response.Refused;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The life of a group. Closing the node checks every push against the oracle as well. */
 final class WatchTest {
+  private static final List<Long> MANY_IDS = LongStream.range(8, 40).boxed().toList();
   @AutoClose private final TestNode node = new TestNode();
   private final Screen screen = node.connect();
 
@@ -196,6 +198,27 @@ final class WatchTest {
   }
 
   @Test
+  void whateverCouldMakeALaggingGroupLiveComesRightAfterANotice() {
+    screen.delayMillis = 1500;
+    node.commit(truck(1, 2));
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
+
+    node.pass(600);
+    screen.onSilence();
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Alive.class);
+
+    node.pass(600);
+    screen.send(new Request.Unsubscribe(99));
+    assertThat(screen.read())
+        .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Unsubscribed.class);
+
+    node.pass(600);
+    node.commit(truck(1, 3));
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
+  }
+
+  @Test
   void aGroupThatHasCaughtUpIsToldAliveThoughItsConnectionIsNeverSilent() {
     screen.delayMillis = 1500;
     node.pass(4000);
@@ -331,6 +354,60 @@ final class WatchTest {
 
     assertThat(screen.read()).extracting(Response::id).contains(7L, 8L, 9L, 10L, 11L);
     screen.setWritable(true);
+  }
+
+  @Test
+  void eachOfManyGroupsOfAFullSocketHearsOfItsLagAtItsNextSweep() {
+    watchManyMore(fuelOf(1));
+    screen.setWritable(false);
+    node.commit(truck(1, 51));
+
+    node.pass(1500);
+
+    assertThat(idsOfNotices()).containsAll(MANY_IDS);
+  }
+
+  @Test
+  void manyGroupsHearOfTheirLagEachSecondWhileTheirFullSocketCarriesPushes() {
+    watchManyMore(
+        new Member("MATCH (t:Truck {id: 1}) RETURN t.fuel + $pad", Map.of("pad", "x".repeat(500))));
+    screen.delayMillis = 1500;
+    for (int fuel = 51; fuel < 54; fuel++) {
+      screen.setWritable(true);
+      node.commit(truck(1, fuel));
+      screen.fill();
+      screen.read();
+
+      node.pass(1400);
+
+      assertThat(idsOfNotices()).containsAll(MANY_IDS);
+    }
+  }
+
+  @Test
+  void aSocketThatCarriesNothingIsNotFilledWithNotices() {
+    watchManyMore(fuelOf(1));
+    screen.setWritable(false);
+    node.commit(truck(1, 51));
+    node.pass(5000);
+    screen.read();
+
+    node.pass(5000);
+
+    assertThat(screen.read()).isEmpty();
+  }
+
+  private void watchManyMore(Member member) {
+    MANY_IDS.forEach(id -> screen.subscribe(id, Map.of("m", member)));
+    node.settle();
+    screen.read();
+  }
+
+  private List<Long> idsOfNotices() {
+    return screen.read().stream()
+        .filter(Response.Lagging.class::isInstance)
+        .map(Response::id)
+        .toList();
   }
 
   @Test

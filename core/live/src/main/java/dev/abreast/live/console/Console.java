@@ -11,7 +11,6 @@ import dev.abreast.protocol.ResponseJson;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * requests do not, so the caller should stop taking requests while it isn't.
  */
 public final class Console {
-  private static final int FEW_GROUPS = 8;
   private static final byte[] ALIVE = ResponseJson.encode(new Response.Alive());
 
   /** This much of a node's lag is only the age of its last question to the leader. */
@@ -44,7 +42,8 @@ public final class Console {
   private volatile Caller caller = Caller.ANONYMOUS;
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
-  private final List<Notices> toldSinceDrain = new ArrayList<>();
+  private @Nullable NoticeQuota noticeQuota;
+  private long renewedMillis = Long.MIN_VALUE;
   private boolean unflushed;
   private boolean closed;
 
@@ -81,21 +80,46 @@ public final class Console {
 
   /** Tells that the outlet has room again. */
   public void onWritable() {
-    toldSinceDrain.clear();
+    if (noticeQuota != null) {
+      noticeQuota.onDrain();
+    }
     if (!closed && (!blocked.isEmpty() || reads != null)) {
       lane.execute(this::unblock);
     }
   }
 
   /**
-   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second
-   * and before each {@code alive}, or other messages would make old data look live.
+   * Tells each group that lags so, now. While the lane's own sweep is late, call it every second,
+   * or other messages would make old data look live.
    */
   public void checkLag() {
     if (!closed && !groups.isEmpty()) {
       // A copy, since a send that fails may close the console.
       lane.run(() -> List.copyOf(groups.values()).forEach(Subscription::checkLag));
     }
+  }
+
+  /**
+   * Tells each group that lags so, however full the outlet is. Call it before a rare message on
+   * which the client may take its groups for live.
+   */
+  public void renewNotices() {
+    if (!closed && !groups.isEmpty()) {
+      lane.run(this::renewEachNotice);
+    }
+  }
+
+  private void renewEachNotice() {
+    renewedMillis = lane.nowMillis();
+    List.copyOf(groups.values()).forEach(Subscription::renewNotice);
+  }
+
+  /** A client that doubts its groups ends one that doesn't exist, and trusts them at the answer. */
+  private void answerProbe(long id) {
+    if (lane.nowMillis() >= renewedMillis + Notices.CLOSE_GAP_MILLIS) {
+      renewEachNotice();
+    }
+    send(new Response.Unsubscribed(id));
   }
 
   /**
@@ -106,6 +130,7 @@ public final class Console {
     lane.run(() -> {
       if (isWritable()
           || List.copyOf(groups.values()).stream().noneMatch(Subscription::repeatNotice)) {
+        renewEachNotice();
         send(ALIVE, ALIVE.length);
       }
     });
@@ -162,6 +187,7 @@ public final class Console {
       case Request.Modify _ -> send(Response.Refused.modify(id, noSuchGroup(id)));
       case Request.Sync _ -> send(new Response.Refused(id, noSuchGroup(id)));
       case Request.Invalid invalid -> sendLast(invalid.answer());
+      case Request.Unsubscribe _ when group == null -> answerProbe(id);
       case Request.Unsubscribe _ -> sendLast(new Response.Unsubscribed(id));
       case Request.Subscribe _ when group != null ->
           group.fail(
@@ -257,21 +283,25 @@ public final class Console {
     }
   }
 
-  /**
-   * A full outlet takes one notice each time that it drains, or one for each group if those are
-   * few. So notices never crowd out pushes.
-   */
   boolean takeRoomForNotice(Notices ofGroup) {
-    if (isWritable()) {
-      return true;
-    }
-    return (toldSinceDrain.isEmpty() || groups.size() <= FEW_GROUPS)
-        && !toldSinceDrain.contains(ofGroup)
-        && toldSinceDrain.add(ofGroup);
+    return isWritable() || noticeQuota().take(ofGroup, groups.size());
+  }
+
+  private NoticeQuota noticeQuota() {
+    noticeQuota = noticeQuota == null ? new NoticeQuota() : noticeQuota;
+    return noticeQuota;
   }
 
   boolean isWritable() {
     return !closed && outlet.isWritable();
+  }
+
+  void sendPush(byte[] json, int length) {
+    boolean hasLagged = allClear != null;
+    if (hasLagged) {
+      noticeQuota().onPush(length);
+    }
+    send(json, length);
   }
 
   void send(Response response) {

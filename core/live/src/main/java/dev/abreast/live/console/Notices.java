@@ -11,13 +11,13 @@ final class Notices {
   /** A group that is further behind than this lags. */
   static final long LAGGING_MILLIS = 1000;
 
-  /**
-   * Notices must not crowd out pushes, but news of this much lag goes however full the outlet is. A
-   * sweep may come 0.7 s later, and the group must still hear of it within 3 s.
-   */
-  private static final long URGENT_MILLIS = 2250;
+  private static final long USUAL_GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
 
-  private static final long GAP_MILLIS = LAGGING_MILLIS - Host.TIMER_MILLIS;
+  /**
+   * A message that could make the group live has a notice at most this far ahead of it. A client
+   * goes by the time between the two, which any hitch on the way adds to.
+   */
+  static final long CLOSE_GAP_MILLIS = Host.TIMER_MILLIS;
 
   private final Subscription group;
   private final Console console;
@@ -31,12 +31,20 @@ final class Notices {
     this.group = group;
     console = group.console;
     this.lane = lane;
-    toldMillis = lane.nowMillis() - GAP_MILLIS;
+    toldMillis = lane.nowMillis() - USUAL_GAP_MILLIS;
   }
 
+  /** News goes however full the outlet is. Only a reminder needs room. */
   void tellIfDue(long lagMillis) {
-    if (lane.nowMillis() - toldMillis >= GAP_MILLIS
-        && (console.takeRoomForNotice(this) || (!knowsOfLag && lagMillis > URGENT_MILLIS))) {
+    if (lane.nowMillis() - toldMillis >= USUAL_GAP_MILLIS
+        && (console.takeRoomForNotice(this) || !knowsOfLag)) {
+      tell(lagMillis);
+    }
+  }
+
+  /** Goes ahead of a message that could make the group live. */
+  void renew(long lagMillis) {
+    if (lane.nowMillis() - toldMillis >= CLOSE_GAP_MILLIS) {
       tell(lagMillis);
     }
   }

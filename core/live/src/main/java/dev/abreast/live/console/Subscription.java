@@ -77,6 +77,9 @@ final class Subscription {
   private long reservedBytes;
   private long pushedMillis;
 
+  /** Whether it has asked for one since its last cut. A late group must not fill the queue. */
+  private boolean awaitsHeartbeat;
+
   /** When the last push could have gone out. Its revision may be as old as that. */
   private long pushDueMillis;
 
@@ -404,11 +407,12 @@ final class Subscription {
     }
     // On a busy lane the sweep is late, and an old push must not arrive before its notice.
     owedSinceMillis = NOT_OWED;
-    tellOfLag(console.lagMillis(ownLagMillis(from)));
+    renewNotice(console.lagMillis(ownLagMillis(from)));
     if (starting && !ended) {
       starting = false;
       context.counters.groupsStarting.decrementAndGet();
     }
+    awaitsHeartbeat = false;
     if (cut.revision() > at.revision()) {
       push(cut, bodies, at);
       pushDueMillis = throttle == null ? from.takenSinceMillis() : pushedMillis;
@@ -435,7 +439,7 @@ final class Subscription {
     if (notices != null) {
       notices.mayLookLive();
     }
-    console.send(lane.writer.bytes(), length);
+    console.sendPush(lane.writer.bytes(), length);
   }
 
   /** Does what is due with time: a notice of lag, or a push that nothing else would cause. */
@@ -456,8 +460,10 @@ final class Subscription {
   }
 
   private void askForHeartbeatIfDue(Cursor at, Mailbox<Subscription> from) {
-    if (lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
+    if (!awaitsHeartbeat
+        && lane.nowMillis() - pushDueMillis >= HEARTBEAT_MILLIS
         && context.graph.revision() > at.revision()) {
+      awaitsHeartbeat = true;
       coordinator.want(from, at.revision() + 1);
     }
   }
@@ -520,6 +526,19 @@ final class Subscription {
       waitingMillis = Math.min(waitingMillis, nowMillis - pushedMillis - throttle.gapMillis);
     }
     return Math.max(from.behindMillis(nowMillis), waitingMillis);
+  }
+
+  /** Sends a notice if the group lags, unless it has only just had one. */
+  void renewNotice() {
+    renewNotice(lagMillis());
+  }
+
+  private void renewNotice(long lagMillis) {
+    if (lagMillis > LAGGING_MILLIS) {
+      notices().renew(lagMillis);
+    } else if (notices != null) {
+      notices.mayLookLive();
+    }
   }
 
   private void tellOfLag(long lagMillis) {

@@ -36,12 +36,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Coordinator {
   /** So that a storm of subscriptions lengthens no turn by much. */
-  private static final int COMMANDS_IN_TURN = 64;
+  private static final int STARTS_IN_TURN = 64;
+
+  /**
+   * Other commands cost little, and a node that has ended groups must soon be rid of their views.
+   */
+  private static final int COMMANDS_IN_TURN = 2048;
 
   private static final int EXPIRIES_IN_TURN = 256;
 
   /** It runs in a turn that reaches the revision which the graph had when it was given. */
-  private record Command(long revision, Runnable action) {}
+  private record Command(long revision, boolean isStart, Runnable action) {}
 
   private final Context context;
   private final Waits waits;
@@ -104,7 +109,7 @@ public final class Coordinator {
 
   /** Starts a group. Its first cut is no older than the graph is now. */
   public void open(Roster roster, Account client, Mailbox<?> mailbox) {
-    submit(() -> start(roster, client, mailbox));
+    submit(true, () -> start(roster, client, mailbox));
   }
 
   public void close(Mailbox<?> mailbox) {
@@ -127,7 +132,11 @@ public final class Coordinator {
   }
 
   private void submit(Runnable command) {
-    commands.add(new Command(context.graph.revision(), command));
+    submit(false, command);
+  }
+
+  private void submit(boolean isStart, Runnable command) {
+    commands.add(new Command(context.graph.revision(), isStart, command));
     askForTurn();
   }
 
@@ -138,8 +147,11 @@ public final class Coordinator {
     scheduler.takeBack();
     // Commands come before routing, so that a group starts at no older a revision than its lane
     // saw.
-    for (int i = 0; i < COMMANDS_IN_TURN && hasDueCommand(); i++) {
-      commands.remove().action.run();
+    int starts = 0;
+    for (int i = 0; i < COMMANDS_IN_TURN && starts < STARTS_IN_TURN && hasDueCommand(); i++) {
+      Command command = commands.remove();
+      starts += command.isStart ? 1 : 0;
+      command.action.run();
     }
     if (route()) {
       scheduler.cutter.enqueueWanted();
@@ -274,7 +286,7 @@ public final class Coordinator {
       return;
     }
     // One that lingered would keep its parts in use.
-    if (view.version == null || view.state() != ViewState.FOLLOWING || !view.parts.isEmpty()) {
+    if (view.version == null || view.isFarBehind() || !view.parts.isEmpty()) {
       drop(view);
     } else {
       views.linger(view);

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the coordinator knows of one view, and who depends on it. It alone uses the fields. */
 final class SharedView extends Standing {
+  private static final int MOST_UNUSED_CHANGES = 16;
+
   final int id;
   final ViewKey key;
   final Member member;
@@ -306,6 +308,11 @@ final class SharedView extends Standing {
   /** About what its next advance will cost. */
   long expectedWork() {
     return Scheduler.WORK_TO_START + lastWork;
+  }
+
+  /** Whether it has too much to catch up with to be kept without a user. */
+  boolean isFarBehind() {
+    return state != ViewState.FOLLOWING || (inbox != null && inbox.size() > MOST_UNUSED_CHANGES);
   }
 
   boolean isUsed() {

@@ -80,7 +80,7 @@ final class Session {
   private final SessionThread thread;
   private final Console console;
   private final ChangeFeeds feeds;
-  private final Consumer<byte[]> news = this::send;
+  private final Consumer<byte[]> news = this::sendAfterNotices;
   private final long openedNanos;
   private volatile @Nullable Grant grant;
 
@@ -326,7 +326,7 @@ final class Session {
       if (backend.replication().epoch() > toldEpoch || !others.isEmpty()) {
         hasNamedOthers |= !others.isEmpty();
         toldEpoch = backend.replication().epoch();
-        send(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
+        sendAfterNotices(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
       } else if (silent) {
         console.keepAlive();
       }
@@ -388,6 +388,12 @@ final class Session {
   private void refuseAndClose(long id, Failure failure, WebSocketCloseStatus status) {
     send(ResponseJson.encode(new Response.Refused(id, failure)));
     socket.close(status);
+  }
+
+  /** Any message ends the silence by which a client would come to doubt its groups. */
+  private void sendAfterNotices(byte[] message) {
+    console.renewNotices();
+    send(message);
   }
 
   private void send(byte[] message) {

@@ -4,10 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Graph;
+import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.console.Outlet;
 import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.ClusterLink;
+import dev.abreast.live.terms.Host;
+import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.Replication;
@@ -24,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,9 +103,74 @@ class SessionTest extends WithBackend {
     assertThat(client.messages).singleElement().asString().contains("http://node-" + expected);
   }
 
+  @Test
+  void aGroupHearsOfItsLagBeforeNewsOfTheNodesLagBreaksTheSilence() {
+    var link = new LaggingLink();
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    var host = new Host(tasks::add, tasks::add, 1, tasks::add, 1, () -> 0, () -> 0);
+    try (Graph graph = new Graph()) {
+      var live = new LiveEngine(graph, LiveOptions.forHeap(1 << 28), host, link);
+      var node =
+          new Backend(
+              "test",
+              backend.replication(),
+              live,
+              backend.gate(),
+              backend.traffic(),
+              backend.background());
+      var thread = new SocketThread(channel.eventLoop(), node);
+      var watcher = new Session(client, client, "cluster", node, thread);
+      watcher.accept(new Grant(Role.READ, "ann", new Caller(Map.of(), false), Long.MAX_VALUE));
+      byte[] subscribe =
+          "{\"op\":\"subscribe\",\"id\":1,\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}"
+              .getBytes(UTF_8);
+      watcher.handle(
+          watcher.decode(subscribe, subscribe.length, MemoryCharge.NONE, new CommitCodec()));
+      for (channel.runPendingTasks(); !tasks.isEmpty(); channel.runPendingTasks()) {
+        tasks.remove().run();
+      }
+      client.messages.clear();
+
+      link.lagMillis = 2000;
+      thread.lagNotifier().check();
+
+      assertThat(client.messages)
+          .satisfiesExactly(
+              first -> assertThat(first).contains("lagging"),
+              second -> assertThat(second).contains("node_lag"));
+    }
+  }
+
   /** Its commits queue as a console's do, and need no definitions. */
   private static Grant confined(String subject) {
     return new Grant(Role.WRITE, subject, new Caller(Map.of(), true), Long.MAX_VALUE);
+  }
+
+  private static final class LaggingLink implements ClusterLink {
+    long lagMillis;
+
+    @Override
+    public String clusterId() {
+      return "cluster";
+    }
+
+    @Override
+    public void confirm(long waitMillis, LongConsumer confirmed, Consumer<Failure> failed) {
+      confirmed.accept(0);
+    }
+
+    @Override
+    public long lagMillis() {
+      return lagMillis;
+    }
+
+    @Override
+    public long silenceMillis() {
+      return 0;
+    }
+
+    @Override
+    public void requestEmptyCommit() {}
   }
 
   private static final class Client implements Session.Socket, Outlet {
