@@ -259,7 +259,9 @@ final class Patterns {
     Hop hop = seek.hop();
     Code value =
         unwind(SeekStep.valuesToSeek(expressions.compile(seek.value()).code(), seek.anyOf()));
-    var step = new EdgeSeekStep(Name.of(hop.types().getFirst()), Name.of(seek.property()), value);
+    var step =
+        EdgeSeekStep.equalTo(
+            Name.of(hop.types().getFirst()), Name.of(seek.property()), value, flow::newSlot);
     place(step);
     var edge = new Binding.Found(step, Kind.EDGE, flow);
     filters.bind(hop.edge(), edge);

@@ -10,25 +10,34 @@ import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the edges of one type by the value of a property, or all the edges of a type or of any. It
- * reads nothing of their ends. It watches the whole type, and the region of its condition keeps
- * other values' changes away.
+ * reads nothing of their ends. It watches the whole type. If it tests the condition itself, the
+ * region of that keeps other values' changes away.
  */
 public final class EdgeSeekStep extends LookupStep {
   final @Nullable Name type;
   final @Nullable Name property;
   final @Nullable IndexDefinition index;
+  private final BitSet sought = new BitSet();
 
-  /** Takes one of the {@link SeekStep#valuesToSeek}. */
-  public EdgeSeekStep(@Nullable Name type, @Nullable Name property, Code value) {
+  private EdgeSeekStep(@Nullable Name type, @Nullable Name property, Code value) {
     super(value, null);
     this.type = type;
     this.property = property;
     index = type == null || property == null ? null : IndexDefinition.ofEdges(type, property);
+  }
+
+  /** Takes one of the {@link SeekStep#valuesToSeek}. */
+  public static EdgeSeekStep equalTo(Name type, Name property, Code value, IntSupplier newSlot) {
+    var step = new EdgeSeekStep(type, property, value);
+    step.sought.set(step.offers.offer(new Load(Load.Kind.EDGE_PROPERTY, property), newSlot));
+    return step;
   }
 
   public static EdgeSeekStep scan(@Nullable Name type) {
@@ -52,6 +61,11 @@ public final class EdgeSeekStep extends LookupStep {
   @Override
   public List<IndexDefinition> indexes() {
     return index == null ? List.of() : List.of(index);
+  }
+
+  @Override
+  BitSet soughtSlots() {
+    return sought;
   }
 
   @Override

@@ -161,6 +161,14 @@ public abstract class LookupStep extends StatefulStep {
     decidedBy = exists;
   }
 
+  /**
+   * The slots of the values that decide which source leads to an element, if its watch doesn't tell
+   * one source from another. A sieve lets every change of these through.
+   */
+  BitSet soughtSlots() {
+    return new BitSet();
+  }
+
   /** Whether each vertex found needs a watch of its own for its properties. */
   abstract boolean watchesFound();
 

@@ -82,6 +82,7 @@ final class Sifter implements Sieve.Test {
     screen = canScreen ? own : null;
 
     BitSet wanted = Step.slotSet(step.output);
+    wanted.or(step.soughtSlots());
     if (own != null && !canScreen) {
       wanted.or(own.reads);
     }
