@@ -187,9 +187,11 @@ final class Starts {
       aliases.add(new Move.Same(node(own), other));
     }
     if (side instanceof Expr.Call(var function, var arguments)
-        && function == ScalarFunction.ELEMENT_ID) {
+        && function == ScalarFunction.ELEMENT_ID
+        && arguments.getFirst() instanceof Variable vertex
+        && nodes.containsKey(vertex)) {
       // The condition itself is still tested, and rules out the same id under another label.
-      Expr id = new Expr.Property(arguments.getFirst(), Entities.ID);
+      Expr id = new Expr.Property(vertex, Entities.ID);
       addAnchor(condition, id, new Expr.Call(ScalarFunction.IDS_OF_ELEMENTS, List.of(value)), true);
     }
     addSeek(condition, side, Terms.VALUE, value, anyOf);
