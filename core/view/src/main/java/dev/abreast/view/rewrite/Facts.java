@@ -132,12 +132,11 @@ public final class Facts {
     return of(value).isPresent;
   }
 
-  /** Whether it is a map projection of what is never null. */
-  boolean projectsPresent(Expr expr) {
-    return expr instanceof Expr.Case(var subject, var branches, _)
-        && subject == null
-        && branches.size() == 1
-        && branches.getFirst() instanceof Expr.When(Expr.Unary test, _)
+  /** Whether it never comes to its ELSE, like a map projection of what is never null. */
+  boolean takesOnlyBranch(Expr.Case choice) {
+    return choice.subject() == null
+        && choice.branches().size() == 1
+        && choice.branches().getFirst() instanceof Expr.When(Expr.Unary test, _)
         && test.equals(Trees.isNotNull(test.operand()))
         && isPresent(test.operand());
   }
@@ -273,13 +272,16 @@ public final class Facts {
       case Expr.Binary binary when binary.operator().compareTo(BinaryOperator.XOR) <= 0 ->
           Known.orNull(Types.BOOLEAN);
       case Expr.Binary binary when joinsLists(binary) -> Known.orNull(Types.LIST);
-      case Expr.Property(var subject, String name)
-          when name.equals(Entities.ID) && of(subject).types.isAmong(Types.VERTEX) ->
-          new Known(ID, Types.ANY, isPresent(subject));
+      case Expr.Property(var subject, String name) when name.equals(Entities.ID) -> {
+        Known owner = of(subject);
+        yield owner.types.isAmong(Types.VERTEX)
+            ? new Known(ID, Types.ANY, owner.isPresent)
+            : ofAnswer(arguments.apply(expr));
+      }
       case Expr.Parameter _, Expr.Property _ -> ofAnswer(arguments.apply(expr));
       case Expr.Call call -> ofCall(call);
       case Expr.Coalesce(var operands) -> ofAny(operands);
-      case Expr.Case choice when projectsPresent(choice) ->
+      case Expr.Case choice when takesOnlyBranch(choice) ->
           of(choice.branches().getFirst().result());
       case Expr.Case(_, var branches, var otherwise) ->
           ofAny(branches.stream().map(Expr.When::result).toList()).or(of(otherwise));

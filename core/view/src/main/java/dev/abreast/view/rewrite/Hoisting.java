@@ -50,12 +50,14 @@ public record Hoisting(Clause.Let ahead, Clause rest) {
 
     /** Whether an expression always computes this operand. */
     private boolean comesTo(Expr expr, Expr operand) {
-      boolean computesAll =
+      boolean isNeeded =
           switch (expr) {
             case Expr.MapOf _, Expr.ListOf _, Expr.Unary _, Expr.Binary _, Expr.Call _ -> true;
-            default -> context.facts().projectsPresent(expr);
+            case Expr.Case choice ->
+                context.facts().takesOnlyBranch(choice) && !operand.equals(choice.otherwise());
+            default -> false;
           };
-      return computesAll
+      return isNeeded
           && expr.children().stream()
               .allMatch(each -> each.equals(operand) || !context.facts().canFail(each));
     }
