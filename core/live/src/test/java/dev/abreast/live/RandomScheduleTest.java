@@ -21,9 +21,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RandomScheduleTest {
   private static final int STEPS = 500;
 
+  /** Seeds that have found a bug. */
+  private static final long[] FINDERS = {10_888};
+
   static LongStream seeds() {
-    return LongStream.iterate(Long.getLong("seed", 0), seed -> seed + 1)
-        .limit(Long.getLong("seeds", 120));
+    long first = Long.getLong("seed", 0);
+    LongStream asked = LongStream.range(first, first + Long.getLong("seeds", 120));
+    return first == 0 ? LongStream.concat(asked, LongStream.of(FINDERS)) : asked;
   }
 
   static LongStream seedsWithPaths() {

@@ -75,7 +75,9 @@ final class EarlyRanking {
         && !(clause instanceof Clause.Apply call && !call.optional() && Trees.isGuarded(call))
         && !Trees.binds(clause).contains(vertex)
         && switch (clause) {
-          case Clause.Aggregate _, Clause.Let _, Clause.Apply _ -> true;
+          // With no key it makes a row of no rows, and with one it would not.
+          case Clause.Aggregate total -> !total.keys().isEmpty();
+          case Clause.Let _, Clause.Apply _ -> true;
           case Clause.Match _, Clause.Filter _ -> !Trees.isGuarded(clause);
           default -> false;
         };
