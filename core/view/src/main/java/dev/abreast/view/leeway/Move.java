@@ -19,14 +19,16 @@ record Move(int cell, double to) {
     }
     List<PackedRow> before = old.entries();
     List<PackedRow> after = now.entries();
+    for (int row = 0; row < rows; row++) {
+      if (before.get(row).weight() != after.get(row).weight()) {
+        return null;
+      }
+    }
     List<Move> moves = new ArrayList<>(1);
     for (int cell = 0; cell < rows * kinds.size(); cell++) {
       int column = cell % kinds.size();
       PackedRow was = before.get(cell / kinds.size());
       PackedRow is = after.get(cell / kinds.size());
-      if (was.weight() != is.weight()) {
-        return null;
-      }
       if (!is.hasValueOf(now.position(column), was, old.position(column))) {
         Number from = kinds.get(column).numberIn(was.value(old.position(column)));
         Number to = kinds.get(column).numberIn(is.value(now.position(column)));
