@@ -81,7 +81,11 @@ public final class Cutoff implements RankBound {
    * since the view started over.
    */
   void offerOrigin(Run run, String text) {
-    origin = origin == null ? text : origin;
+    if (origin == null) {
+      // An index mixes strings that differ only in NULs at their ends, so those must rank alike.
+      int nul = text.indexOf('\0');
+      origin = nul < 0 ? text : text.substring(0, nul);
+    }
     begin(run);
   }
 
