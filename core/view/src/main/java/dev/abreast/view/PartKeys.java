@@ -33,13 +33,8 @@ final class PartKeys implements PartStep.Keys {
 
   @Override
   public ViewKey of(@Nullable Object[] arguments, @Nullable VertexId vertex) {
-    int used = parameters.isEmpty() ? 0 : parameters.getLast() + 1;
-    @Nullable Object[] shared = new Object[used + (sharing.vertex() == null ? 0 : 1)];
-    parameters.forEach(index -> shared[index] = arguments[index]);
-    sharing.widenLimit(arguments, shared);
-    if (vertex != null) {
-      shared[used] = vertex.id();
-    }
+    @Nullable Object[] shared =
+        sharing.partArguments(parameters, arguments, vertex == null ? null : vertex.id());
     Shape shape =
         shapes.computeIfAbsent(
             vertex == null ? NO_LABEL : vertex.label(),

@@ -108,9 +108,11 @@ final class Shape {
     }
     Planned sharing =
         cut == null
-            ? alone
-            : Plans.ofSharing(cut, new PartKeys(shown, cut, interner), rowLimit, statistics);
-    return new Planning(this, shown, alone, sharing, cut, statistics, family);
+            ? null
+            : Plans.ofSharing(cut, gate, new PartKeys(shown, cut, interner), rowLimit, statistics);
+    return sharing == null
+        ? new Planning(this, tuned, alone, alone, null, statistics, family)
+        : new Planning(this, shown, alone, sharing, cut, statistics, family);
   }
 
   /** The {@link #gate} holds for every plan, so a shape with one always takes the same part. */

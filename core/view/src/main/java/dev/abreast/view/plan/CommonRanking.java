@@ -54,7 +54,7 @@ final class CommonRanking {
     int end = (int) tail.stream().takeWhile(each -> !(each instanceof Clause.Slice)).count();
     if (end == tail.size()
         || !(tail.get(end) instanceof Clause.Slice ranking
-            && ranking.limit() instanceof Expr.Parameter limit)) {
+            && ranking.limit() instanceof Expr.Parameter)) {
       return null;
     }
     var split = new CommonRanking(own, facts);
@@ -68,8 +68,7 @@ final class CommonRanking {
         || split.later.isEmpty()
         || keys.isEmpty()
         || !(split.totals.contains(keys.getFirst().variable()) || split.onlyExcludes(cut, own))
-        || split.isPersonal(Syntax.within(split.shared).toList())
-        || Syntax.within(split.shared).anyMatch(limit::equals)) {
+        || split.isPersonal(Syntax.within(split.shared).toList())) {
       return null;
     }
     split.later.addAll(tail.subList(end, tail.size()));
@@ -80,8 +79,7 @@ final class CommonRanking {
             .filter(column -> !unranked.properties().containsKey(column))
             .map(column -> new SortKey(column, Order.TOTAL));
     split.shared.add(
-        new Clause.Slice(
-            ranking.stage(), Stream.concat(keys.stream(), ties).toList(), null, limit));
+        new Clause.Slice(ranking.stage(), Stream.concat(keys.stream(), ties).toList(), null, null));
     Sharing ranked = Split.at(split.shared, rest);
     return new Sharing(
         cut.head(),

@@ -5,7 +5,11 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.view.operator.StatefulStep;
+import dev.abreast.view.operator.Step;
+import dev.abreast.view.operator.nested.PartStep;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -27,27 +31,56 @@ public record Gate(int column, Passes passes, int parameter, boolean isReadLater
 
   /** The query's gate, if it has one. */
   public static @Nullable Gate of(Sharing split) {
-    Map<Expr, Variable> columns = new HashMap<>();
-    split.part().columns().forEach(column -> columns.put(column, column));
-    split.properties().forEach((column, property) -> columns.put(property, column));
+    Expr condition = conditionOf(split);
+    return condition == null ? null : of(condition, split);
+  }
+
+  /**
+   * The gate as a condition of the first clause after the part. One that has to wait for a
+   * permission is no gate, since the rows that fail it get that far.
+   */
+  static @Nullable Expr conditionOf(Sharing split) {
     if (!(split.rest().clauses().getFirst() instanceof Clause.Filter filter)) {
       return null;
     }
-    for (Expr condition : filter.conditions()) {
-      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
-        boolean columnIsLeft = right instanceof Expr.Parameter;
-        Variable column = columns.get(columnIsLeft ? left : right);
-        Passes passes = passes(operator, columnIsLeft);
-        if (column != null
-            && passes != null
-            && (columnIsLeft ? right : left) instanceof Expr.Parameter(int parameter)) {
-          boolean isReadLater =
-              split.properties().containsKey(column) || mentions(split.rest(), column) > 1;
-          return new Gate(split.part().columns().indexOf(column), passes, parameter, isReadLater);
-        }
-      }
+    return filter.conditions().stream()
+        .filter(each -> filter.barrier().rank(each) == 0 && of(each, split) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable Gate of(Expr condition, Sharing split) {
+    if (!(condition instanceof Expr.Binary(var operator, var left, var right))) {
+      return null;
     }
-    return null;
+    Map<Expr, Variable> columns = new HashMap<>();
+    split.part().columns().forEach(column -> columns.put(column, column));
+    split.properties().forEach((column, property) -> columns.put(property, column));
+    boolean columnIsLeft = right instanceof Expr.Parameter;
+    Variable column = columns.get(columnIsLeft ? left : right);
+    Passes passes = passes(operator, columnIsLeft);
+    if (column == null
+        || passes == null
+        || !((columnIsLeft ? right : left) instanceof Expr.Parameter(int parameter))) {
+      return null;
+    }
+    boolean isReadLater =
+        split.properties().containsKey(column) || mentions(split.rest(), column) > 1;
+    return new Gate(split.part().columns().indexOf(column), passes, parameter, isReadLater);
+  }
+
+  /**
+   * Whether the steps of a finished plan are as this says, so that a view may miss the changes that
+   * it hides.
+   *
+   * @param test the step that makes the comparison
+   * @param slot that of the column
+   */
+  boolean holdsIn(PartStep part, Step test, int slot) {
+    return part.successors().equals(List.of(test))
+        && !(test instanceof StatefulStep)
+        && (isReadLater
+            || test.successors().stream().noneMatch(next -> Step.slotSet(next.input).get(slot)));
   }
 
   private static long mentions(Block block, Variable variable) {

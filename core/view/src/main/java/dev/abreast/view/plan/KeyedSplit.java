@@ -218,7 +218,7 @@ public final class KeyedSplit {
   private @Nullable Sharing ofRanking() {
     List<Clause> shared = new ArrayList<>(cut.tail());
     if (!(shared.removeLast() instanceof Clause.Slice ranking)
-        || !(ranking.limit() instanceof Expr.Parameter(int limit))) {
+        || !(ranking.limit() instanceof Expr.Parameter)) {
       return null;
     }
     var rest = new Block(List.of(), List.of(ranking), query.columns(), query.order());
@@ -228,12 +228,11 @@ public final class KeyedSplit {
         || shared.stream().anyMatch(KeyedSplit::needsAllRows)
         || readsOwn(Syntax.within(shared))
         || !Collections.disjoint(columns, own)
-        || parameters.get(limit)
         || parameters.cardinality() > FEW_PARAMETERS
         || !bounded(Syntax.within(shared)).isEmpty()) {
       return null;
     }
-    shared.add(new Clause.Slice(ranking.stage(), ranking.order(), null, ranking.limit()));
+    shared.add(new Clause.Slice(ranking.stage(), ranking.order(), null, null));
     return new Sharing(
         cut.head(),
         cut.vertex(),

@@ -1,5 +1,8 @@
 package dev.abreast.view.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans whole queries. */
 public final class Plans {
-  /** A plan, and its steps as text for people. Only one that shares has a remainder. */
+  /** A plan, and its steps as text for people. Only one that shares may have a remainder. */
   public record Planned(Plan plan, String explanation, @Nullable Remainder remainder) {}
 
   private final Flow flow;
@@ -55,13 +58,26 @@ public final class Plans {
     return plans.result(part, part.columns(), SortStep.Range.ALL, "share the rows");
   }
 
-  /** As {@link #ofQuery}, but taking the rows of shared parts. */
-  public static Planned ofSharing(
-      Sharing sharing, PartStep.Keys keys, int rowLimit, Statistics statistics) {
+  /**
+   * As {@link #ofQuery}, but taking the rows of shared parts. It is null if the part or the gate
+   * would not be right in that plan.
+   */
+  public static @Nullable Planned ofSharing(
+      Sharing sharing,
+      @Nullable Gate gate,
+      PartStep.Keys keys,
+      int rowLimit,
+      Statistics statistics) {
+    if (!sharing.partStandsAlone()) {
+      return null;
+    }
     Plans plans = new Plans(statistics, Facts.none(), sharing.ownClauses(), 0);
     new Clauses(plans.flow).plan(sharing.before());
     Map<Variable, Binding> own = plans.flow.bindings();
-    plans.takePart(sharing, keys);
+    PartStep part = plans.takePart(sharing, keys);
+    if (gate != null) {
+      return plans.finishBehind(gate, part, sharing, rowLimit);
+    }
     Planned planned = plans.finish(sharing.rest(), rowLimit, null);
     if (!sharing.commonKeys().isEmpty()) {
       // Its rows also depend on where the part ends, which its clauses don't say.
@@ -75,7 +91,26 @@ public final class Plans {
     return Syntax.within(query).anyMatch(Expr.Timestamp.class::isInstance);
   }
 
-  private void takePart(Sharing split, PartStep.Keys keys) {
+  /** The gate is a step of its own, since the conditions beside it may need steps with state. */
+  private @Nullable Planned finishBehind(Gate gate, PartStep part, Sharing split, int rowLimit) {
+    Block rest = split.rest();
+    List<Clause> clauses = new ArrayList<>(rest.clauses());
+    var filter = (Clause.Filter) clauses.getFirst();
+    Expr condition = requireNonNull(Gate.conditionOf(split));
+    List<Expr> others = new ArrayList<>(filter.conditions());
+    others.remove(condition);
+    clauses.set(0, filter.with(others));
+
+    int slot = new Expressions(flow).slot(split.part().columns().get(gate.column()));
+    new Clauses(flow)
+        .plan(List.of(new Clause.Filter(filter.stage(), List.of(condition), Barrier.NONE)));
+    Step test = flow.tails.getFirst();
+    Planned planned =
+        finish(new Block(List.of(), clauses, rest.columns(), rest.order()), rowLimit, null);
+    return gate.holdsIn(part, test, slot) ? planned : null;
+  }
+
+  private PartStep takePart(Sharing split, PartStep.Keys keys) {
     Variable vertex = split.vertex();
     int vertexSlot = vertex == null ? PartStep.NO_VERTEX : new Expressions(flow).slot(vertex);
     int[] apart =
@@ -98,12 +133,14 @@ public final class Plans {
           });
       flow.bind(column, new Binding.Stored(slots[i], part.binding(column).kind(), properties));
     }
+    var step = new PartStep(keys, vertexSlot, slots, apart, split.end());
     flow.append(
-        new PartStep(keys, vertexSlot, slots, apart, split.end()),
+        step,
         "take "
             + Text.of(columns, ", ")
             + " from the shared part"
             + (vertex == null ? "" : " for each " + Text.of(vertex)));
+    return step;
   }
 
   /** The query's last slice and the row limit are one step, which mostly holds the result too. */

@@ -12,6 +12,7 @@ import dev.abreast.cypher.value.Order;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.operator.nested.PartEnd;
 import dev.abreast.view.rewrite.HiddenKeys;
+import dev.abreast.view.rewrite.Trees;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param properties the part's columns that are properties of its other columns
  * @param apart null unless this is right only while the rows of {@code before} all differ in these
  *     variables
- * @param ranking the ranking that merges those of the parts, if there is one
+ * @param ranking the ranking that merges those of the parts, if there is one. The part then has one
+ *     slice, which gets its limit from {@link #partFrom}
  * @param commonKeys empty unless this is a {@link CommonRanking}. Then the keys that the part ranks
  *     by too
  * @param rejectsRows whether some of the query's tests have been put off until after the part
@@ -79,13 +81,34 @@ public record Sharing(
         rest.order());
   }
 
-  /** Raises the part's limit by the rows that the view's own ranking skips. */
-  public void widenLimit(@Nullable Object[] arguments, @Nullable Object[] ofPart) {
-    if (ranking != null && ranking.limit() instanceof Expr.Parameter(int index)) {
-      ofPart[index] = partLimit(ranking, arguments);
+  /**
+   * The arguments of {@link #partFrom}. Those of the query keep their places and values. The part's
+   * own follow them: its limit if it ranks, and then its vertex's id if it has a vertex.
+   *
+   * @param used the {@link #partParameters}
+   */
+  public @Nullable Object[] partArguments(
+      List<Integer> used, @Nullable Object[] arguments, @Nullable Object vertexId) {
+    @Nullable Object[] all = new Object[idIndex(used) + (vertex == null ? 0 : 1)];
+    used.forEach(index -> all[index] = arguments[index]);
+    if (ranking != null) {
+      all[limitIndex(used)] = partLimit(ranking, arguments);
     }
+    if (vertex != null) {
+      all[idIndex(used)] = vertexId;
+    }
+    return all;
   }
 
+  private static int limitIndex(List<Integer> used) {
+    return used.isEmpty() ? 0 : used.getLast() + 1;
+  }
+
+  private int idIndex(List<Integer> used) {
+    return limitIndex(used) + (ranking == null ? 0 : 1);
+  }
+
+  /** It includes the rows that the view's own ranking skips. */
   private long partLimit(Clause.Slice slice, @Nullable Object[] arguments) {
     long skip = Math.min(Clauses.count(slice.skip(), arguments, 0), MOST_ROWS);
     long end = skip + Math.min(Clauses.count(slice.limit(), arguments, 0), MOST_ROWS);
@@ -135,22 +158,37 @@ public record Sharing(
     return Syntax.parameters(Syntax.within(part)).stream().boxed().toList();
   }
 
-  /**
-   * The part as a query of its own, which finds its vertex by a label and by the argument that
-   * follows the {@link #partParameters}.
-   */
+  /** The part as a query of its own, which finds its vertex by a label and an id. */
   public Block partFrom(@Nullable String label) {
-    if (vertex == null) {
-      return part;
-    }
     List<Integer> used = partParameters();
-    Expr id = new Expr.Parameter(used.isEmpty() ? 0 : used.getLast() + 1);
-    Expr hasId = new Expr.Binary(BinaryOperator.EQUAL, new Expr.Property(vertex, Entities.ID), id);
-    var seek =
-        new Clause.Match(
-            0, List.of(new PatternVertex(vertex, false, label, true)), List.of(), List.of(hasId));
-    List<Clause> clauses = Stream.concat(Stream.of(seek), part.clauses().stream()).toList();
-    return new Block(List.of(), clauses, part.columns(), part.order());
+    List<Clause> clauses = new ArrayList<>();
+    if (vertex != null) {
+      Expr id = new Expr.Parameter(idIndex(used));
+      Expr hasId =
+          new Expr.Binary(BinaryOperator.EQUAL, new Expr.Property(vertex, Entities.ID), id);
+      clauses.add(
+          new Clause.Match(
+              0,
+              List.of(new PatternVertex(vertex, false, label, true)),
+              List.of(),
+              List.of(hasId)));
+    }
+    for (Clause clause : part.clauses()) {
+      clauses.add(
+          ranking != null && clause instanceof Clause.Slice slice
+              ? new Clause.Slice(
+                  slice.stage(), slice.order(), null, new Expr.Parameter(limitIndex(used)))
+              : clause);
+    }
+    return new Block(List.of(), List.copyOf(clauses), part.columns(), part.order());
+  }
+
+  /**
+   * Whether the part's rows follow from the graph, its arguments and its vertex alone. Nothing else
+   * names a part, and no time wakes one.
+   */
+  boolean partStandsAlone() {
+    return !Plans.readsClock(part) && Trees.unboundIn(partFrom(null)).isEmpty();
   }
 
   /** A part that gives these columns, in an order that leaves no tie. */

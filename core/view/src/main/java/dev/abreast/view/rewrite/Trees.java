@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a query's tree apart, and puts it together again. */
-final class Trees {
+public final class Trees {
   private Trees() {}
 
   /** A block that imports what it reads and does not bind. */
@@ -40,6 +40,11 @@ final class Trees {
 
   static Block block(List<Clause> clauses, Collection<Variable> columns) {
     return block(clauses, columns, List.of());
+  }
+
+  /** The variables that a block reads or yields, and does not bind. */
+  public static List<Variable> unboundIn(Block block) {
+    return block(block.clauses(), block.columns(), block.order()).imports();
   }
 
   /** A block with other clauses. */
