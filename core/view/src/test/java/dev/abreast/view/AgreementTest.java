@@ -72,8 +72,7 @@ class AgreementTest {
           "MATCH (a)-[:R]->(b)-[:S|T]-(c)-->(a) RETURN a.id, c.n ORDER BY b.n DESC SKIP 1 LIMIT 2");
 
   static LongStream seeds() {
-    long first = Long.getLong("firstSeed", 0);
-    return LongStream.range(first, first + Long.getLong("seeds", 40));
+    return Seeds.of(40, 700_103, 700_274, 900_027);
   }
 
   @ParameterizedTest
@@ -276,10 +275,7 @@ class AgreementTest {
           assertThat(live.toMemberResult()).as("the live view").isEqualTo(expected);
           assertThat(twin.advanceTo(snapshot).toMemberResult()).as("its twin").isEqualTo(expected);
           if (last != null) {
-            assertThat(live.equals(last))
-                .as("whether the result is the same object")
-                .isEqualTo(expected.equals(last.toMemberResult()));
-            checkDiff(last, live);
+            checkSuccessor(last, live);
             checkDiff(last, fresh);
           }
           last = live;
@@ -304,6 +300,14 @@ class AgreementTest {
             .formatted(seed, snapshot.revision(), member, planner.explain(key, snapshot));
       }
     }
+  }
+
+  /** Checks two results of one view against each other. */
+  static void checkSuccessor(Result last, Result live) {
+    assertThat(live.equals(last))
+        .as("whether the result is the same object")
+        .isEqualTo(live.toMemberResult().equals(last.toMemberResult()));
+    checkDiff(last, live);
   }
 
   private static void checkDiff(Result old, Result now) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,14 @@ final class Grammar {
   private static final Pattern REFERENCE = Pattern.compile("@(\\w+)\\(([\\w.]*)\\)");
 
   final Map<String, List<String>> sections = new LinkedHashMap<>();
+
+  private final Map<String, List<String>> borrowed = new HashMap<>();
+
+  /** One whose forms may also refer to the sections of another. */
+  Grammar(String resource, Grammar base) {
+    this(resource);
+    borrowed.putAll(base.sections);
+  }
 
   Grammar(String resource) {
     List<String> forms = new ArrayList<>();
@@ -49,7 +58,8 @@ final class Grammar {
   private String draw(String section, String subject, Function<String, Random> choices) {
     Random random = choices.apply(section);
     String text =
-        pick(requireNonNull(sections.get(section), section), random).replace("#", subject);
+        pick(requireNonNull(sections.getOrDefault(section, borrowed.get(section)), section), random)
+            .replace("#", subject);
     for (Matcher found = CHOICE.matcher(text); found.find(); found = CHOICE.matcher(text)) {
       String choice = pick(List.of(found.group(1).split(";", -1)), random);
       text = text.substring(0, found.start()) + choice + text.substring(found.end());
@@ -62,6 +72,11 @@ final class Grammar {
 
   static <T> T pick(List<T> options, Random random) {
     return options.get(random.nextInt(options.size()));
+  }
+
+  /** A form with a subject in place of each {@code #}. */
+  String drawFor(String section, String subject, Random random) {
+    return draw(section, subject, _ -> random);
   }
 
   private static String read(String resource) {
