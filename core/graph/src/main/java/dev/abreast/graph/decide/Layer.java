@@ -274,10 +274,11 @@ final class Layer implements Source {
 
   /**
    * As {@link Data#created(VertexId)}. Unless it was deleted here, the source has said it lacks it.
+   * It keeps any handle that it has been given since, because handles decide what is equal.
    */
   Vertex created(VertexId id) {
     VertexEdit edit = requireNonNull(vertices.get(id));
-    if (!edit.wasDeleted) {
+    if (!edit.wasDeleted && edit.vertex == null) {
       edit.vertex = new Vertex(newHandle(), id);
     }
     return vertexOf(edit);
@@ -286,7 +287,7 @@ final class Layer implements Source {
   /** The same for an edge. */
   Edge created(EdgeId id, Vertex from, Vertex to) {
     EdgeEdits.Edit edit = requireNonNull(edges.get(id));
-    if (!edit.hidesProperties()) {
+    if (!edit.hidesProperties() && edit.edge == null) {
       edit.edge = newEdge(id, from, to);
     }
     return edgeOf(edit, from, to);
