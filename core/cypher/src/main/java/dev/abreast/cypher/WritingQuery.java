@@ -1,5 +1,6 @@
 package dev.abreast.cypher;
 
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.ast.Write;
 import java.util.List;
@@ -16,6 +17,12 @@ public record WritingQuery(Query reads, List<Step> writes) {
    *
    * @param position how many clauses of the shape come before it
    * @param order the order in which it takes the rows, as far as the statement gives one
+   * @param ties what orders the rest, so that no plan does. The editions of old logs have none
    */
-  public record Step(int position, List<SortKey> order, Write write) {}
+  public record Step(int position, List<SortKey> order, List<Variable> ties, Write write) {
+    /** Another write in the same place. */
+    public Step with(Write other) {
+      return new Step(position, order, ties, other);
+    }
+  }
 }

@@ -41,7 +41,7 @@ final class WalksTest {
   private static Change job(long id, String state, long due) {
     return new Change.Put(
         new VertexId("Job", id),
-        Update.setting(Map.of("state", state, "due", due, "name", "a long name " + id)));
+        Update.setting(Map.of("state", state, "done", state.equals("done"), "due", due, "name", "a long name " + id)));
   }
 
   @ParameterizedTest
@@ -57,11 +57,31 @@ final class WalksTest {
         "WITH j ORDER BY j.due DESC SKIP 1 LIMIT 2 # [89998, 89997]",
         "WHERE j.due > 15 WITH j LIMIT 2 # [2, 3]",
         "WHERE j.seen IS NULL AND j.state = 'open' WITH j LIMIT 1 # [45000]",
-        "WITH j WHERE j.id % 7 = 6 WITH j ORDER BY j.due LIMIT 2 # [6, 13]"
+        "WITH j WHERE j.id IN [6, 13, 20] WITH j ORDER BY j.due LIMIT 2 # [6, 13]",
+        "WHERE j.name > 'a' WITH j SKIP 1 LIMIT 2 # [1, 2]",
+        "WHERE j.name STARTS WITH 'a long name 8999' WITH j SKIP 1 LIMIT 2 # [89990, 89991]",
+        "WHERE NOT j.done WITH j ORDER BY j.due LIMIT 1 # [45000]",
+        "WHERE j.done IS NULL OR j.done WITH j LIMIT 1 # [0]",
+        "WHERE NOT coalesce(j.seen, false) WITH j LIMIT 1 # [0]",
+        "WHERE j.lease IS NULL OR j.lease < timestamp() - 1000 WITH j LIMIT 1 # [0]",
+        "WITH j, j {.*} AS copy, randomUUID() AS token ORDER BY j.due LIMIT 1 # [0]",
+        "OPTIONAL MATCH (j)-->(k) WITH j, k.name AS name ORDER BY j.due LIMIT 1 # [0]",
+        "WHERE j.seen AND j.due % 7 = 0 WITH j LIMIT 1 # []",
+        "WITH j ORDER BY j.due LIMIT 100 WHERE j.id % 7 = 6 WITH j LIMIT 2 # [6, 13]"
       })
   void aStatementReadsOnlyWhatItNeeds(String choice, String ids) {
     assertThat(store.run("MATCH (j:Job) " + choice + " SET j.seen = true RETURN j.id"))
         .hasToString(ids);
+  }
+
+  @Test
+  void aFlagThatIsNoBooleanFailsAStatementThatStopsBeforeIt() {
+    store.run("MATCH (j:Job {id: 80000}) SET j.done = 'no'");
+    String claim = " WITH j ORDER BY j.due LIMIT 1 SET j.done = true RETURN j.id";
+    assertThat(store.refusalOf("MATCH (j:Job) WHERE NOT j.done" + claim).message())
+        .contains("needs a boolean");
+    assertThat(store.run("MATCH (j:Job) WHERE NOT j.done AND j.id <> 80000" + claim))
+        .containsExactly(45_000L);
   }
 
   @Test

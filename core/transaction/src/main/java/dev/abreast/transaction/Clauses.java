@@ -21,7 +21,7 @@ final class Clauses {
   final Plans plans;
   final Terms terms;
 
-  private final Edition edition;
+  final Edition edition;
   private final IdentityHashMap<Clause.Match, Pattern> patterns = new IdentityHashMap<>();
 
   Clauses(Plans plans, Edition edition) {
@@ -102,17 +102,30 @@ final class Clauses {
     Pipeline between = pipeline(limit.between());
     Term skip = terms.orNull(limit.slice().skip());
     Term most = terms.orNull(limit.slice().limit());
+ Term[] premises = terms.of(limit.premises());
     return (run, rows, start) -> {
       List<Row> output = new ArrayList<>();
       Quota quota =
           new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
-      new Matcher(run, pattern, Matcher.Sink.into(quota.found), false, quota).matchEach(rows);
+      Quota stop = anyFails(premises, run, rows) ? null : quota;
+new Matcher(run, pattern, Matcher.Sink.into(quota.found), false, stop).matchEach(rows);
       quota.passOn();
       return output;
     };
   }
 
-  /** The same for a match that can't stop early. */
+  private static boolean anyFails(Term[] premises, Run run, List<Row> rows) {
+    try {
+      for (Term premise : premises) {
+        rows.forEach(row -> premise.eval(run, row));
+      }
+      return false;
+    } catch (QueryError _) {
+      return true;
+    }
+  }
+
+  /** As {@link #matchUpTo}, for a match that can't stop early. */
   private Stage bestMatches(Pattern pattern, Bindings keys, Clause.Slice slice) {
     Term skip = terms.orNull(slice.skip());
     Term most = terms.orNull(slice.limit());

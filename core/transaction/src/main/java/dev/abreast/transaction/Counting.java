@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
@@ -63,7 +64,7 @@ final class Counting {
         Expr value = binding.value();
         if (value instanceof Variable && names.contains(value)) {
           names.add(binding.variable());
-        } else if (MoveOrder.drawsUuid(value)
+        } else if (Forms.drawsUuid(value)
             || !Collections.disjoint(names, Parts.freeVariables(value))) {
           return false;
         }

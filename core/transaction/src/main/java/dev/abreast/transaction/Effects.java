@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.model.Update;
@@ -69,11 +70,15 @@ final class Effects {
     Action[] create = creations(merge.create(), true);
     Action[] onCreate = assignments(merge.onCreate());
     Action[] onMatch = assignments(merge.onMatch());
+    List<Variable> ties =
+        clauses.edition.atLeast(Edition.SIXTH)
+            ? merge.create().elements().stream().map(Write.Element::variable).toList()
+            : List.of();
     return (run, writes, rows) -> {
       run.budget.tick(rows.size());
       List<Row> output = new ArrayList<>();
       for (Row row : rows) {
-        List<Row> matches = match.apply(run, List.of(row), row);
+        List<Row> matches = run.sorted(match.apply(run, List.of(row), row), List.of(), ties);
         if (matches.isEmpty()) {
           takeAll(create, run, writes, row);
           takeAll(onCreate, run, writes, row);

@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.Pattern.Node;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class IndexWalk implements Pattern.Step {
   private final Move.Walk walk;
   private final Node node;
-  private final List<@Nullable Term> group = new ArrayList<>();
-  private final Term[] bounds;
+  private final Spans spans;
+  private final @Nullable Spans ranges;
   private final @Nullable Lookup usually;
   private final Rest rest;
 
@@ -22,38 +24,64 @@ final class IndexWalk implements Pattern.Step {
     this.walk = walk;
     this.rest = rest;
     node = new Node(walk.node());
-    walk.group().forEach(key -> group.add(terms.orNull(key)));
-    bounds = terms.of(walk.bounds().stream().map(Move.Bound::value).toList());
-    usually = walk.usually() == null ? null : new Lookup(walk.usually(), walk.index(), rest, terms);
+    spans = new Spans(walk.stretch(), terms);
+    ranges = walk.range() == null ? null : new Spans(walk.range(), terms);
+    usually =
+        walk.usually() == null
+            ? null
+            : new Lookup(walk.usually(), walk.stretch().index(), rest, terms);
   }
 
   @Override
   public void take(Matcher matcher) {
     Reader reader = matcher.reader;
-    if (usually != null && !reader.has(walk.index())) {
+    Data.Index index = walk.stretch().index();
+    if (usually != null && !reader.has(index)) {
       usually.take(matcher);
       return;
     }
-    String label = walk.index().label();
     Span span;
+    Span range;
     try {
-      span = Spans.of(walk, group, bounds, matcher.run, matcher.row);
+      span = spans.of(matcher.run, matcher.row);
+      range = span == null || ranges == null ? span : ranges.of(matcher.run, matcher.row);
     } catch (QueryError _) {
-      matcher.bindEach(node, reader.vertices(label), rest);
+      matcher.bindEach(node, reader.vertices(index.label()), rest);
       return;
     }
-    if (span == null) {
+    Set<Vertex> apart = new LinkedHashSet<>();
+    if (span == null || range == null) {
+      bind(matcher, apart, List::of);
       return;
     }
-    matcher.bindEach(node, reader.carrying(label), rest);
+    apart.addAll(reader.carrying(index.label()));
+    walk.flags().forEach(flag -> addOdd(flag, reader, apart));
+    bind(matcher, apart, ranges == null ? reader.walk(span) : new RangeById(span, range, reader));
+  }
+
+  /** Adds the vertices for which the test of a flag fails. */
+  private static void addOdd(Data.Index flag, Reader reader, Set<Vertex> found) {
+    for (Span span : Spans.besideBooleans(flag)) {
+      Supplier<List<Vertex>> marks = reader.walk(span);
+      for (List<Vertex> tied = marks.get(); !tied.isEmpty(); tied = marks.get()) {
+        found.addAll(tied);
+      }
+    }
+  }
+
+  /** Binds all that the walk might miss, and then as many of its own as are needed. */
+  private void bind(Matcher matcher, Set<Vertex> apart, Supplier<List<Vertex>> marks) {
+    matcher.bindEach(node, List.copyOf(apart), rest);
     Quota quota = walk.stops() ? matcher.quota : null;
     if (quota != null) {
       quota.restart();
     }
-    Supplier<List<Vertex>> marks = reader.walk(span);
     for (boolean goesOn = !matcher.isDone; goesOn; ) {
       List<Vertex> tied = marks.get();
-      matcher.bindEach(node, tied, rest);
+      matcher.bindEach(
+          node,
+          apart.isEmpty() ? tied : tied.stream().filter(each -> !apart.contains(each)).toList(),
+          rest);
       goesOn = !(tied.isEmpty() || matcher.isDone || (quota != null && quota.isMet()));
     }
   }

@@ -1,5 +1,9 @@
 package dev.abreast.transaction;
 
+import java.util.function.Predicate;
+import dev.abreast.cypher.value.UnaryOperator;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -10,12 +14,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A LIMIT that lets a MATCH before it stop early.
+ * A LIMIT that may let a MATCH before it stop early. A commit's query fails wherever a read does,
+ * so the match must know that the rows which it leaves out have no errors of their own.
  *
  * @param between the clauses from the one to the other, which each take a row at a time
  * @param key what the rows of one match are sorted by first, if anything
- * @param isOrdered whether an ORDER BY says which rows to keep
- * @param takesAny whether any rows will do, as in a statement that has none
+ * @param isOrdered whether an ORDER BY tells those rows apart
+ * @param premises those of the {@link Risks} that can be tried once, before the match
+ * @param risks the others
+ * @param isOpen as {@link Risks#isOpen}
  */
 record Limit(
     List<Clause> between,
@@ -23,11 +30,10 @@ record Limit(
     @Nullable Expr key,
     boolean descends,
     boolean isOrdered,
-    boolean takesAny) {
-  /**
-   * The one that follows a match, or null. A guard fails wherever a read does, so it has one only
-   * if the rows that it leaves out have no errors of their own.
-   */
+    List<Expr> premises,
+    List<Expr> risks,
+    boolean isOpen) {
+  /** The one that follows a match, or null. */
   static @Nullable Limit after(
       Clause.Match match, List<Clause> later, boolean isStatement, boolean readsClaims) {
     List<Clause> between =
@@ -40,20 +46,44 @@ record Limit(
       return null;
     }
     var errors = new RowErrors(match, between);
-    if (!isStatement && !errors.areAlike()) {
-      return null;
-    }
     List<SortKey> order =
         slice.order().stream().filter(each -> errors.varies(each.variable())).toList();
-    boolean isOrdered = !order.stream().allMatch(each -> each.order().isTotal());
+    Expr key = order.isEmpty() ? null : valueOf(order.getFirst().variable(), between);
     // A permission may come after the match, and the work would then tell of hidden values.
     boolean mayHide = readsClaims && !between.stream().allMatch(Clause.Let.class::isInstance);
-    boolean takesAny = isStatement && !isOrdered && !mayHide;
-    Expr key = order.isEmpty() ? null : valueOf(order.getFirst().variable(), between);
-    if (key == null || (mayHide && key instanceof Expr.Property)) {
-      return new Limit(between, slice, null, false, isOrdered, takesAny);
-    }
-    return new Limit(between, slice, key, order.getFirst().order().descends(), isOrdered, takesAny);
+    boolean hasKey = key != null && !(mayHide && key instanceof Expr.Property);
+    Predicate<Expr> isPremise =
+        part ->
+            !errors.varies(part)
+                && !Forms.isCostly(part)
+                && (!readsClaims || Parts.freeVariables(part).isEmpty());
+    Risks risks = errors.risks(!isStatement);
+    return new Limit(
+        between,
+        slice,
+        hasKey ? key : null,
+        hasKey && order.getFirst().order().descends(),
+        !order.stream().allMatch(each -> each.order().isTotal()),
+        risks.parts.stream().filter(isPremise).toList(),
+        risks.parts.stream().filter(isPremise.negate()).toList(),
+        risks.isOpen);
+  }
+
+  /** The properties of a vertex that fail a row unless they are true, false or missing. */
+  List<String> flagsOf(Variable vertex) {
+    return risks.stream()
+        .flatMap(part ->
+            part instanceof Expr.Unary(var operator, Expr.Property(var subject, String name))
+                    && operator == UnaryOperator.NOT
+                    && subject.equals(vertex)
+                ? Stream.of(name)
+                : Stream.empty())
+        .toList();
+  }
+
+  /** Whether those and the premises are the only risks. */
+  boolean risksOnlyFlagsOf(Variable vertex) {
+    return !isOpen && flagsOf(vertex).size() == risks.size();
   }
 
   private static Expr valueOf(Variable variable, List<Clause> clauses) {

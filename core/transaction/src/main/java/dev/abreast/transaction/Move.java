@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import java.util.ArrayList;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -67,19 +68,39 @@ sealed interface Move {
   /**
    * Binds a node to each vertex in a stretch of an ordered index.
    *
-   * @param group gives the value of each of the index's groups, or is null where there must be none
    * @param stops whether it may end once it has led to as many rows as a {@link Limit} keeps
+   * @param range if the stretch goes by id, another that has all the vertices that can match
+   * @param flags ordered indexes. It also binds each vertex whose value in one is no boolean, so
+   *     that its error shows
    * @param usually finds those vertices too. The index is built only once this has found many
    */
   record Walk(
       PatternVertex node,
-      Data.Index index,
-      List<@Nullable Expr> group,
-      List<Bound> bounds,
-      boolean descends,
+      Stretch stretch,
       boolean stops,
+      @Nullable Stretch range,
+      List<Data.Index> flags,
       @Nullable Seek usually)
-      implements Move {}
+      implements Move {
+    /** Those that it wants from the start. */
+    List<Data.Index> indexes() {
+      List<Data.Index> all = new ArrayList<>();
+      if (range != null) {
+        all.add(range.index);
+      }
+      all.add(usually == null ? stretch.index : usually.index);
+      all.addAll(flags);
+      return all;
+    }
+  }
+
+  /**
+   * What gives a {@link Span} for each row.
+   *
+   * @param group gives the value of each of the index's groups, or is null where there must be none
+   */
+  record Stretch(
+      Data.Index index, List<@Nullable Expr> group, List<Bound> bounds, boolean descends) {}
 
   /** Says that {@code property operator value} holds, or with no operator, that it is not null. */
   record Bound(String property, @Nullable BinaryOperator operator, Expr value) {}

@@ -223,13 +223,7 @@ final class MoveOrder {
 
   /** Such a condition is tested for each whole match. */
   private boolean isRandom(Expr condition) {
-    return edition.atLeast(Edition.SIXTH) && drawsUuid(condition);
-  }
-
-  static boolean drawsUuid(Expr expr) {
-    return Parts.of(expr)
-        .anyMatch(part ->
-            part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID);
+    return edition.atLeast(Edition.SIXTH) && Forms.drawsUuid(condition);
   }
 
   /** A barrier's ranks, and within each the cheap conditions first. */

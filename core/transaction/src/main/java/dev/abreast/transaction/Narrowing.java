@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -65,6 +66,7 @@ record Narrowing(Clause.Match match, int taken, List<List<Move>> plans) {
     return pattern instanceof Clause.Match second
             && second.barrier().equals(Barrier.NONE)
             && Matches.canJoin(first, second)
+ && !Forms.drawsUuid(first)
             && first.hops().stream().allMatch(hop -> nodeOf(hop.edge(), second).isEmpty())
             && first.conditions().stream().allMatch(new RowErrors(first, List.of())::neverFails)
         ? Matches.joined(first, second)

@@ -160,7 +160,7 @@ final class Plans {
     for (Move move : plansOf(match).getFirst()) {
       indexes.addAll(Move.indexesOf(List.of(move)));
       if (move instanceof Move.Walk walk) {
-        indexes.add(walk.usually() == null ? walk.index() : walk.usually().index());
+        indexes.addAll(walk.indexes());
         if (walk.stops()) {
           limits.put(match, requireNonNull(limit));
         }

@@ -34,7 +34,7 @@ public final class Program {
   private final Pipeline someOfEnding;
 
   /** A write, with the clauses between it and the one before. */
-  private record Part(Pipeline reads, List<SortKey> order, Write write, Effect effect) {}
+  private record Part(Pipeline reads, WritingQuery.Step step, Effect effect) {}
 
   Program(WritingQuery checked, Edition edition) {
     query = checked.reads();
@@ -49,12 +49,12 @@ public final class Program {
       WritingQuery.Step step = checked.writes().get(i);
       Pipeline reads = compiler.pipeline(clauses.subList(done, step.position()));
       parts[i] =
-          new Part(reads, step.order(), step.write(), new Effects(compiler).of(step.write()));
+          new Part(reads, step, new Effects(compiler).of(step.write()));
       done = step.position();
     }
     ending = compiler.pipeline(clauses.subList(done, clauses.size()));
     someOfEnding = parts.length == 0 ? compiler.someOf(query.shape()) : ending;
-    deletes = (int) Stream.of(parts).filter(part -> Writes.deletes(part.write)).count();
+    deletes = (int) Stream.of(parts).filter(part -> Writes.deletes(part.step.write())).count();
   }
 
   /** The same, for a query that differs only in its arguments. */
@@ -112,8 +112,8 @@ public final class Program {
     Row start = new Row(query.slots());
     List<Row> rows = start.alone(run.budget);
     for (Part part : parts) {
-      rows = run.sorted(part.reads.apply(run, rows, start), part.order);
-      rows = writes.make(part.write, part.effect, rows);
+      rows = run.sorted(part.reads.apply(run, rows, start), part.step.order(), part.step.ties());
+ rows = writes.make(part.step.write(), part.effect, rows);
     }
     return ending.apply(run, rows, start);
   }

@@ -98,6 +98,21 @@ final class Row {
     }
   }
 
+  /** It pays for each comparison, since rows mostly come in this order, or don't tie at all. */
+  @SuppressWarnings("ReferenceEquality") // Rows often share a long list.
+  static Comparator<Row> breakingTies(List<Variable> variables, Budget budget) {
+    return (a, b) -> {
+      int order = 0;
+      for (int i = 0; order == 0 && i < variables.size(); i++) {
+        Object one = a.get(variables.get(i));
+        Object other = b.get(variables.get(i));
+        budget.tick(1);
+        order = one == other ? 0 : Order.TOTAL.compare(budget.weigh(one), other);
+      }
+      return order;
+    };
+  }
+
   /** The order alone, for whoever pays for it. */
   static Comparator<Row> by(List<SortKey> keys) {
     int[] places = new int[keys.size()];

@@ -23,15 +23,16 @@ final class RowErrors {
   private final List<Clause> later;
   private final Set<Expr> varying = new HashSet<>();
 
-  /** The variables that surely hold a vertex or an edge. */
-  private final Set<Expr> elements = new HashSet<>();
-
   RowErrors(Clause.Match match, List<Clause> later) {
     this.match = match;
     this.later = later;
-    addBound(match);
-    later.forEach(this::addBound);
-    addElements(match);
+    List<Clause> clauses = Stream.concat(Stream.of(match), later.stream()).toList();
+    clauses.forEach(this::addBound);
+    for (Expr part : Parts.of(clauses).toList()) {
+      if (part instanceof Expr.Subquery subquery) {
+        subquery.body().clauses().forEach(this::addBound);
+      }
+    }
   }
 
   private void addBound(Clause clause) {
@@ -43,95 +44,50 @@ final class RowErrors {
         pattern.hops().forEach(hop -> varying.add(hop.edge()));
       }
       case Clause.Let let -> let.bindings().forEach(binding -> varying.add(binding.variable()));
-      case Clause.Apply apply -> varying.addAll(apply.body().columns());
+      case Clause.Apply apply -> apply.body().clauses().forEach(this::addBound);
       case Clause.Filter _, Clause.Slice _ -> {}
       default -> Parts.of(List.of(clause)).forEach(varying::add);
     }
   }
 
-  private void addElements(Clause.Match pattern) {
-    pattern.nodes().forEach(node -> elements.add(node.variable()));
-    for (Hop hop : pattern.hops()) {
-      if (hop.length() == null) {
-        elements.add(hop.edge());
-      } else if (hop.search() != null) {
-        elements.addAll(hop.search().roles().keySet());
-      }
-    }
-  }
-
   /** Whether an expression may differ between those rows. */
   boolean varies(Expr expr) {
-    return !Collections.disjoint(varying, Parts.freeVariables(expr));
+    return !Collections.disjoint(varying, Parts.freeVariables(expr)) || Forms.drawsUuid(expr);
   }
 
   boolean areAlike() {
-    return testsPass(match, this::testFailsAlike) && later.stream().allMatch(this::failsAlike);
-  }
-
-  private boolean testsPass(Clause.Match pattern, Predicate<Expr> check) {
-    return pattern.conditions().stream()
-            .map(condition -> new Move.Test(condition, pattern.barrier()))
-            .allMatch(test ->
-                (test.rejectsOnFailure() && !test.leavesDoubt()) || check.test(test.condition()))
-        && pattern.hops().stream()
-            .flatMap(hop -> Stream.ofNullable(hop.search()))
-            .allMatch(search -> search.tests().stream().allMatch(this::neverFails));
-  }
-
-  private boolean failsAlike(Clause clause) {
-    return switch (clause) {
-      case Clause.Let let ->
-          let.bindings().stream().allMatch(each -> valueFailsAlike(each.value()));
-      case Clause.Filter filter -> filter.conditions().stream().allMatch(this::testFailsAlike);
-      case Clause.Slice _ -> true;
-      default -> isSafePattern(clause);
-    };
-  }
-
-  private boolean valueFailsAlike(Expr value) {
-    return isPlain(value) || testFailsAlike(value);
-  }
-
-  private boolean testFailsAlike(Expr test) {
-    if (!varies(test) || neverFails(test)) {
-      return true;
-    }
-    return test instanceof Expr.Binary(var operator, var left, var right)
-        && (!operator.canFail() || (operator == BinaryOperator.IN && !varies(right)))
-        && valueFailsAlike(left)
-        && valueFailsAlike(right);
+    return risks(true).isEmpty();
   }
 
   boolean neverFails(Expr test) {
-    return switch (test) {
-      case Expr.HasLabel(var subject, _) -> elements.contains(subject);
-      case Expr.Binary(var operator, var left, var right) ->
-          !operator.canFail() && isPlain(left) && isPlain(right);
-      case Expr.Unary(var operator, var operand) when operator == UnaryOperator.NOT ->
-          neverFails(operand);
-      case Expr.Unary(var operator, var operand) ->
-          (operator == UnaryOperator.IS_NULL || operator == UnaryOperator.IS_NOT_NULL)
-              && isPlain(operand);
-      case Expr.And _, Expr.Or _ -> test.children().stream().allMatch(this::neverFails);
-      case Expr.Exists(var body) -> body.clauses().stream().allMatch(this::isSafePattern);
-      default -> false;
-    };
+    var risks = new Risks(match, true);
+    risks.addTest(test);
+    return risks.isEmpty();
   }
 
-  private boolean isSafePattern(Clause clause) {
-    if (!(clause instanceof Clause.Match pattern)) {
-      return false;
+  /** How one of the rows may fail where the first did not. */
+  Risks risks(boolean countsDoubts) {
+    var risks = new Risks(match, countsDoubts);
+    risks.add(match.mapConditions(this::varyingPart));
+    for (Clause clause : later) {
+      switch (clause) {
+        case Clause.Filter filter -> risks.add(filter.mapConditions(this::varyingPart));
+        case Clause.Let let ->
+            let.bindings().forEach(each -> risks.addValue(varyingPart(each.value())));
+        default -> risks.add(clause);
+      }
     }
-    addElements(pattern);
-    return testsPass(pattern, this::neverFails);
+    return risks;
   }
 
-  private boolean isPlain(Expr value) {
-    return switch (value) {
-      case Variable _, Expr.Parameter _, Expr.Literal _, Expr.Timestamp _ -> true;
-      case Expr.Property(var subject, _) -> elements.contains(subject);
-      default -> false;
-    };
+  /** Has a constant in the place of each operand that every row computes, and computes alike. */
+  private Expr varyingPart(Expr expr) {
+    if (!varies(expr)) {
+      return new Expr.Literal(true);
+    }
+    return expr instanceof Expr.Binary(var operator, var left, var right)
+            && (!operator.canFail() || (operator == BinaryOperator.IN && !varies(right)))
+        ? new Expr.Binary(BinaryOperator.EQUAL, varyingPart(left), varyingPart(right))
+        : expr;
   }
 }

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Expr.Variable;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -69,6 +70,15 @@ final class Run {
     if (!order.isEmpty()) {
       rows.sort(Row.by(order, rows, budget));
     }
+    return rows;
+  }
+
+  /** The same, with the rows that tie ascending by some variables. */
+  List<Row> sorted(List<Row> rows, List<SortKey> order, List<Variable> ties) {
+    if (ties.isEmpty() || rows.size() < 2) {
+      return sorted(rows, order);
+    }
+    rows.sort(Row.by(order, rows, budget).thenComparing(Row.breakingTies(ties, budget)));
     return rows;
   }
 

@@ -7,21 +7,32 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Works out the stretch that a {@link Move.Walk} covers for one row. */
+/** A compiled {@link Move.Stretch}. */
 final class Spans {
-  private Mark low = Mark.FIRST;
-  private Mark high = Mark.of(null);
+  private final Move.Stretch stretch;
+  private final List<@Nullable Term> keys = new ArrayList<>();
+  private final Term[] bounds;
 
-  private Spans() {}
+  Spans(Move.Stretch stretch, Terms terms) {
+    this.stretch = stretch;
+    stretch.group().forEach(key -> keys.add(terms.orNull(key)));
+    bounds = terms.of(stretch.bounds().stream().map(Move.Bound::value).toList());
+  }
+
+  /** Where an index with no groups has the values that are neither booleans nor null. */
+  static List<Span> besideBooleans(Data.Index index) {
+    long rank = Mark.of(true).rank();
+    return List.of(
+        new Span(index, List.of(), Mark.FIRST, new Mark(rank - 1, null), false),
+        new Span(index, List.of(), new Mark(rank + 1, null), Mark.LAST_VALUE, false));
+  }
 
   /**
-   * Returns null if the walk's conditions hold for no vertex. The terms are those of its group and
-   * its bounds.
+   * The span for one row, or null if the stretch's conditions hold for no vertex.
    *
    * @throws QueryError if one of them fails for every vertex
    */
-  static @Nullable Span of(
-      Move.Walk walk, List<@Nullable Term> keys, Term[] bounds, Run run, Row row) {
+  @Nullable Span of(Run run, Row row) {
     List<@Nullable Object> group = new ArrayList<>(keys.size());
     for (Term key : keys) {
       group.add(key == null ? null : run.weighed(key, row));
@@ -29,9 +40,9 @@ final class Spans {
         return null;
       }
     }
-    Spans ends = new Spans();
+    Ends ends = new Ends();
     for (int i = 0; i < bounds.length; i++) {
-      Move.Bound bound = walk.bounds().get(i);
+      Move.Bound bound = stretch.bounds().get(i);
       Object value = run.weighed(bounds[i], row);
       if (value == null
           || (bound.operator() == BinaryOperator.STARTS_WITH && !(value instanceof String))) {
@@ -40,9 +51,9 @@ final class Spans {
       ends.narrow(bound.operator(), value);
     }
     Span span =
-        walk.descends()
-            ? new Span(walk.index(), group, ends.high, ends.low, true)
-            : new Span(walk.index(), group, ends.low, ends.high, false);
+        stretch.descends()
+            ? new Span(stretch.index(), group, ends.high, ends.low, true)
+            : new Span(stretch.index(), group, ends.low, ends.high, false);
     return span.isEmpty() ? null : span;
   }
 
@@ -50,7 +61,11 @@ final class Spans {
     return Logic.accepts(Equality.equal(value, value)) && Reader.mayBeStored(value);
   }
 
-  private void narrow(@Nullable BinaryOperator operator, Object value) {
+  private static final class Ends {
+  Mark low = Mark.FIRST;
+  Mark high = Mark.of(null);
+
+  void narrow(@Nullable BinaryOperator operator, Object value) {
     Mark mark = Mark.of(value);
     switch (operator) {
       case LESS, LESS_OR_EQUAL -> keep(mark.firstOfType(), mark);
@@ -64,4 +79,5 @@ final class Spans {
     low = from.compareTo(low) > 0 ? from : low;
     high = to.compareTo(high) < 0 ? to : high;
   }
+}
 }

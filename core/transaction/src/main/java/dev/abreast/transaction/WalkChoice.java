@@ -96,24 +96,46 @@ final class WalkChoice {
     }
     String key = sortKey();
     String bounded = mostBounded();
-    boolean takesAny = limit != null && limit.takesAny();
-    boolean isByKey = key != null && (bounded == null || (limit != null && limit.isOrdered()));
-    String property = isByKey ? key : bounded;
-    if (property == null) {
-      return move;
+    if (key != null && limit != null && mayStop(limit)) {
+      if (bounded == null || bounded.equals(key) || limit.isOrdered()) {
+        return walk(stretch(label, key, limit.descends()), true, null, null);
+      }
+      if (key.equals(Entities.ID)) {
+        return walk(stretch(label, key, false), true, stretch(label, bounded, false), null);
+      }
     }
-    boolean stops = takesAny || property.equals(key);
+    boolean groupsHelp = groups.size() > (seek == null ? 0 : 1);
+    String property = bounded == null && groupsHelp ? key : bounded;
+    return property == null ? move : walk(stretch(label, property, false), false, null, seek);
+  }
+
+  /** Whether a walk could find every vertex whose rows may fail. */
+  private boolean mayStop(Limit at) {
+    Variable vertex = node.variable();
+    return at.risksOnlyFlagsOf(vertex)
+        && (!barrier.hides(vertex) || groups.keySet().containsAll(at.flagsOf(vertex)));
+  }
+
+  private Move.Stretch stretch(String label, String property, boolean descends) {
     List<String> names = groups.keySet().stream().sorted().toList();
     List<@Nullable Expr> values = new ArrayList<>();
     names.forEach(name -> values.add(groups.get(name)));
-    return new Move.Walk(
-        node,
-        new Index(label, property, true, names),
-        values,
-        boundsOf(property),
-        limit != null && property.equals(key) && limit.descends(),
-        stops,
-        stops ? null : seek);
+    return new Move.Stretch(
+        new Index(label, property, true, names), values, boundsOf(property), descends);
+  }
+
+  private Move walk(
+      Move.Stretch stretch,
+      boolean stops,
+      Move.@Nullable Stretch range,
+      Move.@Nullable Seek usually) {
+    List<Index> flags =
+        (limit == null ? List.<String>of() : limit.flagsOf(node.variable()))
+            .stream()
+                .filter(name -> stops || groups.containsKey(name))
+                .map(name -> new Index(stretch.index().label(), name, true, List.of()))
+                .toList();
+    return new Move.Walk(node, stretch, stops, range, flags, usually);
   }
 
   private @Nullable String sortKey() {

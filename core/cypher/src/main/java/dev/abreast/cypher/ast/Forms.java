@@ -1,5 +1,6 @@
 package dev.abreast.cypher.ast;
 
+import java.util.List;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -24,6 +25,20 @@ public final class Forms {
           flagged(left);
       default -> null;
     };
+  }
+
+  /** Whether it calls randomUUID(), and so may give another value each time. */
+  public static boolean drawsUuid(Expr expr) {
+    return Parts.of(expr).anyMatch(Forms::isUuid);
+  }
+
+  /** The same for a clause. */
+  public static boolean drawsUuid(Clause clause) {
+    return Parts.of(List.of(clause)).anyMatch(Forms::isUuid);
+  }
+
+  private static boolean isUuid(Expr part) {
+    return part instanceof Expr.Call call && call.function() == ScalarFunction.RANDOM_UUID;
   }
 
   /** Whether its work may be out of proportion to its operands. */

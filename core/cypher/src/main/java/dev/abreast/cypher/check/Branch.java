@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -72,7 +73,9 @@ final class Branch {
 
   private void write(ActionContext syntax, List<WritingQuery.Step> writes) {
     Writes check = new Writes(checker, scope);
-    writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), check.write(syntax)));
+    Write write = check.write(syntax);
+    List<Variable> ties = checker.edition.atLeast(Edition.SIXTH) ? sequence.identity() : List.of();
+    writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), ties, write));
     if (!check.paths.isEmpty()) {
       clauses.add(new Clause.Let(checker.stage(syntax), List.copyOf(check.paths)));
     }

@@ -79,7 +79,7 @@ public final class Reachability {
             }
           };
       writes.set(
-          i, new WritingQuery.Step(step.position(), step.order(), searching.write(step.write())));
+          i, step.with(searching.write(step.write())));
       clauses.add(step.position(), new Clause.Slice(0, read, null, null));
     }
     Block whole = new Block(query.imports(), clauses, query.columns(), query.order());

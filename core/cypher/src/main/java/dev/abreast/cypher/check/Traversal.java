@@ -19,7 +19,7 @@ abstract class Traversal {
     List<Clause> clauses = new ArrayList<>();
     writes.replaceAll(step -> {
       clauses.addAll(clauses(old.subList(clauses.size(), step.position())));
-      return new WritingQuery.Step(step.position(), step.order(), write(step.write()));
+      return step.with(write(step.write()));
     });
     clauses.addAll(clauses(old.subList(clauses.size(), old.size())));
     return new Block(shape.imports(), List.copyOf(clauses), shape.columns(), shape.order());
