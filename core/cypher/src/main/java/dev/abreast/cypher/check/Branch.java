@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import java.util.Set;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
@@ -218,9 +219,11 @@ final class Branch {
     if (syntax == null) {
       return scope.asLocals();
     }
-    Map<String, Variable> visible = scope.asGlobals().globals();
+    if (syntax.STAR() != null) {
+ return scope.asGlobals().withLocals(Map.of(), Map.of());
+}
     Map<String, Variable> listed = new HashMap<>();
     syntax.variable().forEach(name -> listed.put(Literals.name(name), scope.resolve(name)));
-    return new Scope(Map.of(), syntax.STAR() != null ? visible : listed, Map.of());
+    return new Scope(Map.of(), listed, Map.of(), Set.of());
   }
 }

@@ -62,8 +62,8 @@ final class Patterns {
   /** Adds the clauses for a pattern and its WHERE, and returns the scope after them. */
   Scope match(
       List<PathContext> paths, @Nullable WhereContext where, Scope scope, List<Clause> clauses) {
-    Builder builder = new Builder(scope);
-    for (PathContext path : paths) {
+    Builder builder = new Builder(scope, true);
+ for (PathContext path : paths) {
       Token keyword = path.choice() == null ? path.function : path.choice().getStart();
       ChosenPath chosen =
           keyword == null
@@ -82,8 +82,8 @@ final class Patterns {
     }
     int firstSlot = checker.nextSlot();
     List<Clause> clauses = new ArrayList<>();
-    Builder builder = new Builder(scope);
-    builder.addPath(null, syntax.filler(), syntax.relationship(), null);
+    Builder builder = new Builder(scope, false);
+ builder.addPath(null, syntax.filler(), syntax.relationship(), null);
     builder.finish(null, clauses, syntax);
     Expr exists = new Expr.Exists(Body.of(clauses, List.of()).counted(firstSlot));
     checker.typing.noteBarePattern(exists, Position.of(syntax));
@@ -97,7 +97,7 @@ final class Patterns {
     syntax.node().forEach(node -> requireDefined(node.filler().variable(), scope));
     int firstSlot = checker.nextSlot();
     List<Clause> clauses = new ArrayList<>();
-    Builder builder = new Builder(scope);
+    Builder builder = new Builder(scope, false);
     builder.addPath(
         null,
         fillers(syntax.node()),
@@ -211,9 +211,11 @@ final class Patterns {
     /** By their positions among the hops. */
     private final Map<Integer, ChosenPath> chosenPaths = new LinkedHashMap<>();
 
-    private Scope scope;
+    private final boolean definesNames;
+ private Scope scope;
 
-    Builder(Scope scope) {
+ Builder(Scope scope, boolean definesNames) {
+ this.definesNames = definesNames;
       this.scope = scope;
     }
 
@@ -392,7 +394,7 @@ final class Patterns {
         return checker.variable(null, types, at);
       }
       String name = Literals.name(syntax);
-      Variable variable = scope.use(syntax);
+      Variable variable = definesNames ? scope.useOrDefine(syntax) : scope.use(syntax);
       if (variable == null) {
         variable = checker.variable(name, types, at);
         scope = scope.with(name, variable);

@@ -97,7 +97,7 @@ final class Projection {
       }
     });
     arrange(visible, where, true);
-    return new Scope(columns, before.globals(), Map.of());
+    return before.withLocals(columns, Map.of());
   }
 
   /** Checks it as a RETURN. */
@@ -139,20 +139,23 @@ final class Projection {
       aggregate(keys, aggregates);
       Set<String> ungrouped =
           checker.edition.atLeast(Edition.SECOND) ? before.locals().keySet() : Set.of();
-      Scope ofGroup = new Scope(keyNames, before.globals(), grouped).reserving(ungrouped);
+      Scope ofGroup = before.withLocals(keyNames, grouped).reserving(ungrouped);
       items.forEach((name, item) -> values.computeIfAbsent(name, _ -> compute(item, ofGroup)));
     }
     flush();
     columns.putAll(starred);
     items.keySet().forEach(name -> columns.put(name, Objects.requireNonNull(values.get(name))));
-    Map<String, Variable> visible = new HashMap<>(groups ? keyNames : before.locals());
-    visible.putAll(columns);
     Map<Phrase, Variable> repeatable = new HashMap<>(grouped);
     keyItems.keySet().stream()
         .map(item -> Phrase.of(item.expression()))
         .filter(this::readsHiddenName)
         .forEach(repeatable::remove);
-    return new Scope(visible, before.globals(), repeatable);
+    if (groups && checker.edition.atLeast(Edition.SIXTH)) {
+      return before.withLocals(columns, repeatable).withOldNames(keyNames);
+    }
+    Map<String, Variable> visible = new HashMap<>(groups ? keyNames : before.locals());
+    visible.putAll(columns);
+    return before.withLocals(visible, repeatable);
   }
 
   /** After {@code WITH DISTINCT x + 1 AS x}, the phrase {@code x + 1} no longer means that key. */

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.check;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;
@@ -16,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param locals the variables that a WITH replaces
  * @param globals the outer variables that a subquery sees in all of its clauses
  * @param grouped after an aggregation, the variables that hold its keys and its aggregates
+ * @param renamed those globals that are only the old names of grouping keys
  */
 record Scope(
-    Map<String, Variable> locals, Map<String, Variable> globals, Map<Phrase, Variable> grouped) {
+    Map<String, Variable> locals, Map<String, Variable> globals, Map<Phrase, Variable> grouped, Set<String> renamed) {
 
-  static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of());
+  static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of(), Set.of());
 
   private static final String AFTER_GROUPING =
       " here: only what is projected outlives an aggregate or DISTINCT";
@@ -41,6 +44,21 @@ record Scope(
       throw Position.of(syntax).bad(Literals.quote(name) + " is not defined" + AFTER_GROUPING);
     }
     return variable;
+  }
+
+  /**
+   * The same in a pattern that may define names. To Cypher a key's old name is a new variable
+   * there, but its writer may mean the key, and would then match the whole graph.
+   */
+  @Nullable Variable useOrDefine(VariableContext syntax) {
+    String name = Literals.name(syntax);
+    if (isRenamed(name)) {
+      throw Position.of(syntax)
+          .bad(
+              Literals.quote(name)
+                  + " has been renamed by an aggregate or DISTINCT; use its new name here, or another name for a new variable");
+    }
+    return use(syntax);
   }
 
   Variable resolve(VariableContext syntax) {
@@ -70,7 +88,24 @@ record Scope(
       unaffected = new HashMap<>(grouped);
       unaffected.keySet().removeIf(phrase -> phrase.mentions(name));
     }
-    return new Scope(more, globals, unaffected);
+    return withLocals(more, unaffected);
+  }
+
+  /** After a projection, which leaves the globals as they are. */
+  Scope withLocals(Map<String, Variable> newLocals, Map<Phrase, Variable> newGrouped) {
+    return new Scope(newLocals, globals, newGrouped, renamed);
+  }
+
+  /** Lets the ORDER BY and WHERE of a grouping read its keys by the names that they had before. */
+  Scope withOldNames(Map<String, Variable> keys) {
+    Map<String, Variable> all = new HashMap<>(globals);
+    Set<String> old = new HashSet<>(renamed);
+    keys.forEach((name, key) -> {
+      if (!locals.containsKey(name) && !key.equals(all.put(name, key))) {
+        old.add(name);
+      }
+    });
+    return new Scope(locals, all, grouped, old);
   }
 
   /**
@@ -80,7 +115,7 @@ record Scope(
   Scope reserving(Set<String> names) {
     Map<String, Variable> all = new HashMap<>(globals);
     names.stream().filter(name -> find(name) == null).forEach(name -> all.put(name, UNGROUPED));
-    return new Scope(locals, all, grouped);
+    return new Scope(locals, all, grouped, renamed);
   }
 
   /** The start of a subquery that imports variables by starting with WITH. */
@@ -90,14 +125,22 @@ record Scope(
     asGlobals()
         .globals
         .forEach((name, variable) ->
-            (variable.equals(UNGROUPED) ? reserved : usable).put(name, variable));
-    return new Scope(usable, reserved, Map.of());
+            (variable.equals(UNGROUPED) || isRenamed(name) ? reserved : usable).put(name, variable));
+    return new Scope(usable, reserved, Map.of(), stillRenamed());
   }
 
   /** The start of a subquery that sees every variable. */
   Scope asGlobals() {
     Map<String, Variable> all = new HashMap<>(globals);
     all.putAll(locals);
-    return new Scope(Map.of(), all, grouped);
+    return new Scope(Map.of(), all, grouped, stillRenamed());
+  }
+
+  private boolean isRenamed(String name) {
+    return renamed.contains(name) && !locals.containsKey(name);
+  }
+
+  private Set<String> stillRenamed() {
+    return renamed.stream().filter(this::isRenamed).collect(Collectors.toSet());
   }
 }
