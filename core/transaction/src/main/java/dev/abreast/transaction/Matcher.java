@@ -88,14 +88,31 @@ final class Matcher {
   }
 
   private boolean hasBoundNodes() {
-    for (Node node : pattern.bound) {
-      if (!(row.get(node.slot()) instanceof Vertex vertex
-          && node.fits(vertex, reader)
-          && !reader.isDeleted(vertex))) {
+    boolean areAlive = true;
+    for (GivenVertex given : pattern.bound) {
+      if (!(row.get(given.node.slot()) instanceof Vertex vertex)) {
+        return false;
+      }
+      if (reader.isDeleted(vertex) && run.edition.atLeast(Edition.SIXTH)) {
+        areAlive = false;
+      } else if (!given.node.fits(vertex, reader) || reader.isDeleted(vertex)) {
         return false;
       }
     }
-    return true;
+    if (!areAlive) {
+      checkDeleted();
+    }
+    return areAlive;
+  }
+
+  private void checkDeleted() {
+    try {
+      for (GivenVertex given : pattern.bound) {
+        given.checkDeleted((Vertex) requireNonNull(row.get(given.node.slot())), reader);
+      }
+    } catch (QueryError error) {
+      run.note(error.atStage(pattern.stage));
+    }
   }
 
   /** Whether nothing is left to do, or to pay for. */

@@ -35,14 +35,14 @@ final class Pattern {
   final int nodeCount;
 
   /** Those that the incoming row holds. */
-  final Node[] bound;
+  final GivenVertex[] bound;
 
   final Rest whole;
 
   Pattern(Clause.Match match, Clauses compiler) {
     stage = match.stage();
     nodeCount = match.nodes().size();
-    bound = match.nodes().stream().filter(PatternVertex::bound).map(Node::new).toArray(Node[]::new);
+    bound = match.nodes().stream().filter(PatternVertex::bound).map(node -> new GivenVertex(node, match)).toArray(GivenVertex[]::new);
     List<List<Move>> plans = compiler.plans.plansOf(match);
     whole = plans.size() == 1 ? compile(plans.getFirst(), compiler) : race(plans, compiler);
   }

@@ -348,6 +348,13 @@ final class Reader implements GraphReader {
     }
   }
 
+  /** Of a deleted vertex's labels, only the first is known. In old logs, it has no others. */
+  void requireTestable(Vertex vertex, String label) {
+    if (edition.atLeast(Edition.SIXTH) && !label.equals(vertex.id().label())) {
+      requireAlive(vertex);
+    }
+  }
+
   /** The longest list that the budget might still pay for. */
   private long most() {
     return budget.left() / STEPS_PER_LISTED;

@@ -130,7 +130,13 @@ final class Terms {
   }
 
   private static Term hasLabel(Term subject, String label) {
-    return (run, row) -> Entities.hasLabel(subject.eval(run, ticked(run, row)), label, run.reader);
+    return (run, row) -> {
+      Object value = subject.eval(run, ticked(run, row));
+      if (value instanceof Data.Vertex vertex) {
+        run.reader.requireTestable(vertex, label);
+      }
+      return Entities.hasLabel(value, label, run.reader);
+    };
   }
 
   private static Term unary(UnaryOperator operator, Term operand) {
