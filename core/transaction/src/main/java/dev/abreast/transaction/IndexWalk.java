@@ -49,7 +49,7 @@ final class IndexWalk implements Pattern.Step {
       matcher.bindEach(node, reader.vertices(index.label()), rest);
       return;
     }
-    Set<Vertex> apart = new LinkedHashSet<>();
+    Set<Vertex> apart = new LinkedHashSet<>(matcher.exemptAt(node));
     if (span == null || range == null) {
       bind(matcher, apart, List::of);
       return;

@@ -40,7 +40,7 @@ final class Lookup implements Pattern.Step {
   public void take(Matcher matcher) {
     Reader reader = matcher.reader;
     List<?> keys = isById || reader.has(index) ? keys(matcher) : null;
-    matcher.bindEach(node, keys == null ? reader.vertices(label) : find(keys, reader), rest);
+    matcher.bindEach(node, keys == null ? reader.vertices(label) : find(keys, matcher), rest);
   }
 
   /** Null if the condition would fail for every vertex. */
@@ -56,8 +56,9 @@ final class Lookup implements Pattern.Step {
     }
   }
 
-  private List<Vertex> find(List<?> keys, Reader reader) {
-    List<Vertex> vertices = new ArrayList<>(1);
+  private List<Vertex> find(List<?> keys, Matcher matcher) {
+ Reader reader = matcher.reader;
+ List<Vertex> vertices = new ArrayList<>(matcher.exemptAt(node));
     for (int i = 0; i < keys.size(); i++) {
       Object value = keys.get(i);
       if (isById) {

@@ -206,6 +206,12 @@ final class Matcher {
     pending = error.atStage(pattern.stage).least(pending);
   }
 
+  /** Vertices that may match a node, though no index finds them by its policy. */
+  List<Vertex> exemptAt(Node node) {
+    ExemptVertices exempt = pattern.exempt.get(node.slot());
+    return exempt == null ? List.of() : exempt.find(run, row);
+  }
+
   void bindEach(Node node, List<Vertex> vertices, Rest rest) {
     for (int i = 0; i < vertices.size(); i++) {
       row.set(node.slot(), vertices.get(i));

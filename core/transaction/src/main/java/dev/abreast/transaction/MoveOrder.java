@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Exemption;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Lookahead;
@@ -340,7 +341,7 @@ final class MoveOrder {
   private List<Move.Seek> seeks() {
     List<Move.Seek> seeks = new ArrayList<>();
     for (Expr condition : usableConditions()) {
-      if (condition instanceof Expr.Binary(var operator, var left, var right)) {
+      if (Exemption.forOthers(condition) instanceof Expr.Binary(var operator, var left, var right)) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
           addSeek(condition, left, right, operator == BinaryOperator.IN, seeks);
         }

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Edition;
@@ -60,6 +61,9 @@ final class Operations {
     budget.charge(1);
     if (function == ScalarFunction.RANDOM_UUID) {
       return budget.weighNew(run.transaction.newUuid.get().toString());
+    }
+    if (function == ScalarFunction.IS_NEW) {
+      return requireNonNull(run.creations).has(arguments[0].eval(run, row));
     }
     @Nullable Object[] values = new Object[arguments.length];
     for (int i = 0; i < values.length; i++) {

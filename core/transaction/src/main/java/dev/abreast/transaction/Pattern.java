@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import java.util.Map;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.transaction.Data.Vertex;
@@ -39,13 +40,17 @@ final class Pattern {
 
   final Rest whole;
 
+ /** By the slots of their nodes. */
+ final Map<Integer, ExemptVertices> exempt;
+
   Pattern(Clause.Match match, Clauses compiler) {
     stage = match.stage();
     nodeCount = match.nodes().size();
     bound = match.nodes().stream().filter(PatternVertex::bound).map(node -> new GivenVertex(node, match)).toArray(GivenVertex[]::new);
     List<List<Move>> plans = compiler.plans.plansOf(match);
     whole = plans.size() == 1 ? compile(plans.getFirst(), compiler) : race(plans, compiler);
-  }
+ exempt = ExemptVertices.of(match, Move.boundBy(plans.getFirst()), compiler.terms);
+ }
 
   private static Rest race(List<List<Move>> plans, Clauses compiler) {
     List<PlanRace.Runner> runners =

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.ast.Expr.Variable;
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +23,10 @@ final class Run {
   final Edition edition;
   final @Nullable Object[] arguments;
 
-  /** The least error of the clause that is running. */
+  /** Only a statement under policies needs them. */
+ final @Nullable Creations creations;
+
+ /** The least error of the clause that is running. */
   @Nullable QueryError least;
 
   /** Whether a row was rejected only because a permission failed for it. */
@@ -43,6 +47,7 @@ final class Run {
     budget = transaction.budget;
     edition = transaction.edition;
     arguments = program.query.arguments(parameters).toArray();
+ creations = parameters.containsKey(Policies.PARAMETER) ? new Creations(reader, budget) : null;
   }
 
   void note(@Nullable QueryError error) {

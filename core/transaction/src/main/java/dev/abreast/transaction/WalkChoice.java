@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Exemption;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Barrier;
@@ -50,7 +51,7 @@ final class WalkChoice {
 
   /** Notes what a condition says of one of the node's properties. */
   void add(Expr condition) {
-    switch (condition) {
+    switch (Exemption.forOthers(condition)) {
       case Expr.Binary(var operator, var left, var right) when SWAPPED.containsKey(operator) -> {
         add(condition, left, operator, right);
         add(condition, right, SWAPPED.get(operator), left);

@@ -95,7 +95,18 @@ final class Writes {
     }
     var update = new Update(withoutId(properties), PropertyMap.empty(), false, false, otherLabels);
     transaction.write(new Change.Put(id, update), true);
-    return transaction.data.created(id);
+    Vertex vertex = transaction.data.created(id);
+    if (run.creations != null) {
+      run.creations.add(vertex);
+    }
+    return vertex;
+  }
+
+  private void put(Vertex vertex, Update update) {
+    transaction.write(new Change.Put(vertex.id(),  update),false);
+    if (run.creations != null) {
+      run.creations.changed(vertex);
+    }
   }
 
   private static PropertyMap<@Nullable Object> withoutId(PropertyMap<@Nullable Object> properties) {
@@ -135,7 +146,11 @@ final class Writes {
       id = new EdgeId(from.id(), type, to.id(), transaction.newName());
     }
     transaction.write(new Change.Link(id, setting(properties, false)), true);
-    return reader.created(transaction.data.created(id, from, to));
+    Edge edge = reader.created(transaction.data.created(id, from, to));
+    if (run.creations != null) {
+      run.creations.add(edge);
+    }
+    return edge;
   }
 
   private boolean isAtLeast(Edition edition) {
@@ -158,7 +173,7 @@ final class Writes {
             false,
             false,
             PropertyMap.empty());
-    transaction.write(new Change.Put(vertex.id(), update), false);
+    put(vertex, update);
   }
 
   void relabel(Object subject, Map<String, Boolean> labels) {
@@ -170,8 +185,7 @@ final class Writes {
       throw new QueryError(
           "the first label of " + vertex.id() + " names it, and cannot be removed");
     }
-    transaction.write(
-        new Change.Put(vertex.id(), new Update(Map.of(), Map.of(), false, false, labels)), false);
+    put(vertex, new Update(Map.of(), Map.of(), false, false, labels));
   }
 
   void update(Entity entity, @Nullable Object given, boolean replaces) {
@@ -187,7 +201,7 @@ final class Writes {
       throw new QueryError(
           "the id of " + vertex.id() + " cannot change; give it where the vertex is created");
     }
-    transaction.write(new Change.Put(vertex.id(), setting(others, replaces)), false);
+    put(vertex, setting(others, replaces));
   }
 
   /** A map, or the properties of a vertex or an edge, as properties() has them. */

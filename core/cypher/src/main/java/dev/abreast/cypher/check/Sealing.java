@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
@@ -67,6 +68,9 @@ final class Sealing extends Traversal {
    * The outer clauses that take the rows of the current block, if it is that of a CALL or UNION.
    */
   private List<Clause> takers = List.of();
+
+  /** The variables of the elements that a MERGE finds or creates. */
+  private final Set<Variable> merged = new HashSet<>();
 
   Sealing(
       Checker checker,
@@ -169,6 +173,9 @@ final class Sealing extends Traversal {
 
   @Override
   Write write(Write write) {
+    if (write instanceof Write.Merge merge) {
+      merge.create().elements().forEach(element -> merged.add(element.variable()));
+    }
     Write next = super.write(write);
     if (!(next instanceof Write.Delete delete)) {
       return next;
@@ -244,8 +251,11 @@ final class Sealing extends Traversal {
             || match.conditions().stream().flatMap(Parts::of).anyMatch(hop.edge()::equals));
   }
 
-  private static void add(Variable element, List<Expr> conditions, List<Test> tests) {
-    conditions.forEach(condition -> tests.add(new Test(element, condition)));
+  private void add(Variable element, List<Expr> conditions, List<Test> tests) {
+    for (Expr test : conditions) {
+      tests.add(
+          new Test(element, merged.contains(element) ? new Exemption(element, test).condition() : test));
+    }
   }
 
   /** A chain's are rules for each of its steps. */

@@ -127,6 +127,8 @@ public enum ScalarFunction {
    * A transaction supplies its value. It takes its place in the text, so no two calls are equal.
    */
   RANDOM_UUID("randomUUID", STRING, 1, INTEGER),
+  /** Whether the running statement has created a vertex or an edge. A transaction tells. */
+  IS_NEW("MERGE", BOOLEAN, 1, Types.ENTITY),
   /** {@code subject[key]}. */
   INDEX("an index", ANY, 2, LIST.or(KEYED), INTEGER.or(STRING)),
   /** {@code list[from..to]}. */
@@ -322,7 +324,8 @@ public enum ScalarFunction {
           Lists.slice(in.list(0), in.integer(1), in.has(2) ? in.integer(2) : Long.MAX_VALUE);
       case MERGE -> Maps.merge(in.entries(0), in.entries(1));
       case RANDOM_UUID -> throw new IllegalStateException("only a statement has random values");
-      case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
+      case IS_NEW -> throw new IllegalStateException("only a statement creates anything");
+ case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
       case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
       case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
       case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);
