@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -36,6 +37,8 @@ final class Assignment implements Effects.Action {
             && written.value() instanceof Expr.Binary(var operator, Expr.Property left, var right)
             && (operator == BinaryOperator.ADD || operator == BinaryOperator.SUBTRACT)
             && left.name().equals(name)
+            // An amount that is no small addend is computed a second time.
+            && !Forms.drawsUuid(right)
             && left.subject() instanceof Expr.Variable(int slot, _)
         ? new Addition(slot, name.intern(), terms.of(right), operator == BinaryOperator.SUBTRACT)
         : null;

@@ -300,7 +300,7 @@ final class MoveOrder {
 
   /** Binds a node by a scan or a lookup, or by a walk if that does better. */
   private Move binding(PatternVertex node, Move move) {
-    var choice = new WalkChoice(node, this::isKnown, barrier, limit);
+    var choice = new WalkChoice(node, this::isKey, barrier, limit);
     usableConditions().forEach(choice::add);
     unbound.remove(node.variable());
     return edition.atLeast(Edition.SIXTH) ? choice.improve(move) : move;
@@ -359,10 +359,15 @@ final class MoveOrder {
         && unbound.contains(subject)
         && (name.equals(Entities.ID) || barrier.allowsIndex(condition, subject))) {
       PatternVertex node = nodes.get(subject);
-      if (node != null && node.label() != null && isKnown(key)) {
+      if (node != null && node.label() != null && isKey(key)) {
         seeks.add(new Move.Seek(node, new Data.Index(node.label(), name), key, isList));
       }
     }
+  }
+
+  /** Whether it has one value for all the vertices that it might find. */
+  private boolean isKey(Expr expr) {
+    return isKnown(expr) && !isRandom(expr);
   }
 
   private boolean isKnown(Expr expr) {

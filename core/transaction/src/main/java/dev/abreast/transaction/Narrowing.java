@@ -101,7 +101,8 @@ record Narrowing(Clause.Match match, int taken, List<List<Move>> plans) {
         open.addAll(operands);
       } else if (test instanceof Expr.Binary(var operator, Expr.Property property, var key)
           && operator == BinaryOperator.EQUAL
-          && (sought == null || sought.equals(property))) {
+          && !Forms.drawsUuid(key)
+ && (sought == null || sought.equals(property))) {
         sought = property;
         keys.add(key);
       } else {

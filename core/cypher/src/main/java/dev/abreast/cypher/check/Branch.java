@@ -73,8 +73,9 @@ final class Branch {
   }
 
   private void write(ActionContext syntax, List<WritingQuery.Step> writes) {
-    Writes check = new Writes(checker, scope);
-    Write write = check.write(syntax);
+    Writes check = new Writes(checker, scope, syntax);
+ Write write = check.write();
+ clauses.addAll(check.draws.clauses());
     List<Variable> ties = checker.edition.atLeast(Edition.SIXTH) ? sequence.identity() : List.of();
     writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), ties, write));
     if (!check.paths.isEmpty()) {

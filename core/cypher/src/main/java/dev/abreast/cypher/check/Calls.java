@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
@@ -113,7 +114,7 @@ final class Calls {
     if (isAggregate(syntax)) {
       return aggregateValue(syntax, scope);
     }
-    if (!(checker.allowsRandomValues && name.equals("randomuuid"))) {
+    if (!(checker.allowsRandomValues && isRandom(syntax))) {
       UnsupportedCypher.checkFunction(syntax.getStart().getText(), Position.of(syntax));
     }
     if (syntax.DISTINCT() != null) {
@@ -138,14 +139,7 @@ final class Calls {
       }
       case "coalesce" -> new Expr.Coalesce(arguments(syntax, 1, Integer.MAX_VALUE, scope));
       case "exists" -> exists(arguments(syntax, 1, 1, scope).getFirst(), syntax);
-      case "nullif" -> {
-        List<Expr> pair = arguments(syntax, 2, 2, scope);
-        checker.expressions.repeat(syntax.expression(0));
-        yield new Expr.Case(
-            pair.getFirst(),
-            List.of(new Expr.When(pair.getLast(), new Literal(null))),
-            checker.expressions.value(syntax.expression(0), scope));
-      }
+      case "nullif" -> nullIf(syntax, scope);
       case "normalize" -> normalize(syntax, scope);
       default -> {
         String clock = CompoundCalls.clockOf(name);
@@ -198,6 +192,19 @@ final class Calls {
       arguments.add(checker.expressions.value(syntax.expression(1), scope));
     }
     return apply(statistic, arguments, syntax);
+  }
+
+  private Expr nullIf(CallAtomContext syntax, Scope scope) {
+    List<Expr> pair = arguments(syntax, 2, 2, scope);
+    Expr value = pair.getFirst();
+    List<Expr.When> ifEqual = List.of(new Expr.When(pair.getLast(), new Literal(null)));
+    if (Forms.drawsUuid(value)) {
+      var draws = new Draws(checker, syntax);
+      Expr drawn = draws.once(value);
+      return draws.around(new Expr.Case(drawn, ifEqual, drawn));
+    }
+    checker.expressions.repeat(syntax.expression(0));
+    return new Expr.Case(value, ifEqual, checker.expressions.value(syntax.expression(0), scope));
   }
 
   /** Its form is a word, and not a value. */
@@ -259,6 +266,10 @@ final class Calls {
         }
       }
     }
+  }
+
+  static boolean isRandom(CallAtomContext syntax) {
+    return name(syntax).equals("randomuuid");
   }
 
   private static boolean isAggregate(CallAtomContext syntax) {

@@ -164,16 +164,23 @@ final class Expressions {
     if (sides.size() == 1) {
       return predicate(sides.getFirst(), scope);
     }
-    sides.subList(1, sides.size() - 1).forEach(this::repeat);
+    var draws = new Draws(checker, syntax);
+    Map<PredicateContext, Expr> drawn = new HashMap<>();
+    for (PredicateContext side : sides.subList(1, sides.size() - 1)) {
+      repeat(side);
+      if (checker.allowsRandomValues && Draws.areIn(side)) {
+        drawn.put(side, draws.once(predicate(side, scope)));
+      }
+    }
     List<Expr> pairs = new ArrayList<>();
     for (int i = 0; i < syntax.operators.size(); i++) {
       pairs.add(
           chain(
               sides.subList(i, i + 2),
               syntax.operators.subList(i, i + 1),
-              side -> predicate(side, scope)));
-    }
-    return and(pairs);
+              side -> drawn.containsKey(side) ? drawn.get(side) : predicate(side, scope)));
+ }
+ return draws.around(and(pairs));
   }
 
   private Expr predicate(PredicateContext syntax, Scope scope) {

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.NameContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
@@ -76,6 +77,9 @@ final class Phrase {
   private void addWords(ParseTree syntax) {
     switch (syntax) {
       case NameContext name -> words.add("name " + Literals.name(name));
+      // No two calls give the same value.
+      case CallAtomContext call when Calls.isRandom(call) ->
+          words.add("random " + call.getStart().getStartIndex());
       case VariableContext variable -> {
         variables.add(Literals.name(variable));
         words.add("variable " + Literals.name(variable));

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
@@ -104,7 +105,8 @@ public final class Reachability {
     boolean counted = isCounted;
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : block.clauses().reversed()) {
-      clauses.add(clause(clause, read, lengths, counted));
+      counted |= Forms.drawsUuid(clause);
+ clauses.add(clause(clause, read, lengths, counted));
       lengths.add(clauses.getLast());
       List<Expr> mentioned = new ArrayList<>();
       Body.addMentions(clauses.getLast(), mentioned);

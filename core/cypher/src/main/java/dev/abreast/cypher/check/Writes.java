@@ -1,5 +1,8 @@
 package dev.abreast.cypher.check;
 
+import java.util.Collections;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.Forms;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
@@ -57,7 +60,11 @@ final class Writes {
   /** Its named paths, which a clause after it must bind. */
   final List<Binding> paths = new ArrayList<>();
 
-  private final Checker checker;
+  /** The random values that a MERGE both looks for and stores. They must be bound before it. */
+ final Draws draws;
+
+ private final Checker checker;
+ private final ActionContext action;
   private final List<Write.Element> elements = new ArrayList<>();
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final List<Hop> hops = new ArrayList<>();
@@ -66,26 +73,28 @@ final class Writes {
   /** The first new vertex that lacks a label. Faults of the Cypher itself are told first. */
   private @Nullable FillerContext unlabelled;
 
-  Writes(Checker checker, Scope scope) {
+  Writes(Checker checker, Scope scope, ActionContext action) {
+ this.action = action;
+ draws = new Draws(checker, action);
     this.checker = checker;
     this.scope = scope;
   }
 
-  Write write(ActionContext syntax) {
+  Write write() {
     Write write;
-    if (syntax.create() != null) {
-      syntax.create().pattern().path().forEach(this::addPath);
+    if (action.create() != null) {
+      action.create().pattern().path().forEach(this::addPath);
       write = new Write.Create(List.copyOf(elements));
-    } else if (syntax.merge() != null) {
-      write = merge(syntax.merge());
-    } else if (syntax.forEach() != null) {
-      write = forEach(syntax.forEach());
-    } else if (syntax.set() != null) {
-      write = assign(List.of(syntax.set()));
-    } else if (syntax.remove() != null) {
-      write = new Write.Assign(syntax.remove().signed().stream().map(this::removal).toList());
+    } else if (action.merge() != null) {
+      write = merge(action.merge());
+    } else if (action.forEach() != null) {
+      write = forEach(action.forEach());
+    } else if (action.set() != null) {
+      write = assign(List.of(action.set()));
+    } else if (action.remove() != null) {
+      write = new Write.Assign(action.remove().signed().stream().map(this::removal).toList());
     } else {
-      DeleteContext delete = syntax.delete();
+      DeleteContext delete = action.delete();
       write =
           new Write.Delete(
               delete.expression().stream().map(this::deleted).toList(),
@@ -113,18 +122,18 @@ final class Writes {
     var loop = new Clause.Unwind(checker.stage(syntax), list, element, null);
     Scope inside = scope.with(name, element);
     List<Write> body = new ArrayList<>();
-    for (ActionContext action : syntax.action()) {
-      if (action.clause() != null) {
-        throw Position.of(action).bad("FOREACH only writes; to read for each element, use UNWIND");
-      }
-      Writes check = new Writes(checker, inside);
-      body.add(check.write(action));
-      if (!check.paths.isEmpty()) {
-        throw Position.of(action).unsupported("a path inside FOREACH cannot have a name");
+    List<Draws> drawn = new ArrayList<>();
+    for (ActionContext step : syntax.action()) { if (step.clause() != null) { throw Position.of(step).bad("FOREACH only writes; to read for each element, use UNWIND"); } Writes check = new Writes(checker, inside, step); body.add(check.write());
+    drawn.add(check.draws);
+    if (!check.paths.isEmpty()) { throw Position.of(step).unsupported("a path inside FOREACH cannot have a name");
       }
       inside = check.scope;
     }
-    return new Write.ForEach(loop, List.copyOf(body));
+    List<Write> rest = List.of();
+    for (int i = body.size() - 1; i >= 0; i--) {
+      rest = drawn.get(i).around(RowSequence.concat(List.of(body.get(i)), rest));
+    }
+    return new Write.ForEach(loop, rest);
   }
 
   private Write merge(MergeContext syntax) {
@@ -293,8 +302,14 @@ final class Writes {
     }
     Map<String, Expr> entries = new LinkedHashMap<>();
     for (EntryContext entry : map == null ? List.<EntryContext>of() : map.entry()) {
-      entries.put(
-          Literals.name(entry.name()), checker.expressions.value(entry.expression(), scope));
+      Expr value = checker.expressions.value(entry.expression(), scope);
+      if (isMerge
+          && Forms.drawsUuid(value)
+          && !Collections.disjoint(added, Parts.freeVariables(value))) {
+        throw Position.of(entry)
+            .unsupported("a random value in a MERGE cannot read its pattern; draw it in a WITH");
+      }
+      entries.put(Literals.name(entry.name()), isMerge ? draws.once(value) : value);
     }
     return new Expr.MapOf(List.copyOf(entries.keySet()), List.copyOf(entries.values()));
   }
