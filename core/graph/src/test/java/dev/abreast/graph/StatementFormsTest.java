@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +29,29 @@ final class StatementFormsTest {
             store.run(
                 "CREATE (t:Text {s: ''}) FOREACH (a IN ['a', 'b'] | SET t.s = t.s + a FOREACH (n IN [1, 2] | SET t.s = t.s + n)) RETURN t.s"))
         .containsExactly("a12b12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE (r:Route)",
+        "MERGE (r:Route {id: 1})",
+        "CREATE (r:Route), (t:Truck) MERGE (t)-[:ON]->(r)"
+      })
+  void groupsKeepTheOrderOfTheirFirstRowsAfterAWriteThatGivesOneRow(String write) {
+    String stops = " WITH r UNWIND [3, 1, 2, 1] AS stop WITH r, stop, count(*) AS n";
+    assertThat(store.run(write + stops + " RETURN collect(stop)"))
+        .containsExactly(List.of(3L, 1L, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void aMergeTakesItsMatchesInOneOrderOnALabelOfAnySize(int size) {
+    store.run("CREATE (:Bus:Cool {k: 1}) WITH 1 AS one UNWIND range(1, %d) AS i CREATE (:Cool {k: i})".formatted(size));
+    assertThat(
+            store.run(
+                "CREATE (t:Text {s: ''}) MERGE (c:Cool {k: 1}) ON MATCH SET t.s = t.s + labels(c)[0] RETURN DISTINCT t.s"))
+        .containsExactly("BusCool");
   }
 
   @Test

@@ -82,7 +82,12 @@ final class Branch {
       clauses.add(new Clause.Let(checker.stage(syntax), List.copyOf(check.paths)));
     }
     scope = check.scope;
-    sequence = check.added.isEmpty() ? sequence : sequence.extendedBy(check.added);
+    if (!check.added.isEmpty()) {
+      sequence =
+          check.givesOneRow() && checker.edition.atLeast(Edition.SIXTH)
+              ? sequence.extendedByNamed(check.added)
+              : sequence.extendedBy(check.added);
+    }
   }
 
   private void clause(ClauseContext clause, boolean isOrderSeen) {

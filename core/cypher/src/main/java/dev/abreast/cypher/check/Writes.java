@@ -109,6 +109,14 @@ final class Writes {
     return write;
   }
 
+  /** Whether it gives one row for each as a rule, as a MATCH by id does. */
+  boolean givesOneRow() {
+    return !isMerge
+        || elements.stream()
+            .filter(Write.NewVertex.class::isInstance)
+            .allMatch(each -> ((Expr.MapOf) each.properties()).keys().contains(Entities.ID));
+  }
+
   private void namePaths() {
     for (Binding path : paths) {
       scope = scope.with(path.variable().name(), path.variable());
