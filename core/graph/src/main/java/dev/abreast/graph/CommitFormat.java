@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.model.Commit;
 import dev.abreast.graph.apply.Decision;
 import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.memory.Bytes;
@@ -170,6 +171,12 @@ public final class CommitFormat {
       request.write(guarded);
     }
     return Envelope.needing(level, guarded.write(defining, in.at, defining.length).toArray());
+  }
+
+  /** The deadline of an encoded commit, or {@link Commit#NO_DEADLINE}. */
+  public static long deadlineOf(byte[] commit) {
+    Bytes in = new Bytes(0).wrap(commit).seek(Envelope.commitStart(commit) + 1);
+    return (in.readByte() & HAS_DEADLINE) == 0 ? Commit.NO_DEADLINE : in.readLong();
   }
 
   /** The writer that an encoded commit names, or null. */

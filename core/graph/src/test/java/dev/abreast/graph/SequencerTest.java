@@ -270,6 +270,25 @@ final class SequencerTest {
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.EXPIRED));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "RETURN 1", "RETURN timestamp()"})
+  void aCommitThatComesJustPastItsDeadlineExpiresBetweenTwoThatReadTheClock(String statement) {
+    Commit timed = Statements.commitOf("RETURN timestamp()");
+    List<Change> changes =
+        statement.isEmpty() ? List.of() : Statements.commitOf(statement).changes();
+    List<Outcome> before = leader.submit(timed);
+    long deadlineMillis = leader.nowMillis++;
+    List<Outcome> late = leader.submit(new Commit(List.of(), changes, null, deadlineMillis));
+    List<Outcome> after = leader.submit(timed);
+    leader.finish();
+
+    assertThat(List.of(before.getFirst(), after.getFirst())).hasOnlyElementsOfType(Committed.class);
+    assertThat(late.getFirst())
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.EXPIRED));
+    assertThat(counts.voids.sum()).isZero();
+  }
+
   @Test
   void anotherLeaderOfTheSameHistoryMakesUpOtherIds() {
     try (PlayedLeader restored = new PlayedLeader(2, FeatureLevel.NEWEST)) {

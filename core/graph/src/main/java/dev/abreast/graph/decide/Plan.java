@@ -109,6 +109,12 @@ final class Plan {
           settler != null && Envelope.levelNeeded(attempt.sent) <= FeatureLevel.NEWEST.number();
       attempt.isRunning = attempt.isDecidedHere;
     }
+    long deadlineMillis = CommitFormat.deadlineOf(attempt.sent);
+    // One with verdicts that read the clock has been here before, and they have fixed its time.
+    if (deadlineMillis < nowMillis && !attempt.needsItsTime) {
+      attempt.earliestMillis = deadlineMillis + 1;
+      timeMillis = Math.max(timeMillis, attempt.earliestMillis);
+    }
     if (attempt.isDecidedHere) {
       undecided++;
       unstarted.add(attempt);
@@ -363,7 +369,7 @@ final class Plan {
 
   /**
    * Whether a later commit may have the time that this one needs. One that came much later may not,
-   * or it could apply though it was sent past its deadline. The time of verdicts may be old
+   * nor one that would then apply though it came past its deadline. The time of verdicts may be old
    * already.
    */
   private static boolean mayShareTime(Attempt setter, Attempt later) {
@@ -371,7 +377,8 @@ final class Plan {
       return later.timeMillis == setter.timeMillis;
     }
     return later.submission.arrivedMillis - setter.submission.arrivedMillis <= SHARED_TIME_MILLIS
-        && !Verdicts.readClockIn(setter.sent);
+        && later.earliestMillis <= setter.timeMillis
+ && !Verdicts.readClockIn(setter.sent);
   }
 
   /** Ends the plan, and returns the commits that are in no entry. */
