@@ -1,9 +1,9 @@
 package dev.abreast.graph;
 
-import dev.abreast.model.Commit;
 import dev.abreast.graph.apply.Decision;
 import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.Commit;
 import dev.abreast.model.RetryKey;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

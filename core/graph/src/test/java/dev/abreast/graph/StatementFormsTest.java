@@ -1,6 +1,5 @@
 package dev.abreast.graph;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** FOREACH and randomUUID(), and what the levels that log queries make of newer forms. */
 final class StatementFormsTest {
@@ -47,7 +47,9 @@ final class StatementFormsTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 100})
   void aMergeTakesItsMatchesInOneOrderOnALabelOfAnySize(int size) {
-    store.run("CREATE (:Bus:Cool {k: 1}) WITH 1 AS one UNWIND range(1, %d) AS i CREATE (:Cool {k: i})".formatted(size));
+    store.run(
+        "CREATE (:Bus:Cool {k: 1}) WITH 1 AS one UNWIND range(1, %d) AS i CREATE (:Cool {k: i})"
+            .formatted(size));
     assertThat(
             store.run(
                 "CREATE (t:Text {s: ''}) MERGE (c:Cool {k: 1}) ON MATCH SET t.s = t.s + labels(c)[0] RETURN DISTINCT t.s"))

@@ -41,7 +41,16 @@ final class WalksTest {
   private static Change job(long id, String state, long due) {
     return new Change.Put(
         new VertexId("Job", id),
-        Update.setting(Map.of("state", state, "done", state.equals("done"), "due", due, "name", "a long name " + id)));
+        Update.setting(
+            Map.of(
+                "state",
+                state,
+                "done",
+                state.equals("done"),
+                "due",
+                due,
+                "name",
+                "a long name " + id)));
   }
 
   @ParameterizedTest

@@ -156,7 +156,8 @@ final class WritesAtSizeTest {
 
     var created = new VertexId("A", newId);
     model.apply(
-        0, Commit.of(new Change.Put(created, Update.setting(Map.of("k", i, "n", j, "tenant", 0L)))));
+        0,
+        Commit.of(new Change.Put(created, Update.setting(Map.of("k", i, "n", j, "tenant", 0L)))));
     MemberResult expected =
         NaiveEvaluator.evaluate(under(hasPolicy, new Member(read, params)), model.newest());
     Member statement = under(hasPolicy, new Member(write, params));

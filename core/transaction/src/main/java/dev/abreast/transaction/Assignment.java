@@ -1,7 +1,7 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entity;

@@ -102,13 +102,13 @@ final class Clauses {
     Pipeline between = pipeline(limit.between());
     Term skip = terms.orNull(limit.slice().skip());
     Term most = terms.orNull(limit.slice().limit());
- Term[] premises = terms.of(limit.premises());
+    Term[] premises = terms.of(limit.premises());
     return (run, rows, start) -> {
       List<Row> output = new ArrayList<>();
       Quota quota =
           new Quota(run, between, rowsOf(skip, run, start) + rowsOf(most, run, start), output);
       Quota stop = anyFails(premises, run, rows) ? null : quota;
-new Matcher(run, pattern, Matcher.Sink.into(quota.found), false, stop).matchEach(rows);
+      new Matcher(run, pattern, Matcher.Sink.into(quota.found), false, stop).matchEach(rows);
       quota.passOn();
       return output;
     };

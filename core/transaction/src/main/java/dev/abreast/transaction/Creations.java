@@ -1,7 +1,6 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;

@@ -1,8 +1,8 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Write;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.Update;
 import java.util.ArrayList;
 import java.util.List;

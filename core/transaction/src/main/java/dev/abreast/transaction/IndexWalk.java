@@ -1,13 +1,12 @@
 package dev.abreast.transaction;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.Pattern.Node;
 import dev.abreast.transaction.Pattern.Rest;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

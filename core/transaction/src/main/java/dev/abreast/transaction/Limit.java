@@ -1,15 +1,15 @@
 package dev.abreast.transaction;
 
-import java.util.function.Predicate;
-import dev.abreast.cypher.value.UnaryOperator;
-import dev.abreast.cypher.ast.Parts;
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.UnaryOperator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -57,8 +57,8 @@ final class Lookup implements Pattern.Step {
   }
 
   private List<Vertex> find(List<?> keys, Matcher matcher) {
- Reader reader = matcher.reader;
- List<Vertex> vertices = new ArrayList<>(matcher.exemptAt(node));
+    Reader reader = matcher.reader;
+    List<Vertex> vertices = new ArrayList<>(matcher.exemptAt(node));
     for (int i = 0; i < keys.size(); i++) {
       Object value = keys.get(i);
       if (isById) {

@@ -1,23 +1,21 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Exemption;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Lookahead;
 import dev.abreast.cypher.Permission;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
-import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -341,7 +339,8 @@ final class MoveOrder {
   private List<Move.Seek> seeks() {
     List<Move.Seek> seeks = new ArrayList<>();
     for (Expr condition : usableConditions()) {
-      if (Exemption.forOthers(condition) instanceof Expr.Binary(var operator, var left, var right)) {
+      if (Exemption.forOthers(condition)
+          instanceof Expr.Binary(var operator, var left, var right)) {
         if (operator == BinaryOperator.EQUAL || operator == BinaryOperator.IN) {
           addSeek(condition, left, right, operator == BinaryOperator.IN, seeks);
         }

@@ -1,10 +1,10 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Matches;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -66,7 +66,7 @@ record Narrowing(Clause.Match match, int taken, List<List<Move>> plans) {
     return pattern instanceof Clause.Match second
             && second.barrier().equals(Barrier.NONE)
             && Matches.canJoin(first, second)
- && !Forms.drawsUuid(first)
+            && !Forms.drawsUuid(first)
             && first.hops().stream().allMatch(hop -> nodeOf(hop.edge(), second).isEmpty())
             && first.conditions().stream().allMatch(new RowErrors(first, List.of())::neverFails)
         ? Matches.joined(first, second)
@@ -102,7 +102,7 @@ record Narrowing(Clause.Match match, int taken, List<List<Move>> plans) {
       } else if (test instanceof Expr.Binary(var operator, Expr.Property property, var key)
           && operator == BinaryOperator.EQUAL
           && !Forms.drawsUuid(key)
- && (sought == null || sought.equals(property))) {
+          && (sought == null || sought.equals(property))) {
         sought = property;
         keys.add(key);
       } else {

@@ -1,6 +1,7 @@
 package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Edition;

@@ -1,11 +1,11 @@
 package dev.abreast.transaction;
 
-import java.util.Map;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled MATCH: a chain of steps, each of which binds some variables. */
@@ -40,17 +40,21 @@ final class Pattern {
 
   final Rest whole;
 
- /** By the slots of their nodes. */
- final Map<Integer, ExemptVertices> exempt;
+  /** By the slots of their nodes. */
+  final Map<Integer, ExemptVertices> exempt;
 
   Pattern(Clause.Match match, Clauses compiler) {
     stage = match.stage();
     nodeCount = match.nodes().size();
-    bound = match.nodes().stream().filter(PatternVertex::bound).map(node -> new GivenVertex(node, match)).toArray(GivenVertex[]::new);
+    bound =
+        match.nodes().stream()
+            .filter(PatternVertex::bound)
+            .map(node -> new GivenVertex(node, match))
+            .toArray(GivenVertex[]::new);
     List<List<Move>> plans = compiler.plans.plansOf(match);
     whole = plans.size() == 1 ? compile(plans.getFirst(), compiler) : race(plans, compiler);
- exempt = ExemptVertices.of(match, Move.boundBy(plans.getFirst()), compiler.terms);
- }
+    exempt = ExemptVertices.of(match, Move.boundBy(plans.getFirst()), compiler.terms);
+  }
 
   private static Rest race(List<List<Move>> plans, Clauses compiler) {
     List<PlanRace.Runner> runners =

@@ -3,8 +3,6 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.SortKey;
-import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
@@ -48,8 +46,7 @@ public final class Program {
     for (int i = 0; i < parts.length; i++) {
       WritingQuery.Step step = checked.writes().get(i);
       Pipeline reads = compiler.pipeline(clauses.subList(done, step.position()));
-      parts[i] =
-          new Part(reads, step, new Effects(compiler).of(step.write()));
+      parts[i] = new Part(reads, step, new Effects(compiler).of(step.write()));
       done = step.position();
     }
     ending = compiler.pipeline(clauses.subList(done, clauses.size()));
@@ -113,7 +110,7 @@ public final class Program {
     List<Row> rows = start.alone(run.budget);
     for (Part part : parts) {
       rows = run.sorted(part.reads.apply(run, rows, start), part.step.order(), part.step.ties());
- rows = writes.make(part.step.write(), part.effect, rows);
+      rows = writes.make(part.step.write(), part.effect, rows);
     }
     return ending.apply(run, rows, start);
   }

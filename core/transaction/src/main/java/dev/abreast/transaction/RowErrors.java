@@ -2,16 +2,13 @@ package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.value.UnaryOperator;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

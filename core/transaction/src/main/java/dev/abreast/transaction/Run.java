@@ -1,10 +1,10 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.ast.Expr.Variable;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.QueryError;
@@ -24,9 +24,9 @@ final class Run {
   final @Nullable Object[] arguments;
 
   /** Only a statement under policies needs them. */
- final @Nullable Creations creations;
+  final @Nullable Creations creations;
 
- /** The least error of the clause that is running. */
+  /** The least error of the clause that is running. */
   @Nullable QueryError least;
 
   /** Whether a row was rejected only because a permission failed for it. */
@@ -47,7 +47,7 @@ final class Run {
     budget = transaction.budget;
     edition = transaction.edition;
     arguments = program.query.arguments(parameters).toArray();
- creations = parameters.containsKey(Policies.PARAMETER) ? new Creations(reader, budget) : null;
+    creations = parameters.containsKey(Policies.PARAMETER) ? new Creations(reader, budget) : null;
   }
 
   void note(@Nullable QueryError error) {

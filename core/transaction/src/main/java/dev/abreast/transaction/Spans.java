@@ -62,22 +62,22 @@ final class Spans {
   }
 
   private static final class Ends {
-  Mark low = Mark.FIRST;
-  Mark high = Mark.of(null);
+    Mark low = Mark.FIRST;
+    Mark high = Mark.of(null);
 
-  void narrow(@Nullable BinaryOperator operator, Object value) {
-    Mark mark = Mark.of(value);
-    switch (operator) {
-      case LESS, LESS_OR_EQUAL -> keep(mark.firstOfType(), mark);
-      case GREATER, GREATER_OR_EQUAL -> keep(mark, mark.lastOfType());
-      case STARTS_WITH -> keep(mark, Mark.lastWith((String) value));
-      case null, default -> keep(Mark.FIRST, Mark.LAST_VALUE);
+    void narrow(@Nullable BinaryOperator operator, Object value) {
+      Mark mark = Mark.of(value);
+      switch (operator) {
+        case LESS, LESS_OR_EQUAL -> keep(mark.firstOfType(), mark);
+        case GREATER, GREATER_OR_EQUAL -> keep(mark, mark.lastOfType());
+        case STARTS_WITH -> keep(mark, Mark.lastWith((String) value));
+        case null, default -> keep(Mark.FIRST, Mark.LAST_VALUE);
+      }
+    }
+
+    private void keep(Mark from, Mark to) {
+      low = from.compareTo(low) > 0 ? from : low;
+      high = to.compareTo(high) < 0 ? to : high;
     }
   }
-
-  private void keep(Mark from, Mark to) {
-    low = from.compareTo(low) > 0 ? from : low;
-    high = to.compareTo(high) < 0 ? to : high;
-  }
-}
 }

@@ -1,9 +1,9 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Exemption;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.PatternVertex;

@@ -103,7 +103,7 @@ final class Writes {
   }
 
   private void put(Vertex vertex, Update update) {
-    transaction.write(new Change.Put(vertex.id(),  update),false);
+    transaction.write(new Change.Put(vertex.id(), update), false);
     if (run.creations != null) {
       run.creations.changed(vertex);
     }

@@ -1,9 +1,9 @@
 package dev.abreast.cypher.ast;
 
-import java.util.List;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.ScalarFunction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells some kinds of condition by their text. */

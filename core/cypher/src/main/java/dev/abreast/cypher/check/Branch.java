@@ -1,7 +1,5 @@
 package dev.abreast.cypher.check;
 
-import java.util.Set;
-import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -9,6 +7,7 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.grammar.CypherParser.ActionContext;
 import dev.abreast.cypher.grammar.CypherParser.BranchContext;
 import dev.abreast.cypher.grammar.CypherParser.CallContext;
@@ -30,6 +29,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one sequence of clauses. */
@@ -74,8 +74,8 @@ final class Branch {
 
   private void write(ActionContext syntax, List<WritingQuery.Step> writes) {
     Writes check = new Writes(checker, scope, syntax);
- Write write = check.write();
- clauses.addAll(check.draws.clauses());
+    Write write = check.write();
+    clauses.addAll(check.draws.clauses());
     List<Variable> ties = checker.edition.atLeast(Edition.SIXTH) ? sequence.identity() : List.of();
     writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), ties, write));
     if (!check.paths.isEmpty()) {
@@ -226,8 +226,8 @@ final class Branch {
       return scope.asLocals();
     }
     if (syntax.STAR() != null) {
- return scope.asGlobals().withLocals(Map.of(), Map.of());
-}
+      return scope.asGlobals().withLocals(Map.of(), Map.of());
+    }
     Map<String, Variable> listed = new HashMap<>();
     syntax.variable().forEach(name -> listed.put(Literals.name(name), scope.resolve(name)));
     return new Scope(Map.of(), listed, Map.of(), Set.of());

@@ -1,10 +1,10 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.ComprehensionAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.PatternAtomContext;

@@ -10,7 +10,6 @@ import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 

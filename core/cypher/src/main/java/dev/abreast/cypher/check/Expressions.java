@@ -179,8 +179,8 @@ final class Expressions {
               sides.subList(i, i + 2),
               syntax.operators.subList(i, i + 1),
               side -> drawn.containsKey(side) ? drawn.get(side) : predicate(side, scope)));
- }
- return draws.around(and(pairs));
+    }
+    return draws.around(and(pairs));
   }
 
   private Expr predicate(PredicateContext syntax, Scope scope) {

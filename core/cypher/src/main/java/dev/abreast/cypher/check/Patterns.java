@@ -63,7 +63,7 @@ final class Patterns {
   Scope match(
       List<PathContext> paths, @Nullable WhereContext where, Scope scope, List<Clause> clauses) {
     Builder builder = new Builder(scope, true);
- for (PathContext path : paths) {
+    for (PathContext path : paths) {
       Token keyword = path.choice() == null ? path.function : path.choice().getStart();
       ChosenPath chosen =
           keyword == null
@@ -83,7 +83,7 @@ final class Patterns {
     int firstSlot = checker.nextSlot();
     List<Clause> clauses = new ArrayList<>();
     Builder builder = new Builder(scope, false);
- builder.addPath(null, syntax.filler(), syntax.relationship(), null);
+    builder.addPath(null, syntax.filler(), syntax.relationship(), null);
     builder.finish(null, clauses, syntax);
     Expr exists = new Expr.Exists(Body.of(clauses, List.of()).counted(firstSlot));
     checker.typing.noteBarePattern(exists, Position.of(syntax));
@@ -212,10 +212,10 @@ final class Patterns {
     private final Map<Integer, ChosenPath> chosenPaths = new LinkedHashMap<>();
 
     private final boolean definesNames;
- private Scope scope;
+    private Scope scope;
 
- Builder(Scope scope, boolean definesNames) {
- this.definesNames = definesNames;
+    Builder(Scope scope, boolean definesNames) {
+      this.definesNames = definesNames;
       this.scope = scope;
     }
 

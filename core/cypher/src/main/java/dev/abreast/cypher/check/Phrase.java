@@ -1,7 +1,7 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser;
+import dev.abreast.cypher.grammar.CypherParser.CallAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.NameContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;

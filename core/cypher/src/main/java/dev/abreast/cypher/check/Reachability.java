@@ -1,6 +1,5 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
@@ -8,6 +7,7 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
@@ -79,8 +79,7 @@ public final class Reachability {
               return expr(value);
             }
           };
-      writes.set(
-          i, step.with(searching.write(step.write())));
+      writes.set(i, step.with(searching.write(step.write())));
       clauses.add(step.position(), new Clause.Slice(0, read, null, null));
     }
     Block whole = new Block(query.imports(), clauses, query.columns(), query.order());
@@ -106,7 +105,7 @@ public final class Reachability {
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : block.clauses().reversed()) {
       counted |= Forms.drawsUuid(clause);
- clauses.add(clause(clause, read, lengths, counted));
+      clauses.add(clause(clause, read, lengths, counted));
       lengths.add(clauses.getLast());
       List<Expr> mentioned = new ArrayList<>();
       Body.addMentions(clauses.getLast(), mentioned);

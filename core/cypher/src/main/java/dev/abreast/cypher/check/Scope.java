@@ -1,14 +1,14 @@
 package dev.abreast.cypher.check;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param renamed those globals that are only the old names of grouping keys
  */
 record Scope(
-    Map<String, Variable> locals, Map<String, Variable> globals, Map<Phrase, Variable> grouped, Set<String> renamed) {
+    Map<String, Variable> locals,
+    Map<String, Variable> globals,
+    Map<Phrase, Variable> grouped,
+    Set<String> renamed) {
 
   static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of(), Set.of());
 
@@ -125,7 +128,8 @@ record Scope(
     asGlobals()
         .globals
         .forEach((name, variable) ->
-            (variable.equals(UNGROUPED) || isRenamed(name) ? reserved : usable).put(name, variable));
+            (variable.equals(UNGROUPED) || isRenamed(name) ? reserved : usable)
+                .put(name, variable));
     return new Scope(usable, reserved, Map.of(), stillRenamed());
   }
 

@@ -1,12 +1,12 @@
 package dev.abreast.cypher.check;
 
-import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
@@ -254,7 +254,8 @@ final class Sealing extends Traversal {
   private void add(Variable element, List<Expr> conditions, List<Test> tests) {
     for (Expr test : conditions) {
       tests.add(
-          new Test(element, merged.contains(element) ? new Exemption(element, test).condition() : test));
+          new Test(
+              element, merged.contains(element) ? new Exemption(element, test).condition() : test));
     }
   }
 

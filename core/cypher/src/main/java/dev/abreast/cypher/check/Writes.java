@@ -1,15 +1,14 @@
 package dev.abreast.cypher.check;
 
-import java.util.Collections;
-import dev.abreast.cypher.ast.Parts;
-import dev.abreast.cypher.ast.Forms;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.grammar.CypherParser.ActionContext;
@@ -36,9 +35,11 @@ import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,10 +62,10 @@ final class Writes {
   final List<Binding> paths = new ArrayList<>();
 
   /** The random values that a MERGE both looks for and stores. They must be bound before it. */
- final Draws draws;
+  final Draws draws;
 
- private final Checker checker;
- private final ActionContext action;
+  private final Checker checker;
+  private final ActionContext action;
   private final List<Write.Element> elements = new ArrayList<>();
   private final Map<Variable, PatternVertex> nodes = new LinkedHashMap<>();
   private final List<Hop> hops = new ArrayList<>();
@@ -74,8 +75,8 @@ final class Writes {
   private @Nullable FillerContext unlabelled;
 
   Writes(Checker checker, Scope scope, ActionContext action) {
- this.action = action;
- draws = new Draws(checker, action);
+    this.action = action;
+    draws = new Draws(checker, action);
     this.checker = checker;
     this.scope = scope;
   }
@@ -131,9 +132,15 @@ final class Writes {
     Scope inside = scope.with(name, element);
     List<Write> body = new ArrayList<>();
     List<Draws> drawn = new ArrayList<>();
-    for (ActionContext step : syntax.action()) { if (step.clause() != null) { throw Position.of(step).bad("FOREACH only writes; to read for each element, use UNWIND"); } Writes check = new Writes(checker, inside, step); body.add(check.write());
-    drawn.add(check.draws);
-    if (!check.paths.isEmpty()) { throw Position.of(step).unsupported("a path inside FOREACH cannot have a name");
+    for (ActionContext step : syntax.action()) {
+      if (step.clause() != null) {
+        throw Position.of(step).bad("FOREACH only writes; to read for each element, use UNWIND");
+      }
+      Writes check = new Writes(checker, inside, step);
+      body.add(check.write());
+      drawn.add(check.draws);
+      if (!check.paths.isEmpty()) {
+        throw Position.of(step).unsupported("a path inside FOREACH cannot have a name");
       }
       inside = check.scope;
     }

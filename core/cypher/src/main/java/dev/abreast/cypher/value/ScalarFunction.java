@@ -325,7 +325,7 @@ public enum ScalarFunction {
       case MERGE -> Maps.merge(in.entries(0), in.entries(1));
       case RANDOM_UUID -> throw new IllegalStateException("only a statement has random values");
       case IS_NEW -> throw new IllegalStateException("only a statement creates anything");
- case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
+      case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
       case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
       case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
       case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);

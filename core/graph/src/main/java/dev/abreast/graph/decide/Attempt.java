@@ -44,7 +44,9 @@ final class Attempt {
   /** Whether it is long, and the share was used up while it waited behind another. */
   boolean isHeldBack;
 
-  /** If it came past its deadline, the first time at which it expires. It must get no earlier one. */
+  /**
+   * If it came past its deadline, the first time at which it expires. It must get no earlier one.
+   */
   long earliestMillis = Long.MIN_VALUE;
 
   /** A worker may read it while it is given a later one. */

@@ -31,6 +31,8 @@ final class Pending {
   /** The changes of applied commits are kept up to about this size in the log. */
   private static final int KEPT_BYTES = Scale.of(128 << 10, 2000);
 
+  private static final long RECENT_PUTS_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   /** A number in the sequence. The last place is empty, and waits for the next commit. */
   private static final class Place {
     final long number;
@@ -57,7 +59,7 @@ final class Pending {
   private final CommitParts parts = new CommitParts();
   private final Breaches breaches = new Breaches();
   private final RecentWrites writes = new RecentWrites();
-  private final RecentPuts puts = new RecentPuts(writes);
+  private final RecentPuts puts = new RecentPuts(writes, RECENT_PUTS_BYTES);
   private final LongArrayList needs = new LongArrayList();
 
   /** Whether each commit is expected to apply. The trail vouches for those from a number on. */
@@ -76,6 +78,9 @@ final class Pending {
   private Place unforeseen;
   private Place uncovered;
   private @Nullable Overlay overlay;
+
+  /** How many more bytes of the log the overlay holds for applied commits than for pending ones. */
+  private long overlayExcess;
 
   /** Where the graph was when it lacked just the unapplied commits. */
   private Standing standing;
@@ -135,6 +140,7 @@ final class Pending {
     }
     for (; unapplied.number < number; unapplied = unapplied.next()) {
       keptBytes += unapplied.logged.length;
+      overlayExcess += 2L * unapplied.logged.length;
     }
     if (unforeseen.number < number || vouchedFrom > number || unapplied.trail != newest.trail()) {
       unforeseen = unapplied;
@@ -142,7 +148,7 @@ final class Pending {
       vouchedFrom = number;
       overlay = null;
     }
-    if (overlay == null || uncovered.number < number) {
+    if (overlay == null || uncovered.number < number || overlayExcess > KEPT_BYTES) {
       overlay = null;
       uncovered = unapplied;
     }
@@ -309,10 +315,12 @@ final class Pending {
         || !all.isReadable()
         || all.count() > OVERLAY_COMMITS + OVERLAY_GROWTH * (end - unapplied.number)) {
       all = new Overlay(standing, graph.queryIndexes());
+      overlayExcess = 0;
       uncovered = unapplied;
     }
     overlay = null;
     for (; uncovered.number < unforeseen.number; uncovered = uncovered.next()) {
+      overlayExcess -= uncovered.logged.length;
       if (uncovered.next().trail != uncovered.trail
           && !all.add(requireNonNull(contentOf(uncovered).changes()))) {
         return null;

@@ -378,7 +378,7 @@ final class Plan {
     }
     return later.submission.arrivedMillis - setter.submission.arrivedMillis <= SHARED_TIME_MILLIS
         && later.earliestMillis <= setter.timeMillis
- && !Verdicts.readClockIn(setter.sent);
+        && !Verdicts.readClockIn(setter.sent);
   }
 
   /** Ends the plan, and returns the commits that are in no entry. */

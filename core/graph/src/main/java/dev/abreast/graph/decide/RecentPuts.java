@@ -1,16 +1,22 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.index.Indexes;
+import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -34,42 +40,55 @@ final class RecentPuts {
   /** An index is followed until none of this many commits has walked it. */
   private static final int IDLE_COMMITS = Scale.of(2_000_000, 200);
 
-  private static final Object UNKNOWN = new Object();
+  /** About what a put takes besides its id, with the longest mark. */
+  private static final int PUT_BYTES = 512;
 
+  /**
+   * Where a vertex is afterwards, as far as that is known. Values may be long, so it keeps none. A
+   * hash that two of them share costs only a second run.
+   */
   private static final class Put {
     final long number;
     final VertexId vertex;
 
-    /** What the vertex has afterwards, for each field of the index. */
-    final @Nullable Object[] values;
+    /** The hash of each group's value, or null if that is unknown. */
+    final @Nullable Long[] groups;
 
-    /** That of the last value, or null if it is unknown. */
+    /** That of the index's last field, or null if it is unknown. */
     @Nullable Mark mark;
 
     boolean wasLookedUp;
 
-    Put(long number, VertexId vertex, @Nullable Object[] values) {
+    Put(long number, VertexId vertex, Index index) {
       this.number = number;
       this.vertex = vertex;
-      this.values = values;
-      findMark();
+      groups = new Long[index.groups().size()];
+      mark = index.isById() ? Mark.of(vertex.id()) : null;
     }
 
-    void findMark() {
-      Object last = values[values.length - 1];
-      mark = UNKNOWN.equals(last) ? null : Mark.of(last);
+    void learn(int field, @Nullable Object value) {
+      if (field < groups.length) {
+        groups[field] = hashOf(value);
+      } else {
+        mark = Mark.of(value);
+      }
     }
 
-    boolean mayLieIn(Span span) {
+    /** The hashes are those of the span's group. */
+    boolean mayLieIn(Span span, long[] hashes) {
       if (mark != null && !span.contains(mark)) {
         return false;
       }
-      for (int i = 0; i < values.length - 1; i++) {
-        if (!UNKNOWN.equals(values[i]) && !span.hasInGroup(i, values[i])) {
+      for (int i = 0; i < groups.length; i++) {
+        if (groups[i] instanceof Long hash && hash != hashes[i]) {
           return false;
         }
       }
       return true;
+    }
+
+    long bytes() {
+      return PUT_BYTES + HeapBytes.deep(vertex.id());
     }
   }
 
@@ -98,17 +117,30 @@ final class RecentPuts {
       if (!namesAny && !update.replace() && !writes.touch(Footprint.comingOf(vertex), number)) {
         return;
       }
-      Object unnamed = namesAny && !update.replace() ? UNKNOWN : null;
-      @Nullable Object[] values = new Object[index.groups().size() + 1];
-      values[values.length - 1] = vertex.id();
+      Put put = new Put(number, vertex, index);
+      boolean keepsUnnamed = namesAny && !update.replace();
       for (int i = 0; i < names.size(); i++) {
         String name = names.get(i);
-        values[i] =
-            update.add().containsKey(name) ? UNKNOWN : update.set().getOrDefault(name, unnamed);
+        if (!update.add().containsKey(name) && (!keepsUnnamed || update.set().containsKey(name))) {
+          put.learn(i, update.set().get(name));
+        }
       }
-      puts.add(new Put(number, vertex, values));
+      puts.add(put);
+      bytes += put.bytes();
       while (puts.size() > (puts.element().number < oldestNeeded ? KEPT_PUTS : MOST_PUTS)) {
-        start = puts.remove().number + 1;
+        dropOldest();
+      }
+    }
+
+    void dropOldest() {
+      Put put = puts.remove();
+      bytes -= put.bytes();
+      start = put.number + 1;
+    }
+
+    void shrinkTo(int count) {
+      while (puts.size() > count) {
+        dropOldest();
       }
     }
   }
@@ -117,11 +149,16 @@ final class RecentPuts {
   private final Map<String, List<Track>> byLabel = new HashMap<>();
 
   private final Footprint probe = new Footprint();
+  private final long mostBytes;
+
+  /** About what the puts of all indexes take. */
+  private long bytes;
 
   /** About the lowest number that will still be asked for. */
   long oldestNeeded;
 
-  RecentPuts(RecentWrites writes) {
+  RecentPuts(RecentWrites writes, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.writes = writes;
   }
 
@@ -155,12 +192,27 @@ final class RecentPuts {
         }
       }
     }
-    if (number % KEPT_PUTS == 0) {
-      byLabel
-          .values()
-          .forEach(tracks -> tracks.removeIf(track -> number - track.lastAsked > IDLE_COMMITS));
-      byLabel.values().removeIf(List::isEmpty);
+    while (bytes > mostBytes) {
+      Track longest = Collections.max(tracks(), Comparator.comparingInt(each -> each.puts.size()));
+      longest.shrinkTo(longest.puts.size() / 2);
     }
+    if (number % KEPT_PUTS == 0) {
+      tracks().stream().filter(each -> number - each.lastAsked > IDLE_COMMITS).forEach(this::drop);
+    }
+  }
+
+  private List<Track> tracks() {
+    return byLabel.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void drop(Track track) {
+    track.shrinkTo(0);
+    requireNonNull(byLabel.get(track.index.label())).remove(track);
+    byLabel.remove(track.index.label(), List.of());
+  }
+
+  private static long hashOf(@Nullable Object value) {
+    return Keys.hashOfValue(value, KeyedHash.KEY);
   }
 
   /**
@@ -175,13 +227,15 @@ final class RecentPuts {
     if (from < track.start) {
       return true;
     }
+    long[] hashes = new long[read.covered.group().size()];
+    Arrays.setAll(hashes, i -> hashOf(read.covered.group().get(i)));
     for (Put put : track.puts.reversed()) {
       if (put.number < from) {
         break;
       }
-      if (put.mayLieIn(read.covered) && !read.hasMet(put.vertex)) {
+      if (put.mayLieIn(read.covered, hashes) && !read.hasMet(put.vertex)) {
         lookUp(put, track, data, dataEnd);
-        if (put.mayLieIn(read.covered)) {
+        if (put.mayLieIn(read.covered, hashes)) {
           return true;
         }
       }
@@ -195,7 +249,7 @@ final class RecentPuts {
 
   private Track trackOf(Index index, long end) {
     if (byLabel.size() > Indexes.MAX_COUNT) {
-      byLabel.clear();
+      tracks().forEach(this::drop);
     }
     List<Track> tracks = byLabel.computeIfAbsent(index.label(), _ -> new ArrayList<>());
     for (Track track : tracks) {
@@ -204,7 +258,7 @@ final class RecentPuts {
       }
     }
     if (tracks.size() == MOST_INDEXES_OF_LABEL) {
-      tracks.remove(Collections.min(tracks, Comparator.comparingLong(track -> track.lastAsked)));
+      drop(Collections.min(tracks, Comparator.comparingLong(track -> track.lastAsked)));
     }
     tracks.add(new Track(index, end));
     return tracks.getLast();
@@ -222,9 +276,8 @@ final class RecentPuts {
       probe.readVertex(put.vertex, true);
       probe.readProperty(vertex, track.names.get(i));
       if (!isProbeWrittenFrom(Math.min(put.number, dataEnd))) {
-        put.values[i] = data.property(vertex, track.names.get(i));
+        put.learn(i, data.property(vertex, track.names.get(i)));
       }
     }
-    put.findMark();
   }
 }

@@ -355,13 +355,12 @@ public final class Sequencer {
     }
     // What one connection has behind a long commit must leave the others their room.
     int mostOpen = MOST_LEAD + Math.min(current.setAside(), MOST_LEAD);
-    long nowMillis = 0;
+    long nowMillis = current.settler == null || waiting.isEmpty() ? 0 : host.clockMillis();
     for (Attempt next; (next = waiting.peek()) != null; ) {
-      if (current.settler != null && CommitFormat.hasQueries(next.sent)) {
-        if (current.open >= mostOpen || current.inLine() >= MOST_IN_LINE) {
-          break;
-        }
-        nowMillis = nowMillis == 0 ? host.clockMillis() : nowMillis;
+      if (current.settler != null
+          && CommitFormat.hasQueries(next.sent)
+          && (current.open >= mostOpen || current.inLine() >= MOST_IN_LINE)) {
+        break;
       }
       current.add(waiting.remove(), nowMillis);
     }
