@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param between the clauses from the one to the other, which each take a row at a time
  * @param key what the rows of one match are sorted by first, if anything
  * @param isOrdered whether an ORDER BY tells those rows apart
+ * @param mayHide whether a permission may come after the match
  * @param premises those of the {@link Risks} that can be tried once, before the match
  * @param risks the others
  * @param isOpen as {@link Risks#isOpen}
@@ -30,6 +31,7 @@ record Limit(
     @Nullable Expr key,
     boolean descends,
     boolean isOrdered,
+    boolean mayHide,
     List<Expr> premises,
     List<Expr> risks,
     boolean isOpen) {
@@ -64,6 +66,7 @@ record Limit(
         hasKey ? key : null,
         hasKey && order.getFirst().order().descends(),
         !order.stream().allMatch(each -> each.order().isTotal()),
+        mayHide,
         risks.parts.stream().filter(isPremise).toList(),
         risks.parts.stream().filter(isPremise.negate()).toList(),
         risks.isOpen);

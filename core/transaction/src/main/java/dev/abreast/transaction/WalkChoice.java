@@ -63,7 +63,12 @@ final class WalkChoice {
       case Expr.Unary(var operator, var operand) when limit != null -> {
         switch (operator) {
           case IS_NULL -> add(condition, operand, BinaryOperator.EQUAL, null);
-          case IS_NOT_NULL -> add(condition, operand, null, new Expr.Literal(true));
+          case IS_NOT_NULL -> {
+            // Such a walk goes by the values, and its work would tell which of them are equal.
+            if (!limit.mayHide() && !barrier.hides(node.variable())) {
+              add(condition, operand, null, new Expr.Literal(true));
+            }
+          }
           case NOT -> add(condition, operand, BinaryOperator.EQUAL, new Expr.Literal(false));
           default -> {}
         }
