@@ -60,8 +60,9 @@ final class MergeUnderPolicyTest {
   void aVertexThatIsBothNewAndVisibleIsFoundOnce() {
     store.run("UNWIND range(0, 99) AS i CREATE (:Load), (:File)");
     for (String label : List.of("Load", "File")) {
-      String merge = "UNWIND [1, 1] AS i MERGE (x:%s {ref: i}) ON CREATE SET x.owner = $auth.sub";
-      assertThat(runAsAnn(merge.formatted(label) + " RETURN count(*)")).containsExactly(2L);
+      String merge = "UNWIND [1, 1] AS i MERGE (x:" + label + " {ref: i})";
+      assertThat(runAsAnn(merge + " ON CREATE SET x.owner = $auth.sub RETURN count(*)"))
+          .containsExactly(2L);
     }
   }
 

@@ -57,6 +57,14 @@ final class StatementFormsTest {
   }
 
   @Test
+  void aStepOfAPathFailsAStatementInARowThatItsLimitDrops() {
+    store.run("UNWIND [1, 0] AS n CREATE (:A {id: -n})-[:R {n: n}]->(:B)");
+    String choice =
+        "MATCH (a:A) WHERE EXISTS { MATCH (a)-[r:R WHERE 1 / r.n > 0]->+() } WITH a LIMIT 1";
+    assertThat(store.refusalOf(choice + " SET a.x = 1").code()).isEqualTo(ErrorCode.QUERY_FAILED);
+  }
+
+  @Test
   void aStatementAndAGuardSearchByWords() {
     store.run(
         "CREATE (:P {id: 1, name: 'Zoë Müller'}), (:P {id: 2, name: 'Zola'}), (:P {id: 3, name: 3})");

@@ -3,6 +3,7 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
 import java.util.Collections;
@@ -38,7 +39,12 @@ final class RowErrors {
         pattern.nodes().stream()
             .filter(node -> !node.bound())
             .forEach(node -> varying.add(node.variable()));
-        pattern.hops().forEach(hop -> varying.add(hop.edge()));
+        for (Hop hop : pattern.hops()) {
+          varying.add(hop.edge());
+          if (hop.search() != null) {
+            varying.addAll(hop.search().roles().keySet());
+          }
+        }
       }
       case Clause.Let let -> let.bindings().forEach(binding -> varying.add(binding.variable()));
       case Clause.Apply apply -> apply.body().clauses().forEach(this::addBound);

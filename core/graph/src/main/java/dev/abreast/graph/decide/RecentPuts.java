@@ -80,7 +80,8 @@ final class RecentPuts {
         return false;
       }
       for (int i = 0; i < groups.length; i++) {
-        if (groups[i] instanceof Long hash && hash != hashes[i]) {
+        Long hash = groups[i];
+        if (hash != null && hash != hashes[i]) {
           return false;
         }
       }
