@@ -7,6 +7,7 @@ import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.live.terms.LiveStats;
 import dev.abreast.live.upkeep.Views;
 import dev.abreast.oracle.RandomCommits;
+import dev.abreast.oracle.Seeds;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -25,9 +26,7 @@ final class RandomScheduleTest {
   private static final long[] FINDERS = {10_888};
 
   static LongStream seeds() {
-    long first = Long.getLong("seed", 0);
-    LongStream asked = LongStream.range(first, first + Long.getLong("seeds", 120));
-    return first == 0 ? LongStream.concat(asked, LongStream.of(FINDERS)) : asked;
+    return LongStream.concat(Seeds.of(120), LongStream.of(FINDERS));
   }
 
   static LongStream seedsWithPaths() {

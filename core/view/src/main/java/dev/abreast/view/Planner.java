@@ -15,6 +15,7 @@ import dev.abreast.view.operator.search.Censuses;
 import dev.abreast.view.plan.Samples;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rewrite.Rewriter;
+import dev.abreast.view.terms.PlanningWork;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
@@ -95,7 +96,9 @@ public final class Planner {
   public String explain(ViewKey key, Snapshot statistics) {
     StringBuilder text = new StringBuilder();
 
-    text.append(plans(key, statistics).explain(rewriter, statisticsOf(statistics)));
+    Planning plans = plans(key, statistics);
+    text.append(
+        PlanningWork.<String>counted(() -> plans.explain(rewriter, statisticsOf(statistics))));
     @Nullable Object[] arguments = ((ShapeKey) key).arguments;
     for (int i = 0; i < arguments.length; i++) {
       Object shown = arguments[i] instanceof String string ? "\"" + string + "\"" : arguments[i];

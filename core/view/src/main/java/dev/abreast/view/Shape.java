@@ -13,6 +13,7 @@ import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rewrite.HiddenKeys;
 import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.rewrite.Rewritten;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -75,6 +76,15 @@ final class Shape {
 
   /** Makes plans for the views that have met what the statistics say. */
   Planning planVariant(
+      Rewriter rewriter,
+      Statistics statistics,
+      int rowLimit,
+      UnaryOperator<Shape> interner,
+      PlanVariants family) {
+    return PlanningWork.counted(() -> makePlans(rewriter, statistics, rowLimit, interner, family));
+  }
+
+  private Planning makePlans(
       Rewriter rewriter,
       Statistics statistics,
       int rowLimit,

@@ -6,6 +6,7 @@ import dev.abreast.view.plan.SearchRules;
 import dev.abreast.view.rewrite.Answer;
 import dev.abreast.view.rewrite.Rewriter;
 import dev.abreast.view.rewrite.Rewritten;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +93,20 @@ final class Shapes {
     }
     Shape shape = choice.find(arguments);
     if (shape == null) {
-      Rewritten normal = rewriter.normalize(tree, arguments);
-      shape = intern(new Shape(normal.with(SearchRules.withSearches(normal.tree()))));
-      choice.add(normal.answers(), shape);
+      shape = addShape(choice, tree, arguments);
       shapes.incrementAndGet();
       charge(choice.shapes.size() > 1 ? chars : 0);
     }
     return shape;
+  }
+
+  private Shape addShape(Choice choice, Block tree, @Nullable Object[] arguments) {
+    return PlanningWork.counted(() -> {
+      Rewritten normal = rewriter.normalize(tree, arguments);
+      Shape shape = intern(new Shape(normal.with(SearchRules.withSearches(normal.tree()))));
+      choice.add(normal.answers(), shape);
+      return shape;
+    });
   }
 
   Shape intern(Shape shape) {

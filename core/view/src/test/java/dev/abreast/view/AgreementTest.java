@@ -14,6 +14,7 @@ import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomQueries;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
@@ -38,6 +39,9 @@ class AgreementTest {
   private static final int ADVANCES = 30;
   private static final int CROWD = 10;
   private static final ViewLimits AMPLE = new ViewLimits(0, 100_000_000, 1L << 30);
+
+  /** Seeds that have found a bug. */
+  private static final long[] FINDERS = {700_103, 700_274, 900_027};
 
   /** Queries for the paths that random ones seldom take. Each seed runs some of them. */
   private static final List<String> RARE =
@@ -72,7 +76,7 @@ class AgreementTest {
           "MATCH (a)-[:R]->(b)-[:S|T]-(c)-->(a) RETURN a.id, c.n ORDER BY b.n DESC SKIP 1 LIMIT 2");
 
   static LongStream seeds() {
-    return Seeds.of(40, 700_103, 700_274, 900_027);
+    return LongStream.concat(Seeds.of(40), LongStream.of(FINDERS));
   }
 
   @ParameterizedTest

@@ -33,7 +33,9 @@ final class AssumptionsTest {
   void anEdgeThatIsSoughtBehindAPermissionComesAndGoes(String seek) {
     Watched view =
         watch(
-            "MATCH ()-[h:HAS]->(i) WHERE " + seek + " AND i.kind IN $auth.kinds RETURN i.id",
+            "MATCH (:Site)-[h:HAS]->(i:Item) WHERE "
+                + seek
+                + " AND i.kind IN $auth.kinds RETURN i.id",
             Map.of("r", 7L, "auth.kinds", List.of("k1")));
     assertThat(planOf(view)).contains("seek -[h:HAS]-> by rank");
 

@@ -18,6 +18,7 @@ import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomPolicies;
+import dev.abreast.oracle.Seeds;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;

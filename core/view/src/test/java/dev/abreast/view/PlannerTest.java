@@ -10,13 +10,17 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.terms.PlanningWork;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +112,60 @@ final class PlannerTest {
       assertThat(planner.explain(planner.key(new Member(query)), graph.pinNewest()))
           .doesNotContain("keeping the order");
     }
+  }
+
+  /** With work that doubled at each level, these would never end. */
+  @ParameterizedTest
+  @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @ValueSource(
+      strings = {
+        "CASE WHEN @ IS NOT NULL THEN n END.id",
+        "EXISTS { (n)-->(v#) WHERE v#.owner = $auth.sub AND @ }",
+        "EXISTS { (n)-->(v#) WHERE v#.owner = $auth.sub OR @ }"
+      })
+  void aDeeplyNestedQueryIsPlanned(String level) {
+    String value = "(n.x = $x)";
+    for (int i = 0; i < 40; i++) {
+      value = level.replace("#", "" + i).replace("@", value);
+    }
+    String query = "MATCH (n:Item {owner: $auth.sub}) RETURN " + value + " AS v";
+    Map<String, Object> arguments = Map.of("x", 1L, "auth.sub", "ann");
+    try (Graph graph = new Graph()) {
+      ViewKey key = planner.key(new Member(query, arguments));
+
+      assertThat(planner.explain(key, graph.pinNewest())).contains("seek (n:Item)");
+      assertThat(planner.key(new Member(" " + query, arguments))).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void rewritingAndPlanningStopOnceNobodyWantsThem() {
+    var member =
+        new Member(
+            IntStream.range(0, 300)
+                .mapToObj(i -> "v.p" + i + " = $x")
+                .collect(Collectors.joining(" OR ", "MATCH (v) WHERE ", " RETURN v")),
+            Map.of("x", 1L));
+    try (Graph graph = new Graph()) {
+      assertThatThrownBy(() -> PlanningWork.unless(() -> true, () -> planner.key(member)))
+          .hasMessageContaining("the request ended");
+      ViewKey key = planner.key(member);
+      assertThatThrownBy(
+              () -> PlanningWork.unless(() -> true, () -> planner.read(key, graph.pinNewest())))
+          .hasMessageContaining("the request ended");
+
+      assertThat(Watched.read(planner, key, graph.pinNewest()).rows()).isEmpty();
+    }
+  }
+
+  @Test
+  void allThePlansOfAQueryShareALimit() {
+    assertThatThrownBy(() ->
+            PlanningWork.counted(() -> {
+              IntStream.range(0, 6).forEach(_ -> PlanningWork.charge(PlanningWork.MOST_FOR_A_PLAN));
+              return "planned";
+            }))
+        .hasMessageContaining("100000000 steps to plan");
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One step from a bag of rows to another. */
@@ -62,6 +64,24 @@ public sealed interface Clause {
       return new Match(
           stage, nodes, hops, others, barrier.following(conditions, others), trusted, constants);
     }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other
+          || (other instanceof Match that
+              && stage == that.stage
+              && nodes.equals(that.nodes)
+              && hops.equals(that.hops)
+              && conditions.equals(that.conditions)
+              && byPosition(barrier, conditions).equals(byPosition(that.barrier, that.conditions))
+              && trusted.equals(that.trusted)
+              && constants.equals(that.constants));
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(stage, nodes, hops, conditions);
+    }
   }
 
   /** Keeps the rows that the conditions accept, as in {@link Match}. */
@@ -81,6 +101,31 @@ public sealed interface Clause {
       List<Expr> others = conditions.stream().map(change).toList();
       return new Filter(stage, others, barrier.following(conditions, others), trusted);
     }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other
+          || (other instanceof Filter that
+              && stage == that.stage
+              && conditions.equals(that.conditions)
+              && byPosition(barrier, conditions).equals(byPosition(that.barrier, that.conditions))
+              && trusted.equals(that.trusted));
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(stage, conditions);
+    }
+  }
+
+  /**
+   * A barrier with the position of each condition in its place. It repeats its clause's conditions,
+   * so comparing or hashing those again would multiply the work at each level of subqueries.
+   */
+  private static Barrier byPosition(Barrier barrier, List<Expr> conditions) {
+    List<Expr> positions =
+        LongStream.range(0, conditions.size()).<Expr>mapToObj(Expr.Literal::new).toList();
+    return barrier.keeping(conditions).following(conditions, positions);
   }
 
   /** Adds values to each row. No binding reads another of the same clause. */

@@ -11,6 +11,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -101,7 +102,9 @@ public final class Evaluation {
   private long proceedWithMember(long budget) {
     View running = view;
     if (running == null) {
-      running = context.planner.read(roster.panel(slot).key(), snapshot);
+      running =
+          PlanningWork.unless(
+              call::hasEnded, () -> context.planner.read(roster.panel(slot).key(), snapshot));
       running.begin(null, snapshot, snapshot.timeMillis(), Map.of());
       view = running;
     }

@@ -2,12 +2,13 @@ package dev.abreast.live.read;
 
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.context.Context;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.Iterator;
 import java.util.function.Predicate;
 
 /**
- * Takes a request through its members on the slow lane. Parsing and planning count no units of
- * work, so it goes by the clock: what outlasts one slice takes turns with the other long jobs.
+ * Takes a request through its members on the slow lane. Parsing and planning can't be paused, so it
+ * goes by the clock: what outlasts one slice takes turns with the other long jobs.
  */
 final class Slices<T> {
   private final Context context;
@@ -51,7 +52,7 @@ final class Slices<T> {
   private void proceed() {
     long endMillis = context.nowMillis() + SlowLane.SLICE_MILLIS;
     for (boolean hasTime = true; hasTime && !hasStopped && items.hasNext(); ) {
-      hasStopped = !step.test(items.next());
+      hasStopped = !PlanningWork.unless(call::hasEnded, () -> step.test(items.next()));
       hasTime = context.nowMillis() <= endMillis;
     }
   }

@@ -2,12 +2,12 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.lookup.SortKey;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.rewrite.Facts;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +23,6 @@ final class Draft {
   private static final Pattern UNNAMED = Pattern.compile("\\b_\\d+\\b");
 
   private static final int MAX_MEANING_CHARS = 80;
-
-  /** The limit of work on one plan, in units of about one look at a node of the query's tree. */
-  private static final long MAX_WORK = 20_000_000;
 
   /** What it costs to make something that the plan keeps. So the limit bounds memory too. */
   static final int COMPILING_WORK = 100;
@@ -93,23 +90,20 @@ final class Draft {
   /** Counts work, and refuses the query once there has been too much. */
   void charge(long units) {
     first.work += units;
-    if (first.work > MAX_WORK) {
-      throw new AbreastException(
-          ErrorCode.TOO_LARGE,
-          "the query takes more than "
-              + MAX_WORK
-              + " steps to plan; split it, or pass its data as parameters");
+    if (first.work > PlanningWork.MOST_FOR_A_PLAN) {
+      throw PlanningWork.tooMuch(PlanningWork.MOST_FOR_A_PLAN);
     }
+    PlanningWork.charge(units);
   }
 
   /** Whether the plan can afford to weigh choices that it could do without. */
   boolean hasWorkToSpare() {
-    return first.work < MAX_WORK / 16;
+    return first.work < PlanningWork.MOST_FOR_A_PLAN / 16;
   }
 
   /** As {@link Syntax#within}, for a walk that planning may repeat. */
   Stream<Expr> within(Expr expr) {
-    List<Expr> parts = Syntax.within(expr).toList();
+    List<Expr> parts = Parts.of(expr).toList();
     charge(parts.size());
     return parts.stream();
   }

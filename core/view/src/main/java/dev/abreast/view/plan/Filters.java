@@ -117,11 +117,18 @@ final class Filters {
 
   /** Whether it reads nothing that this clause binds. */
   private boolean isGiven(Expr expr) {
-    return flow.draft.within(expr).noneMatch(own::contains);
+    return !readsAny(expr, own);
   }
 
   private boolean isReady(Expr expr) {
-    return flow.draft.within(expr).noneMatch(unbound::contains);
+    return !readsAny(expr, unbound);
+  }
+
+  /** It looks up only variables, since hashing any other part would walk all that is in it. */
+  private boolean readsAny(Expr expr, Set<Variable> some) {
+    return flow.draft
+        .within(expr)
+        .anyMatch(part -> part instanceof Variable && some.contains(part));
   }
 
   /** The rules that a chain can apply as it goes. */

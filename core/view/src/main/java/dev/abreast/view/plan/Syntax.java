@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.UnaryOperator;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,15 +20,21 @@ final class Syntax {
   private Syntax() {}
 
   static Stream<Expr> within(Expr expr) {
-    return Parts.of(expr);
+    return counted(Parts.of(expr));
   }
 
   static Stream<Expr> within(List<Clause> clauses) {
-    return Parts.of(clauses);
+    return counted(Parts.of(clauses));
   }
 
   static Stream<Expr> within(Block block) {
-    return Parts.of(block);
+    return counted(Parts.of(block));
+  }
+
+  private static Stream<Expr> counted(Stream<Expr> parts) {
+    List<Expr> all = parts.toList();
+    PlanningWork.charge(all.size());
+    return all.stream();
   }
 
   /** Whether an expression's value is surely a boolean or null, unless it fails. */

@@ -8,6 +8,7 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,6 +98,7 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
   }
 
   private static boolean isOfArguments(Expr expr) {
+    PlanningWork.charge(1);
     boolean isCheap =
         switch (expr) {
           case Expr.Literal _, Expr.Parameter _, Expr.Property _, Expr.Unary _ -> true;

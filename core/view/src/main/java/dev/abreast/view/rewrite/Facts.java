@@ -12,6 +12,7 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -199,6 +200,7 @@ public final class Facts {
 
   /** Whether an expression can fail where none of its operands does. */
   public boolean failsByItself(Expr expr) {
+    PlanningWork.charge(1);
     return switch (expr) {
       case Expr.Literal _, Expr.Parameter _, Variable _, Expr.Timestamp _ -> false;
       case Expr.Coalesce _, Expr.ListOf _, Expr.MapOf _ -> false;
@@ -254,6 +256,7 @@ public final class Facts {
   }
 
   private Known of(Expr expr) {
+    PlanningWork.charge(1);
     return switch (expr) {
       case Expr.Literal(var value) ->
           new Known(Types.of(ValueType.of(value)), Types.ANY, value != null);
@@ -364,6 +367,7 @@ public final class Facts {
   }
 
   private void noteLoops(Expr expr) {
+    PlanningWork.charge(1);
     if (expr instanceof Expr.Comprehension loop) {
       note(loop.element(), () -> of(loop.list()).element());
     } else if (expr instanceof Expr.Quantified loop) {

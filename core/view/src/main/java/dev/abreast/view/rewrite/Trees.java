@@ -13,6 +13,7 @@ import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.UnaryOperator;
+import dev.abreast.view.terms.PlanningWork;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -167,6 +168,7 @@ public final class Trees {
 
   /** A clause with others in place of those. A permission stays one. */
   static Clause mapExpressions(Clause clause, Function<Expr, Expr> change) {
+    PlanningWork.charge(1);
     return switch (clause) {
       case Clause.Match match -> {
         Clause.Match tested = match.mapConditions(change);
@@ -196,6 +198,7 @@ public final class Trees {
   }
 
   static Expr mapBlocks(Expr expr, Function<Block, Block> change) {
+    PlanningWork.charge(1);
     return expr instanceof Expr.Subquery subquery
         ? subquery.with(change.apply(subquery.body()))
         : expr.mapOperands(operand -> mapBlocks(operand, change));
@@ -215,6 +218,7 @@ public final class Trees {
 
   /** Changes each part of an expression, operands first, but none within a subquery. */
   static Expr mapParts(Expr expr, Function<Expr, Expr> change) {
+    PlanningWork.charge(1);
     return change.apply(expr.mapOperands(operand -> mapParts(operand, change)));
   }
 
