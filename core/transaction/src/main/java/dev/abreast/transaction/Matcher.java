@@ -66,6 +66,9 @@ final class Matcher {
    */
   private @Nullable QueryError pending;
 
+  /** Whether a permission has rejected the row by failing, and a policy may still hide it. */
+  private boolean awaitsPolicies;
+
   Matcher(Run run, Pattern pattern, @Nullable Sink found, boolean wantsOne, @Nullable Quota quota) {
     this.run = run;
     this.reader = run.reader;
@@ -164,17 +167,19 @@ final class Matcher {
       return;
     }
     QueryError before = pending;
+    boolean awaitedBefore = awaitsPolicies;
     if (error != null) {
       postpone(error);
     }
     if (acceptsAll(rest.conditions())) {
       if (rest.step() != null) {
         rest.step().take(this);
-      } else {
+      } else if (!endsInDoubt()) {
         finish();
       }
     }
     pending = before;
+    awaitsPolicies = awaitedBefore;
   }
 
   private void finish() {
@@ -187,19 +192,29 @@ final class Matcher {
 
   private boolean acceptsAll(Condition[] conditions) {
     for (Condition condition : conditions) {
+      Move.Test test = condition.test();
       try {
-        if (!condition.holds(run, row)) {
+        if ((!test.maySeeHidden() && endsInDoubt()) || !condition.holds(run, row)) {
           return false;
         }
       } catch (QueryError error) {
-        postpone(error);
-        if (condition.test().rejectsOnFailure()) {
-          run.hasDoubtfulRow |= condition.test().leavesDoubt();
+        if (!test.rejectsOnFailure()) {
+          postpone(error);
+        } else if (run.seeksDoubt && test.leavesDoubt() && test.maySeeHidden()) {
+          awaitsPolicies = true;
+        } else {
+          run.hasDoubtfulRow |= test.leavesDoubt();
           return false;
         }
       }
     }
     return true;
+  }
+
+  /** For a row that has passed all of its policies. */
+  private boolean endsInDoubt() {
+    run.hasDoubtfulRow |= awaitsPolicies;
+    return awaitsPolicies;
   }
 
   private void postpone(QueryError error) {

@@ -16,13 +16,17 @@ sealed interface Move {
   /**
    * Tests a condition, all of whose variables are bound by now. A permission rejects its row if it
    * fails. That leaves the row in doubt, unless it is a declared policy, which simply hides it.
+   *
+   * @param maySeeHidden whether it may come before a policy that hides its row
    */
-  record Test(Expr condition, boolean rejectsOnFailure, boolean leavesDoubt) implements Move {
+  record Test(Expr condition, boolean rejectsOnFailure, boolean leavesDoubt, boolean maySeeHidden)
+      implements Move {
     Test(Expr condition, Barrier barrier) {
       this(
           condition,
           barrier.permissions().contains(condition),
-          barrier.sealed().isEmpty() || barrier.rank(condition) > 0);
+          !barrier.policies().contains(condition),
+          !barrier.sealed().isEmpty() && barrier.rank(condition) == 0);
     }
   }
 

@@ -174,12 +174,14 @@ final class Terms {
   private Term tentative(Expr.Tentative tentative) {
     Term test = of(tentative.test());
     Term fallback = of(tentative.fallback());
-    boolean rejectsOnFailure = tentative.rejectsOnFailure();
     return (run, row) -> {
       run.budget.tick(1);
       return Logic.tentative(
           () -> test.eval(run, row),
-          () -> run.seeksDoubt && rejectsOnFailure ? true : fallback.eval(run, row));
+          () -> {
+            run.hasDoubtfulRow |= tentative.leavesDoubt();
+            return fallback.eval(run, row);
+          });
     };
   }
 

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  *
  * @param permissions the conditions that reject a row for which they fail. This alone changes
  *     results, and a clause that hides nothing may have some too
+ * @param policies those of the permissions that come from declared policies
  * @param first the conditions that may see any element
  * @param inTurn those that wait, and then go one after another
  * @param second those that follow them, before all others
@@ -35,6 +36,7 @@ import java.util.stream.Stream;
  */
 public record Barrier(
     List<Expr> permissions,
+    List<Expr> policies,
     List<Expr> first,
     List<Expr> inTurn,
     List<Expr> second,
@@ -49,7 +51,8 @@ public record Barrier(
 
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
-    return new Barrier(permissions, List.of(), List.of(), List.of(), Map.of(), Set.of(), false);
+    return new Barrier(
+        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), false);
   }
 
   public boolean hidesAny() {
@@ -120,7 +123,7 @@ public record Barrier(
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, all, inTurn, second, witnesses, sealed, failsAtOnce);
+    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, failsAtOnce);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -130,7 +133,8 @@ public record Barrier(
     Map<Variable, Set<Variable>> others = new HashMap<>();
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
-    return new Barrier(permissions, first, inTurn, second, others, all.apply(sealed), failsAtOnce);
+    return new Barrier(
+        permissions, policies, first, inTurn, second, others, all.apply(sealed), failsAtOnce);
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
@@ -138,6 +142,7 @@ public record Barrier(
         ? this
         : new Barrier(
             change.apply(permissions),
+            change.apply(policies),
             change.apply(first),
             change.apply(inTurn),
             change.apply(second),

@@ -68,16 +68,22 @@ public sealed interface Expr {
    * The value of a test, which never fails: where the test does, this is true unless {@code
    * fallback} is false. No query can write it. It holds a permission that is tested for each
    * element of a loop, or each step of a search.
+   *
+   * @param leavesDoubt whether a guard that wants no row must not hold once the test has failed
    */
-  record Tentative(Expr test, Expr fallback) implements Expr {
+  record Tentative(Expr test, Expr fallback, boolean leavesDoubt) implements Expr {
+    public Tentative(Expr test, Expr fallback) {
+      this(test, fallback, false);
+    }
+
     /** The test, or false where it fails. */
     public static Tentative orFalse(Expr test) {
       return new Tentative(test, new Literal(false));
     }
 
-    /** Whether it came from {@link #orFalse}. */
-    public boolean rejectsOnFailure() {
-      return fallback.equals(new Literal(false));
+    /** The same for a permission that is written into a query. */
+    public static Tentative orDoubt(Expr permission) {
+      return new Tentative(permission, new Literal(false), true);
     }
   }
 
@@ -150,7 +156,8 @@ public sealed interface Expr {
       case Call e -> new Call(e.function(), e.arguments().stream().map(change).toList());
       case And e -> new And(e.operands().stream().map(change).toList());
       case Or e -> new Or(e.operands().stream().map(change).toList());
-      case Tentative e -> new Tentative(change.apply(e.test()), change.apply(e.fallback()));
+      case Tentative e ->
+          new Tentative(change.apply(e.test()), change.apply(e.fallback()), e.leavesDoubt());
       case Coalesce e -> new Coalesce(e.operands().stream().map(change).toList());
       case ListOf e -> new ListOf(e.elements().stream().map(change).toList());
       case MapOf e -> new MapOf(e.keys(), e.values().stream().map(change).toList());

@@ -357,6 +357,7 @@ final class PlainForms extends Traversal {
         filter(
             concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses))),
             rejects),
+        List.of(),
         first,
         inTurn,
         filter(concat(permissions, onTheWay), each -> !first.contains(each)),
@@ -442,7 +443,7 @@ final class PlainForms extends Traversal {
     List<Expr> tests = new ArrayList<>();
     for (Expr test : filter(search.tests(), origins::readsClaim)) {
       Expr next = permission(test);
-      tests.add(checker.typing.mayFail(next) && !isStrict ? Expr.Tentative.orFalse(next) : next);
+      tests.add(checker.typing.mayFail(next) && !isStrict ? Expr.Tentative.orDoubt(next) : next);
     }
     filter(search.tests(), each -> !origins.readsClaim(each)).stream()
         .sorted((a, b) -> Boolean.compare(origins.isSteered(a), origins.isSteered(b)))

@@ -2,7 +2,6 @@ package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.WritingQuery;
-import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -125,28 +124,15 @@ final class Sealing extends Traversal {
     List<Clause> outer = takers;
     List<Clause> rest = concat(clauses, outer);
     for (Clause clause : clauses) {
-      boolean isSummed = isGuard && sumsUp(rest);
+      boolean gains =
+          isGuard
+              && (FewerRows.mayGainByTotal(rest) || FewerRows.mayGainByPath(rest, outer.size()));
       rest = rest.subList(1, rest.size());
       takers = clause instanceof Clause.Apply || clause instanceof Clause.Union ? rest : List.of();
-      sealed.add(gainingIf(isSummed, () -> clause(clause)));
+      sealed.add(gainingIf(gains, () -> clause(clause)));
     }
     takers = outer;
     return List.copyOf(sealed);
-  }
-
-  /** Whether some clauses may give a row for fewer rows, where they give none for more. */
-  private static boolean sumsUp(List<Clause> clauses) {
-    return clauses.stream()
-        .dropWhile(clause ->
-            !(clause instanceof Clause.Slice
-                || (clause instanceof Clause.Aggregate total
-                    && total.aggregations().stream()
-                        .anyMatch(each -> each.kind() != Aggregation.Kind.FIRST))))
-        .skip(1)
-        .anyMatch(clause ->
-            !(clause instanceof Clause.Let
-                || (clause instanceof Clause.Slice slice && slice.skip() == null)
-                || clause instanceof Clause.Aggregate));
   }
 
   private <T> T gainingIf(boolean gains, Supplier<T> part) {
@@ -199,8 +185,12 @@ final class Sealing extends Traversal {
     }
     List<Test> tests = new ArrayList<>();
     for (PatternVertex node : match.nodes()) {
+      // A match that is not sealed may have bound a hidden vertex, whose edges are hidden too.
+      boolean mayBeHidden = !node.bound() || (findsHidden && !visible.contains(node.variable()));
       if (!node.bound()) {
         visible.add(node.variable());
+      }
+      if (mayBeHidden) {
         add(node.variable(), policies.ofVertex(node.variable(), node.label()), tests);
       }
     }
@@ -359,8 +349,10 @@ final class Sealing extends Traversal {
     Map<Variable, Set<Variable>> all = new HashMap<>(own.witnesses());
     witnesses.forEach((element, needed) -> needed.addAll(all.getOrDefault(element, Set.of())));
     all.putAll(witnesses);
+    List<Expr> mayFail = tests.stream().filter(checker.typing::mayFail).toList();
     return new Barrier(
-        concat(tests.stream().filter(checker.typing::mayFail).toList(), own.permissions()),
+        concat(mayFail, own.permissions()),
+        mayFail,
         first,
         concat(
             own.first().stream().sorted(Comparator.comparing(Forms::isCostly)).toList(),

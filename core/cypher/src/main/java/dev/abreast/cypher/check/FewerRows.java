@@ -1,0 +1,66 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Whether some clauses may give a row on a part of the graph, though they give none on all of it.
+ */
+final class FewerRows {
+  private FewerRows() {}
+
+  /** Whether they test a total, or the rows that a slice has kept. */
+  static boolean mayGainByTotal(List<Clause> clauses) {
+    return clauses.stream()
+        .dropWhile(clause ->
+            !(clause instanceof Clause.Slice
+                || (clause instanceof Clause.Aggregate total
+                    && total.aggregations().stream()
+                        .anyMatch(each -> each.kind() != Aggregation.Kind.FIRST))))
+        .skip(1)
+        .anyMatch(FewerRows::mayDropAll);
+  }
+
+  /**
+   * Whether the first chooses among paths, and the others may test its choice.
+   *
+   * @param outer how many of the last are of enclosing blocks, where the path may have another name
+   */
+  static boolean mayGainByPath(List<Clause> clauses, int outer) {
+    if (!(clauses.getFirst() instanceof Clause.Match match)) {
+      return false;
+    }
+    Set<Expr> chosen = new HashSet<>();
+    for (Hop hop : match.hops()) {
+      if (hop.search() != null && hop.search().goal().chooses()) {
+        chosen.add(hop.edge());
+      }
+    }
+    boolean isTested = match.conditions().stream().flatMap(Parts::of).anyMatch(chosen::contains);
+    boolean isRenamed = false;
+    for (int i = 1; i < clauses.size() && !chosen.isEmpty(); i++) {
+      Clause next = clauses.get(i);
+      boolean reads = Parts.of(List.of(next)).anyMatch(chosen::contains);
+      isRenamed |= i >= clauses.size() - outer || (reads && next instanceof Clause.Aggregate);
+      isTested |= (reads || isRenamed) && mayDropAll(next);
+      if (next instanceof Clause.Let let) {
+        let.bindings().stream()
+            .filter(binding -> Parts.of(binding.value()).anyMatch(chosen::contains))
+            .forEach(binding -> chosen.add(binding.variable()));
+      }
+    }
+    return isTested;
+  }
+
+  private static boolean mayDropAll(Clause clause) {
+    return !(clause instanceof Clause.Let
+        || (clause instanceof Clause.Slice slice && slice.skip() == null)
+        || clause instanceof Clause.Aggregate);
+  }
+}
