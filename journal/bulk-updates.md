@@ -18,7 +18,7 @@ These options were reasoned, and not built.
 | A job on the leader | It needs replicated state and a way to cancel, for no stronger promise |
 | Batches of thousands | Steps past a commit's first 2,000 come from a share of 1,000,000 a second, which we estimate at 35,000 vertices. Such a commit also holds up others if it conflicts |
 
-Clauses that need all rows are refused. So is a statement that could come to its own new vertices, or [change what a later batch matches](bugs/update-changes-its-own-match.md).
+Clauses that need all rows are refused. So is a statement whose batches [might not give what one commit gives](bugs/update-differs-from-its-statement.md).
 
 ## Measured
 

@@ -1,16 +1,21 @@
 package dev.abreast.acceptance;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
 import dev.abreast.client.Client;
 import dev.abreast.client.CommitBuilder;
+import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import dev.abreast.transfer.BulkUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +94,114 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
+  void aCorrectedStatementMustGoThroughTheSameVertices() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("UNWIND range(1, 200) AS i CREATE (t:Truck:Asset {id: i})-[:TOWS]->(t)");
+    String match = "MATCH (t:Asset)-->(u:Asset)";
+    assertThat(update("--name=n", match, COUNT_UP + ", t.a = 1 / (t.id - 120)").exitCode()).isOne();
+
+    assertRefused("goes through", "--name=n", "MATCH (t:Asset&!Scrapped)", COUNT_UP);
+    assertRefused("goes through", "--name=n", "MATCH (u:Asset)<--(t:Asset)", "SET u.n = 5");
+
+    update("--name=n", match + " WHERE NOT t:Scrapped", COUNT_UP).result();
+    assertThat(row("MATCH (t) RETURN sum(t.n), max(t.n)")).containsExactly(200L, 1L);
+  }
+
+  @Test
+  void aBookmarkOfTheFirstFormatServesOnlyWhereItsPlaceIsClear() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("UNWIND range(1, 10) AS i CREATE (:Truck {id: i}), (:Cart:Truck {id: i})");
+    run(
+        "CREATE (:_Update {id: 'n', format: 1, run: 'r', place: ['Truck', 4], passed: 4, matched: 4, finished: false})");
+
+    assertRefused("0.9.0", "--name=n", "MATCH (t)", COUNT_UP);
+    assertRefused("0.9.0", "--name=n", "MATCH (t:Truck)", COUNT_UP);
+
+    run("MATCH (c:Cart) DELETE c");
+    update("--name=n", "MATCH (t:Truck)", COUNT_UP).result();
+    assertThat(row("MATCH (t {n: 1}) RETURN count(t), min(t.id)")).containsExactly(6L, 5L);
+  }
+
+  @Test
+  void theGraphDecidesWhetherTwoVerticesMayBeOne() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("UNWIND range(1, 60) AS i CREATE (:Folder {id: i})-[:IN]->(:Folder {id: 1000 + i})");
+    String deleteEmpty =
+        "MATCH (f:Folder) OPTIONAL MATCH (f)<-[:IN]-(child) WITH f, child WHERE child IS NULL DETACH DELETE f";
+
+    assertRefused("two updates", deleteEmpty);
+    assertThat(row("MATCH (v) RETURN count(v)")).containsExactly(120L);
+
+    run("MATCH ()-[r:IN]->(f) DELETE r CREATE (:File)-[:IN]->(f)");
+    update(deleteEmpty).result();
+    assertThat(row("MATCH (f:Folder) RETURN count(f), min(f.id)")).containsExactly(60L, 1001L);
+  }
+
+  @Test
+  void itsOwnNamesDoNotMeetThoseOfTheStatement() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("CREATE (:Truck {id: 1})");
+
+    update(
+            "-pthe ids=3",
+            "-pthe label=4",
+            "MATCH (`the vertex`) UNWIND [2] AS `the id` UNWIND [1] AS `its id`",
+            "SET `the vertex`.n = [`its id`, `the id`, $`the ids`, $`the label`]")
+        .result();
+
+    assertThat(row("MATCH (t) RETURN t.n")).containsExactly(List.of(1L, 2L, 3L, 4L));
+  }
+
+  @Test
+  void itDeletesFromAGraphThatHasNoRoomForItsBookmark() throws Exception {
+    Program node = shell.loneVoter("data", port);
+    for (int first = 0; first < 40_000; first += 2000) {
+      run("UNWIND range(1, 2000) AS i CREATE (:Scan {id: %d + i, at: i})".formatted(first));
+    }
+    node.process().destroyForcibly().waitFor();
+    shell.loneVoter("data", port, "--graph-mib", 1);
+    assertRefused("graph_full", "MATCH (t:Scan)", COUNT_UP);
+
+    assertThat(update("MATCH (s:Scan {at: 0}) DELETE s").result()).contains("for 0 vertices");
+    update("MATCH (s:Scan) WHERE s.at <= 60 CALL (s) { DELETE s } IN TRANSACTIONS OF 1 ROW")
+        .result();
+
+    assertThat(row("MATCH (s) RETURN count(s), min(s.at)")).containsExactly(38_800L, 61L);
+  }
+
+  @Test
+  void itEndsOnlyOnceItsBookmarkIsGone() throws Exception {
+    Program node = shell.loneVoter("data", port);
+    run("CREATE (:Truck {id: 1})");
+    CountDownLatch hasFailed = new CountDownLatch(1);
+    try (Client hasty = Client.builder(List.of(at(0))).timeout(Duration.ofSeconds(10)).connect()) {
+      var statement = BulkStatement.parse("MATCH (t:Truck) " + COUNT_UP);
+      var update =
+          new BulkUpdate(
+              hasty,
+              statement,
+              Map.of(),
+              null,
+              line -> {
+                if (line.contains("_Update")) {
+                  hasFailed.countDown();
+                }
+              });
+      var running =
+          new FutureTask<>(() -> {
+            update.run(_ -> node.process().destroyForcibly().onExit().join());
+            return true;
+          });
+      Thread.startVirtualThread(running);
+      assertThat(hasFailed.await(Shell.TIMEOUT_SECONDS, SECONDS)).isTrue();
+      shell.loneVoter("data", port);
+      running.get(Shell.TIMEOUT_SECONDS, SECONDS);
+    }
+
+    assertThat(row("MATCH (v) RETURN count(v), sum(v.n)")).containsExactly(1L, 1L);
+  }
+
+  @Test
   void eachVertexComesOnceThoughRunsRaceAndTheyAndTheLeaderAreKilled() throws Exception {
     long trucks = 400_000;
     shell.cluster(port, "--voters", 3, "--replicas", 0);
@@ -133,6 +246,12 @@ final class BulkUpdateTest extends InShell {
       }
       return false;
     });
+  }
+
+  private void assertRefused(String reason, String... arguments) throws Exception {
+    Program refused = update(arguments);
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.err()).contains(reason);
   }
 
   private Program update(String... arguments) throws Exception {

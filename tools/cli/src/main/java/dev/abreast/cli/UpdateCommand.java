@@ -1,9 +1,8 @@
 package dev.abreast.cli;
 
 import dev.abreast.client.Client;
-import dev.abreast.cypher.BulkStatement;
-import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.transfer.BulkUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ final class UpdateCommand implements Callable<Integer> {
     BulkStatement statement = BulkStatement.parse(String.join("\n", texts));
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     params.forEach(each -> values.put(each.name(), Members.value(each.text())));
-    for (String needed : Cypher.parseWriting(statement.text()).reads().parameterNames()) {
+    for (String needed : statement.parameterNames()) {
       if (!values.containsKey(needed) && !Query.isClaim(needed)) {
         throw new IllegalArgumentException("give $" + needed + " a value with --param");
       }

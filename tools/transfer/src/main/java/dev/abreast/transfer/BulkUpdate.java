@@ -3,7 +3,8 @@ package dev.abreast.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.client.Client;
-import dev.abreast.cypher.BulkStatement;
+import dev.abreast.cypher.bulk.BulkPlan;
+import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -11,6 +12,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.protocol.ValueJson;
+import dev.abreast.transfer.UpdatePages.Entry;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +32,10 @@ public final class BulkUpdate {
   private static final int BATCH = 50;
 
   private static final int BATCH_ONE_BY_ONE = 4;
+
+  /** In a full graph, a batch must free more room than its bookmark takes. */
+  private static final int BATCH_WHEN_FULL = 1000;
+
   private static final int IN_FLIGHT = 32;
 
   /** A batch that gets one of these is sent again in halves. */
@@ -41,17 +47,22 @@ public final class BulkUpdate {
           ErrorCode.BAD_VALUE,
           ErrorCode.MISSING_VERTEX);
 
-  private record Sent(CompletableFuture<Committed> answer, UpdateBookmark next, List<Object> ids) {}
+  private record Sent(CompletableFuture<Committed> answer, List<Entry> entries) {}
 
   private final Client client;
   private final BulkStatement statement;
   private final Map<String, @Nullable Object> params;
   private final String name;
   private final Consumer<String> report;
-  private final int fullSize;
+  private final UpdatePlanner planner;
   private final Queue<Sent> inFlight = new ArrayDeque<>();
+  private int fullSize;
   private int size;
+  private boolean isMakingRoom;
   private long applied;
+
+  /** Whether a commit has shown that the graph has had a bookmark with this name. */
+  private boolean hasBeenStored;
 
   /**
    * Prepares an update.
@@ -69,101 +80,162 @@ public final class BulkUpdate {
     this.statement = statement;
     this.params = params;
     this.report = report;
-    byte[] asked = StoredJson.encodeParameters(Map.of(statement.text(), params));
-    this.name = name != null ? name : UUID.nameUUIDFromBytes(asked).toString();
-    fullSize = Math.min(statement.mostRows(), statement.isOneByOne() ? BATCH_ONE_BY_ONE : BATCH);
-    size = fullSize;
+    byte[] asked = StoredJson.encodeParameters(Map.of(statement.identity(), params));
+    String defaultName = UUID.nameUUIDFromBytes(asked).toString();
+    this.name = name != null ? name : defaultName;
+    planner = new UpdatePlanner(client, statement, params, defaultName);
   }
 
   /** Runs it, or the rest of it, and tells {@code done} how many vertices have matched. */
   public void run(Announcement done) throws IOException {
-    UpdatePages pages = new UpdatePages(client, statement, params);
     UpdateBookmark at = UpdateBookmark.read(client, name);
     if (at == null) {
-      tryTo(UpdateBookmark.start(name).create());
-      at = reread();
+      at = begin();
+    } else if (at.isFinished()) {
+      report.accept("An interrupted run had done all of this update, so this one changes nothing");
     } else {
       report.accept("Going on with an interrupted run, after %,d vertices".formatted(at.passed()));
     }
-    Progress progress = Progress.withBar(at.passed(), pages.size(), report);
+    UpdatePages pages = null;
     while (!at.isFinished()) {
-      sendFrom(at, pages, progress);
+      // Another run may have moved the bookmark, with another statement.
+      BulkPlan plan = planner.planFrom(at);
+      if (pages == null || !pages.plan().equals(plan)) {
+        pages = new UpdatePages(client, plan, params);
+        fullSize = Math.min(statement.mostRows(), plan.isOneByOne() ? BATCH_ONE_BY_ONE : BATCH);
+        size = fullSize;
+      }
+      UpdateBookmark end = sendFrom(at, pages);
+      if (end != null && !end.isStored()) {
+        done.make(0);
+        return;
+      }
+      if (end != null) {
+        tryTo(end.moveTo(end.finished(), List.of()));
+      }
       // Whatever follows a refused batch fails its guard.
       while (!inFlight.isEmpty()) {
         var _ = inFlight.remove().answer.handle((_, _) -> true).join();
       }
-      at = reread();
+      at = reread(at);
     }
     done.make(at.matched());
-    try {
-      tryTo(at.delete());
-    } catch (CompletionException e) {
-      // An error would have a script run it again, perhaps with no bookmark.
-      report.accept(
-          "All is done, but the _Update vertex " + name + " may be left; if so, delete it");
-    }
+    forget(at);
   }
 
-  /** Goes on until the end, or until a batch is refused. */
-  private void sendFrom(UpdateBookmark start, UpdatePages pages, Progress progress) {
-    UpdateBookmark at = start;
-    for (var page = pages.after(at.place()); !page.isEmpty(); page = pages.after(at.place())) {
-      for (int next = 0; next < page.size(); ) {
-        int passed = 0;
-        int matched = 0;
-        List<Object> ids = new ArrayList<>();
-        for (; next < page.size() && ids.size() < size; next++) {
-          UpdatePages.Entry entry = page.get(next);
-          passed += entry.vertices();
-          matched += entry.matches();
-          if (entry.matches() > 0) {
-            ids.add(entry.id());
-          }
-        }
-        UpdatePages.Entry last = page.get(next - 1);
-        UpdateBookmark moved = at.after(last.place(), passed, matched);
-        inFlight.add(
-            new Sent(
-                client.commit(at.moveTo(moved, pages.changesFor(last.label(), ids))), moved, ids));
-        at = moved;
-        if (!awaitAllBut(IN_FLIGHT, progress)) {
-          return;
+  /**
+   * Stores a new bookmark by itself, so that no batch that a killed run has sent can apply once a
+   * later run has ended. Only where there is no room does it leave that to the first batch.
+   */
+  private UpdateBookmark begin() {
+    UpdateBookmark start = UpdateBookmark.start(name);
+    var _ = planner.planFrom(start);
+    try {
+      tryTo(start.create());
+    } catch (CompletionException e) {
+      if (failureOf(e).code() != ErrorCode.GRAPH_FULL) {
+        throw e;
+      }
+      return start;
+    }
+    hasBeenStored = true;
+    return reread(start);
+  }
+
+  /**
+   * Deletes the bookmark, however long that takes. If it were left, the same command would next do
+   * nothing, and after an error a script might run the whole update again.
+   */
+  private void forget(UpdateBookmark finished) {
+    while (true) {
+      try {
+        tryTo(finished.delete());
+        return;
+      } catch (CompletionException e) {
+        ErrorCode code = failureOf(e).code();
+        report.accept("All is done, but the _Update vertex " + name + " has yet to be deleted");
+        if (!code.isTransient()
+            && code != ErrorCode.OUTCOME_FORGOTTEN
+            && code != ErrorCode.EXPIRED) {
+          throw e;
         }
       }
     }
-    if (awaitAllBut(0, progress)) {
-      tryTo(at.moveTo(at.finished(), List.of()));
-    }
   }
 
-  private boolean awaitAllBut(int count, Progress progress) {
+  /** Goes on until the end, and returns the bookmark there, or null if a batch is refused. */
+  private @Nullable UpdateBookmark sendFrom(UpdateBookmark start, UpdatePages pages) {
+    Progress progress = Progress.withBar(start.passed(), pages.size(), report);
+    UpdateBookmark at = start;
+    List<Entry> batch = new ArrayList<>();
+    long passed = 0;
+    for (var page = pages.after(at.place());
+        !page.isEmpty();
+        page = pages.after(page.getLast().place())) {
+      for (Entry entry : page) {
+        progress.add(entry.vertices());
+        if (!entry.matches().isEmpty()) {
+          batch.add(entry);
+          passed = progress.done();
+        }
+        if (batch.size() >= size) {
+          at = send(at, List.copyOf(batch), passed, pages);
+          batch.clear();
+          if (!awaitAllBut(isMakingRoom ? 0 : IN_FLIGHT)) {
+            return null;
+          }
+        }
+      }
+    }
+    at = batch.isEmpty() ? at : send(at, batch, passed, pages);
+    return awaitAllBut(0) ? at : null;
+  }
+
+  /** Sends a batch, which ends after so many vertices in all, and returns the bookmark there. */
+  private UpdateBookmark send(
+      UpdateBookmark at, List<Entry> batch, long passed, UpdatePages pages) {
+    long matched = at.matched() + batch.stream().mapToLong(entry -> entry.matches().size()).sum();
+    UpdateBookmark moved = at.movedTo(pages.plan(), batch.getLast().place(), passed, matched);
+    inFlight.add(new Sent(client.commit(at.moveTo(moved, pages.changesFor(batch))), batch));
+    return moved;
+  }
+
+  private boolean awaitAllBut(int count) {
     while (inFlight.size() > count) {
       Sent sent = inFlight.remove();
       try {
         var _ = sent.answer.join();
       } catch (CompletionException e) {
-        onRefused(sent, failureOf(e));
+        onRefused(sent.entries, failureOf(e));
         return false;
       }
-      progress.add(sent.next.passed() - progress.done());
-      size = ++applied % IN_FLIGHT == 0 ? Math.min(size + 1, fullSize) : size;
+      hasBeenStored = true;
+      isMakingRoom = false;
+      size = Math.min(++applied % IN_FLIGHT == 0 ? size + 1 : size, fullSize);
     }
     return true;
   }
 
-  private void onRefused(Sent sent, Failure failure) {
+  private void onRefused(List<Entry> batch, Failure failure) {
     boolean isOfData = OF_THE_DATA.contains(failure.code());
-    if (isOfData && sent.ids.size() > 1) {
-      size = sent.ids.size() / 2;
-    } else if (failure.code() != ErrorCode.GUARD_FAILED) {
-      String where =
-          isOfData && !sent.ids.isEmpty()
-              ? "at the id " + new String(ValueJson.encode(sent.ids.getFirst()), UTF_8) + ", "
+    if (isOfData && batch.size() > 1) {
+      size = batch.size() / 2;
+    } else if (failure.code() == ErrorCode.GRAPH_FULL && !isMakingRoom) {
+      isMakingRoom = true;
+      size = BATCH_WHEN_FULL;
+    } else if (failure.code() == ErrorCode.GUARD_FAILED) {
+      hasBeenStored = true;
+    } else {
+      String id = new String(ValueJson.encode(batch.getFirst().id()), UTF_8);
+      String advice =
+          failure.code() == ErrorCode.GRAPH_FULL
+              ? "\nAn update needs room for its bookmark too, so make a small delete with `abreast commit`"
               : "";
       throw new AbreastException(
           failure.code(),
-          "%s%s\nThe same command goes on from here. If you change its statement or parameters, add --name %s"
-              .formatted(where, failure.message(), name));
+          "%s%s%s\nThe same command goes on from here. If you change its statement or parameters, add --name %s"
+              .formatted(
+                  isOfData ? "at the id " + id + ", " : "", failure.message(), advice, name));
     }
   }
 
@@ -178,7 +250,10 @@ public final class BulkUpdate {
     }
   }
 
-  private UpdateBookmark reread() {
+  private UpdateBookmark reread(UpdateBookmark last) {
+    if (!last.isStored() && !hasBeenStored) {
+      return last;
+    }
     UpdateBookmark found = UpdateBookmark.read(client, name);
     if (found == null) {
       throw new AbreastException(

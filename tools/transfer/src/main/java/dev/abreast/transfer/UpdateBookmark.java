@@ -1,14 +1,18 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.cypher.bulk.BulkPlan;
+import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,52 +24,117 @@ import org.jspecify.annotations.Nullable;
  * @param run tells this update from an earlier one with the same name
  * @param place as {@link UpdatePages} names the last vertex that it has passed. It is empty at
  *     first
+ * @param leader whose place that is. It is null at first, and in the first format
  * @param passed how many vertices it has passed
  * @param matched for how many of those the statement has run
  */
 record UpdateBookmark(
-    String name, String run, List<?> place, long passed, long matched, boolean isFinished) {
-  static final String LABEL = "_Update";
-  private static final long FORMAT = 1;
+    String name,
+    String run,
+    List<?> place,
+    @Nullable Leader leader,
+    long passed,
+    long matched,
+    State state) {
+  static final String LABEL = BulkStatement.BOOKMARK_LABEL;
+
+  /** Release 0.9.0 wrote the first, which has no leader. */
+  private static final long FORMAT = 2;
+
+  enum State {
+    /** The graph doesn't have it yet. Its first move creates it. */
+    UNSTORED,
+    RUNNING,
+    FINISHED
+  }
+
+  /**
+   * The vertex that leads a statement.
+   *
+   * @param label empty if it goes through all first labels
+   * @param isOnlyOfItsLabel whether the label alone tells it from the statement's other vertices
+   */
+  record Leader(String name, String label, boolean isOnlyOfItsLabel) {
+    static Leader of(BulkPlan plan) {
+      return new Leader(
+          plan.leaderName(), Objects.requireNonNullElse(plan.label(), ""), plan.isOnlyOfItsLabel());
+    }
+
+    private static @Nullable Leader from(@Nullable Object stored) {
+      return stored instanceof List<?> parts
+              && parts.size() == 3
+              && parts.get(0) instanceof String name
+              && parts.get(1) instanceof String label
+          ? new Leader(name, label, "only".equals(parts.get(2)))
+          : null;
+    }
+
+    private List<String> stored() {
+      return List.of(name, label, isOnlyOfItsLabel ? "only" : "one of several");
+    }
+
+    /** Whether it is the same vertex, in a statement that may have been corrected. */
+    boolean isSameAs(Leader other) {
+      return label.equals(other.label)
+          && (name.equals(other.name) || (isOnlyOfItsLabel && other.isOnlyOfItsLabel));
+    }
+
+    @Override
+    public String toString() {
+      return TextFile.shown("(" + name + (label.isEmpty() ? "" : ":" + label) + ")");
+    }
+  }
 
   static UpdateBookmark start(String name) {
-    return new UpdateBookmark(name, UUID.randomUUID().toString(), List.of(), 0, 0, false);
+    return new UpdateBookmark(
+        name, UUID.randomUUID().toString(), List.of(), null, 0, 0, State.UNSTORED);
   }
 
   static @Nullable UpdateBookmark read(Client client, String name) {
     String query =
         "MATCH (b:"
             + LABEL
-            + " {id: $name}) RETURN b.format, b.run, b.place, b.passed, b.matched, b.finished";
+            + " {id: $name}) RETURN b.format, b.run, b.place, b.passed, b.matched, b.finished, b.leader";
     List<List<@Nullable Object>> rows = Loader.rows(client, query, Map.of("name", name));
     if (rows.isEmpty()) {
       return null;
     }
     List<@Nullable Object> row = rows.getFirst();
+    Leader leader = Leader.from(row.get(6));
     if (row.get(0) instanceof Long format
-        && format == FORMAT
+        && (format == 1 || format == FORMAT)
         && row.get(1) instanceof String run
         && row.get(2) instanceof List<?> place
         && row.get(3) instanceof Long passed
         && row.get(4) instanceof Long matched
-        && row.get(5) instanceof Boolean isFinished) {
-      return new UpdateBookmark(name, run, place, passed, matched, isFinished);
+        && row.get(5) instanceof Boolean isFinished
+        && Objects.equals(row.get(6), leader == null ? null : leader.stored())) {
+      State state = isFinished ? State.FINISHED : State.RUNNING;
+      return new UpdateBookmark(name, run, place, leader, passed, matched, state);
     }
     throw new IllegalArgumentException(
         new VertexId(LABEL, name) + " was edited, or written by a later release; use that release");
   }
 
-  UpdateBookmark after(List<?> nextPlace, int morePassed, int moreMatched) {
+  boolean isStored() {
+    return state != State.UNSTORED;
+  }
+
+  boolean isFinished() {
+    return state == State.FINISHED;
+  }
+
+  UpdateBookmark movedTo(BulkPlan plan, List<?> nextPlace, long nowPassed, long nowMatched) {
     return new UpdateBookmark(
-        name, run, nextPlace, passed + morePassed, matched + moreMatched, false);
+        name, run, nextPlace, Leader.of(plan), nowPassed, nowMatched, State.RUNNING);
   }
 
   UpdateBookmark finished() {
-    return new UpdateBookmark(name, run, place, passed, matched, true);
+    return new UpdateBookmark(name, run, place, leader, passed, matched, State.FINISHED);
   }
 
   Commit create() {
-    return new Commit(List.of(new Guard.Absent(vertex())), List.of(put()));
+    return moveTo(this, List.of());
   }
 
   Commit moveTo(UpdateBookmark next, List<Change> batch) {
@@ -79,24 +148,20 @@ record UpdateBookmark(
   }
 
   private Guard isCurrent() {
-    return new Guard.Exists(vertex(), Map.of("run", run, "place", place, "finished", isFinished));
+    return isStored() ? new Guard.Exists(vertex(), position()) : new Guard.Absent(vertex());
+  }
+
+  /** The properties that tell where it is. */
+  private Map<String, @Nullable Object> position() {
+    Map<String, @Nullable Object> properties =
+        new HashMap<>(Map.of("run", run, "place", place, "finished", isFinished()));
+    properties.put("leader", leader == null ? null : leader.stored());
+    return properties;
   }
 
   private Change put() {
-    Map<String, @Nullable Object> properties =
-        Map.of(
-            "format",
-            FORMAT,
-            "run",
-            run,
-            "place",
-            place,
-            "passed",
-            passed,
-            "matched",
-            matched,
-            "finished",
-            isFinished);
+    Map<String, @Nullable Object> properties = position();
+    properties.putAll(Map.of("format", FORMAT, "passed", passed, "matched", matched));
     return new Change.Put(vertex(), Update.setting(properties));
   }
 

@@ -3,20 +3,21 @@ package dev.abreast.transfer;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.client.Client;
-import dev.abreast.cypher.BulkStatement;
+import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,16 +28,25 @@ final class UpdatePages {
   private static final long PAGE = 10_000;
   private static final List<Object> LEAST_IDS = List.of(Long.MIN_VALUE, "");
 
+  /** The ways in which a read may fail though the statement that it comes from would not. */
+  private static final Set<ErrorCode> OF_THE_QUERY =
+      Set.of(
+          ErrorCode.TOO_EXPENSIVE,
+          ErrorCode.TOO_LARGE,
+          ErrorCode.QUERY_FAILED,
+          ErrorCode.UNSUPPORTED);
+
   /**
    * An id, which vertices with different first labels may share.
    *
    * @param vertices how many of those may lead under this label
-   * @param matches how many of these the statement's first MATCH clauses found when its page was
-   *     read
+   * @param matches the first labels of those that the statement's first MATCH clauses found when
+   *     its page was read
    */
-  record Entry(String label, Object id, int vertices, int matches) {
+  record Entry(String label, Object id, int vertices, List<String> matches) {
     Entry plus(Entry twin) {
-      return new Entry(label, id, vertices + twin.vertices, matches + twin.matches);
+      List<String> both = Stream.concat(matches.stream(), twin.matches.stream()).sorted().toList();
+      return new Entry(label, id, vertices + twin.vertices, both);
     }
 
     List<?> place() {
@@ -45,15 +55,15 @@ final class UpdatePages {
   }
 
   private final Client client;
-  private final BulkStatement statement;
+  private final BulkPlan plan;
   private final Map<String, @Nullable Object> params;
   private final NavigableMap<String, Long> sizes = new TreeMap<>();
 
-  UpdatePages(Client client, BulkStatement statement, Map<String, @Nullable Object> params) {
+  UpdatePages(Client client, BulkPlan plan, Map<String, @Nullable Object> params) {
     this.client = client;
-    this.statement = statement;
+    this.plan = plan;
     this.params = params;
-    String label = statement.label();
+    String label = plan.label();
     String query =
         label == null
             ? "MATCH (v) RETURN labels(v)[0], count(v)"
@@ -66,6 +76,10 @@ final class UpdatePages {
     sizes.remove(UpdateBookmark.LABEL);
   }
 
+  BulkPlan plan() {
+    return plan;
+  }
+
   /** How many vertices there were at the start. */
   long size() {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
@@ -74,12 +88,6 @@ final class UpdatePages {
   /** Some entries that follow a place, all of one label. It is empty at the end. */
   List<Entry> after(List<?> place) {
     String label = place.isEmpty() ? "" : (String) place.getFirst();
-    if (!place.isEmpty() && statement.label() != null && !label.equals(statement.label())) {
-      throw new IllegalArgumentException(
-          "the update with this name goes through the label "
-              + TextFile.shown(label)
-              + ", and this statement doesn't");
-    }
     List<Entry> page = place.isEmpty() ? List.of() : read(label, ">", place.getLast());
     if (page.isEmpty() && !place.isEmpty() && place.getLast() instanceof Long) {
       page = read(label, ">=", "");
@@ -94,29 +102,31 @@ final class UpdatePages {
 
   private List<Entry> read(String label, String comparison, Object bound) {
     try {
-      return read(label, comparison, bound, "EXISTS { " + statement.match() + " }");
+      return read(label, plan.page(label, comparison, bound, PAGE, true, params));
     } catch (CompletionException | AbreastException e) {
-      ErrorCode code = BulkUpdate.failureOf(e).code();
-      if (code != ErrorCode.TOO_EXPENSIVE && code != ErrorCode.QUERY_FAILED) {
-        throw e;
-      }
+      requireFaultOfQuery(e);
       // The batches test each vertex anyway, and can tell which is at fault.
-      return read(label, comparison, bound, "true");
+      return read(label, plan.page(label, comparison, bound, PAGE, false, params));
     }
   }
 
-  private List<Entry> read(String label, String comparison, Object bound, String test) {
-    String query =
-        "MATCH (%1$s:%2$s) WHERE %1$s.id %3$s $`the bound` WITH %1$s ORDER BY %1$s.id LIMIT %4$s RETURN %1$s.id AS `the id`, %5$s AS `it matches`, labels(%1$s)[0] AS `its label`"
-            .formatted(statement.variable(), Literals.backquote(label), comparison, PAGE, test);
+  static void requireFaultOfQuery(RuntimeException thrown) {
+    if (!OF_THE_QUERY.contains(BulkUpdate.failureOf(thrown).code())) {
+      throw thrown;
+    }
+  }
+
+  private List<Entry> read(String label, Member page) {
     Map<Object, Entry> byId = new LinkedHashMap<>();
-    List<List<@Nullable Object>> rows = Loader.rows(client, query, with("the bound", bound));
+    List<List<@Nullable Object>> rows = Loader.rows(client, page.query(), page.params());
     for (var row : rows) {
       Object id = requireNonNull(row.get(0));
+      String first = (String) requireNonNull(row.get(2));
       // With no label in the statement, each vertex comes under its first.
-      int vertices = statement.label() != null || label.equals(row.get(2)) ? 1 : 0;
-      int matches = (Boolean) requireNonNull(row.get(1)) ? vertices : 0;
-      byId.merge(id, new Entry(label, id, vertices, matches), Entry::plus);
+      boolean leads = plan.label() != null || label.equals(first);
+      List<String> matches =
+          leads && (Boolean) requireNonNull(row.get(1)) ? List.of(first) : List.of();
+      byId.merge(id, new Entry(label, id, leads ? 1 : 0, matches), Entry::plus);
     }
     List<Entry> entries = List.copyOf(byId.values());
     // The last vertex of a full page may have a twin on the next.
@@ -125,31 +135,20 @@ final class UpdatePages {
         : entries;
   }
 
-  /** The statement for these ids of a label. */
-  List<Change> changesFor(String label, List<Object> ids) {
-    String text =
-        "UNWIND $`the ids` AS `the id` MATCH (%1$s:%2$s {id: `the id`})%3$s\n%4$s"
-            .formatted(
-                statement.variable(),
-                Literals.backquote(label),
-                statement.label() == null
-                    ? " WHERE labels(" + statement.variable() + ")[0] = $`the label`"
-                    : "",
-                statement.text());
-    int each = statement.isOneByOne() ? 1 : ids.size();
-    List<Change> changes = new ArrayList<>();
-    for (int from = 0; from < ids.size(); from += each) {
-      Map<String, @Nullable Object> all =
-          with("the ids", List.copyOf(ids.subList(from, from + each)));
-      all.put("the label", label);
-      changes.add(new Change.Cypher(new Member(text, all)));
+  /** The statement for the vertices that have matched in these entries. */
+  List<Change> changesFor(List<Entry> entries) {
+    List<Member> statements = new ArrayList<>();
+    Map<String, List<Object>> idsByLabel = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      if (plan.isOneByOne()) {
+        entry.matches.forEach(
+            first -> statements.add(plan.batch(entry.label, first, List.of(entry.id), params)));
+      } else {
+        idsByLabel.computeIfAbsent(entry.label, _ -> new ArrayList<>()).add(entry.id);
+      }
     }
-    return changes;
-  }
-
-  private Map<String, @Nullable Object> with(String name, Object value) {
-    Map<String, @Nullable Object> all = new HashMap<>(params);
-    all.put(name, value);
-    return all;
+    idsByLabel.forEach((label, ids) ->
+        statements.add(plan.batch(label, plan.label() == null ? label : null, ids, params)));
+    return statements.stream().<Change>map(Change.Cypher::new).toList();
   }
 }

@@ -96,16 +96,11 @@ public final class Words {
 
   /**
    * Takes the rest of a well-formed text, and returns its names, other than those of properties.
-   *
-   * @param areLabels whether to return only those that follow a colon, outside maps and edges
    */
-  public List<String> names(boolean areLabels) {
+  public List<String> names() {
     List<String> names = new ArrayList<>();
-    int depth = 0;
     for (String before = ""; !isAtEnd(); before = tokens.get(at++).getText()) {
-      depth += sees("[") || sees("{") ? 1 : sees("]") || sees("}") ? -1 : 0;
-      boolean isLabel = depth == 0 && (before.equals(":") || before.equals("&"));
-      if (seesName() && (areLabels ? isLabel : !before.equals("."))) {
+      if (seesName() && !before.equals(".")) {
         names.add(Literals.name(tokens.get(at).getText()));
       }
     }

@@ -1,9 +1,13 @@
-package dev.abreast.cypher;
+package dev.abreast.cypher.bulk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.model.AbreastException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +21,7 @@ final class BulkStatementTest {
           MATCH (d:Depot {id: 1})<-[:AT]-(l:Load) SET l.depot = d.id                          ~ l ~ Load
           match (d:Depot)--(l:Load) call (d, l) { detach delete l } in transactions of 5 rows ~ l ~ Load
           MATCH (a)-[r:ON]->(t:Truck) SET r.a = 1                                             ~ t ~ Truck
-          MATCH (:Load)-[r:ON]->() DELETE r                                                   ~ the vertex ~ Load
+          MATCH (:Load)-[r:ON]->() DELETE r                                                   ~ #1 ~ Load
           MATCH (n) WHERE NOT (n:Kept) AND n.set STARTS WITH "(x:Y) 🚚" SET n += {a: n.b}       ~ n ~
           MATCH (n:A|B)--(m:C) MERGE (n)-[:NEAR]->(m) ON MATCH SET n.seen = true              ~ n ~
           MATCH (p:Person) MATCH (m:Person {id: p.boss}) MERGE (p)-[:UNDER]->(m);             ~ p ~ Person
@@ -25,12 +29,12 @@ final class BulkStatementTest {
           MATCH (t:Old) SET t:New REMOVE t:Old                                                ~ t ~ Old
           """)
   void theVertexThatItChangesLeads(String text, String variable, String label) {
-    BulkStatement statement = BulkStatement.parse(text);
-    assertThat(statement.variable()).isEqualTo("`" + variable + "`");
-    assertThat(statement.label()).isEqualTo(label);
-    assertThat(Cypher.parse(statement.match() + " RETURN " + statement.variable()).columns())
-        .hasSize(1);
-    assertThat(Cypher.parseWriting(statement.text()).writes()).isNotEmpty();
+    BulkPlan plan = BulkStatement.firstRight(BulkStatement.parse(text).plans(), _ -> true);
+    assertThat(plan.leaderName()).isEqualTo(variable);
+    assertThat(plan.label()).isEqualTo(label);
+    assertThat(Cypher.parse(plan.page("A", ">", 0L, 1, true, Map.of())).columns()).hasSize(3);
+    assertThat(Cypher.parseWriting(plan.batch("A", "A", List.of(), Map.of()).query()).writes())
+        .isNotEmpty();
   }
 
   @ParameterizedTest
@@ -50,6 +54,8 @@ final class BulkStatementTest {
           MATCH (t:T) CALL (t) { SET t.a = 1 }                               ~ end of the query
           MATCH (t:T) CALL { SET t.a = 1 } IN TRANSACTIONS                   ~ `t`
           MATCH (t:T) CALL (t) { DELETE t } IN TRANSACTIONS ON ERROR CONTINUE ~ unexpected `ON`
+          MATCH (b:_Update) DELETE b                                         ~ abreast commit
+          MATCH (t:T) CALL (t) { WITH 1 AS t CREATE (:U) } IN TRANSACTIONS   ~ `t`
           MATCH (t:T SET t.a = 1                                             ~ end of the query
           """)
   void whatBatchesWouldChangeIsRefused(String text, String message) {
@@ -73,7 +79,11 @@ final class BulkStatementTest {
         "MATCH (a:P)-[:MET]->(:Ill) SET a:Ill",
         "MATCH (a:P {ill: true}) OPTIONAL MATCH (a)-->(b:P) WITH b AS c SET c += $all",
         "MATCH (a:P) WHERE a[$key] FOREACH (b IN [(a)-->(x:P) | x] | SET b.ill = true)",
-        "MATCH p = (:A)-->(:B) DETACH DELETE p"
+        "MATCH p = (:A)-->(:B) DETACH DELETE p",
+        "MATCH (s:Stop)-[legs:NEXT*1..5]->(:End) UNWIND legs AS leg DELETE leg",
+        "MATCH (t:T)-[r]->(:D {open: true}) WITH t, endNode(r) AS d SET t.a = 1, d.open = false",
+        "MATCH (t:T)-->(d:D) WHERE {it: d}.it.open SET t.a = 1, d.open = false",
+        "MATCH (t:T)-->(d:D) WHERE d {.*}.open SET t.a = 1, d.open = false"
       })
   void writesThatAnotherBatchWouldMatchAreRefused(String text) {
     whatBatchesWouldChangeIsRefused(text, "what its MATCH finds");
@@ -96,6 +106,51 @@ final class BulkStatementTest {
         "MATCH (x:P)-->(call:Call) WHERE call.long WITH x, call SET x.last = call.at"
       })
   void writesThatNoOtherBatchMatchesAreTaken(String text) {
-    assertThat(BulkStatement.parse(text).variable()).isEqualTo("`x`");
+    assertThat(BulkStatement.firstRight(BulkStatement.parse(text).plans(), _ -> true).leaderName())
+        .isEqualTo("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load) MERGE (c:Carrier {id: l.by}) CREATE (l)-[:BY]->(c) REMOVE l.by",
+        "MATCH (l:Load) MERGE (c:Carrier {id: l.by}) ON CREATE SET c.n = 1 ON MATCH SET c.n = c.n + 1",
+        "MATCH (l:Load) MERGE (a:City {id: l.a}) MERGE (b:City {id: l.b}) MERGE (a)-[:TO]->(b)",
+        "MATCH (l:Load) MERGE (c:Carrier {id: l.by}) ON CREATE SET c.n = 0 SET c.n = c.n + 1",
+        "MATCH (n) OPTIONAL MATCH (n)-[r]-() DELETE n, r",
+        "MATCH (t:Truck) SET t.loads = COUNT { (t)<-[:ON]-() } SET t.busy = t.loads > 0",
+        "MATCH (t:Truck) CREATE (n:Note) SET n = t {.*, id: n.id} CREATE (n)-[:ON]->(t)",
+        "MATCH (c:Client)<--(i:Bill) CALL (c, i) { SET c.n = c.n + 1 SET i.n = c.n } IN TRANSACTIONS",
+        "MATCH (a:P) CALL (a) { MATCH (a)--(b:P) WHERE b.n < 3 SET b.n = a.n } IN TRANSACTIONS"
+      })
+  void someStatementsAreRightOnAnyGraph(String text) {
+    BulkStatement statement = BulkStatement.parse(text);
+    assertThat(BulkStatement.firstRight(statement.plans(), _ -> false))
+        .isSameAs(statement.plans().getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (o:Order) OPTIONAL MATCH (o)-[:HAS]->(i:Item) DETACH DELETE i, o",
+        "MATCH (u:User) MERGE (p:Profile {id: u.id}) SET p = u REMOVE p.password",
+        "MATCH (l:Load) MERGE (c:Carrier {id: l.by}) SET c += l {.phone} SET c.seen = true"
+      })
+  void othersAreRightWhateverEdgesTheGraphHas(String text) {
+    List<BulkPlan> plans = BulkStatement.parse(text).plans();
+    assertThat(BulkStatement.firstRight(plans, query -> !query.contains("-[")))
+        .isSameAs(plans.getFirst());
+  }
+
+  /** These are the texts that release 0.9.0 named its bookmarks after. */
+  @Test
+  void aStatementKeepsItsIdentity() {
+    assertThat(BulkStatement.parse("MATCH ( :A)-[r]->() /* all */ DELETE r;").identity())
+        .isEqualTo("MATCH (`the vertex` :A)-[r]->()\nDELETE r");
+    assertThat(
+            BulkStatement.parse(
+                    "MATCH (a:A) CALL (a) { MERGE (b:B {id: 1}) ON MATCH SET b.n = a.n } IN TRANSACTIONS")
+                .identity())
+        .isEqualTo("MATCH (a:A)\nWITH a\nMERGE (b:B {id: 1}) ON MATCH\nSET b.n = a.n");
   }
 }

@@ -1,0 +1,165 @@
+package dev.abreast.cypher.bulk;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.bulk.ElementFacts.Edge;
+import dev.abreast.cypher.bulk.ElementFacts.Tie;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether a variable in one row and a variable in another may hold the same element. Where
+ * the text leaves that open, it asks the graph. It asks only about labels and edges that the
+ * statement gives to no stored vertex, so the statement can't make an answer untrue.
+ */
+final class Sharing {
+  private final ElementFacts facts;
+  private final @Nullable Variable leader;
+  private final boolean asksAboutEdges;
+  private final Predicate<String> hasNoRow;
+  private final Map<List<Variable>, Boolean> known = new HashMap<>();
+
+  /**
+   * Prepares to compare the variables of a statement.
+   *
+   * @param leader a vertex in which the two rows differ, or null if they may be any two
+   * @param asksAboutEdges if not, it asks the graph only about labels
+   * @param hasNoRow whether a query is known to give no row
+   */
+  Sharing(
+      ElementFacts facts,
+      @Nullable Variable leader,
+      boolean asksAboutEdges,
+      Predicate<String> hasNoRow) {
+    this.leader = leader;
+    this.asksAboutEdges = asksAboutEdges;
+    this.hasNoRow = hasNoRow;
+    this.facts = facts;
+  }
+
+  boolean mayShare(Variable one, Variable other) {
+    if (facts.isEdge(one) != facts.isEdge(other)) {
+      return false;
+    }
+    return facts.isEdge(one)
+        ? mayShare(facts.edge(one), facts.edge(other))
+        : known.computeIfAbsent(List.of(one, other), _ -> mayShareVertex(one, other));
+  }
+
+  private boolean mayShare(Edge one, Edge other) {
+    boolean typesAgree =
+        one.types().isEmpty()
+            || other.types().isEmpty()
+            || !Collections.disjoint(one.types(), other.types());
+    boolean mayTurn = !one.isDirected() || !other.isDirected();
+    return typesAgree
+        && ((mayShare(one.from(), other.from()) && mayShare(one.to(), other.to()))
+            || (mayTurn && mayShare(one.from(), other.to()) && mayShare(one.to(), other.from())));
+  }
+
+  private boolean mayShare(Set<Variable> some, Set<Variable> others) {
+    return some.stream()
+        .filter(one -> !facts.isEdge(one))
+        .anyMatch(one -> others.stream().anyMatch(other -> mayShare(one, other)));
+  }
+
+  /** Whether an element may be an edge of a vertex. */
+  boolean mayTouch(Variable element, Variable vertex) {
+    return mayShare(facts.ends(Set.of(element)), Set.of(vertex));
+  }
+
+  /** Whether a search for one element may find what is created for another. */
+  boolean mayFind(Variable sought, Variable created) {
+    return (facts.isEdge(sought) || facts.isEdge(created))
+        ? mayShare(sought, created)
+        : fits(requireNonNull(facts.newVertices().get(created)), sought);
+  }
+
+  private boolean mayShareVertex(Variable one, Variable other) {
+    if (facts.isAlwaysNew(one)) {
+      return !facts.isAlwaysNew(other) && mayFind(other, one);
+    }
+    if (facts.isAlwaysNew(other)) {
+      return mayFind(one, other);
+    }
+    if (one.equals(other)) {
+      return !hasOneLeader(one, new HashSet<>());
+    }
+    return facts.newVertices().values().stream()
+            .anyMatch(labels -> fits(labels, one) && fits(labels, other))
+        || mayBeStoredAsBoth(one, other);
+  }
+
+  private boolean fits(List<String> labels, Variable vertex) {
+    return facts.oldLabels(vertex).stream().noneMatch(some -> Collections.disjoint(some, labels));
+  }
+
+  private boolean mayBeStoredAsBoth(Variable one, Variable other) {
+    String labels = labels(one, other);
+    String match = "MATCH (v" + labels + ")";
+    if (!labels.equals(labels(one)) && !labels.equals(labels(other)) && findsNothing(match)) {
+      return false;
+    }
+    String edges =
+        Stream.of(one, other)
+            .flatMap(vertex -> facts.oldTies(vertex).stream())
+            .map(tie -> "EXISTS " + subquery(tie))
+            .sorted()
+            .distinct()
+            .collect(joining(" AND "));
+    return !asksAboutEdges || edges.isEmpty() || !findsNothing(match + " WHERE " + edges);
+  }
+
+  /**
+   * Whether a vertex is the leading one, has an id that only that has, or hangs from such a vertex
+   * by its only edge of a kind.
+   */
+  private boolean hasOneLeader(Variable vertex, Set<Variable> passed) {
+    if (vertex.equals(leader)) {
+      return true;
+    }
+    if (leader != null
+        && facts.hasIdOf(vertex, leader)
+        && findsNothing(
+            "MATCH (v%s) WITH count(DISTINCT labels(v)[0]) AS kinds WHERE kinds > 1"
+                .formatted(labels(leader)))) {
+      return true;
+    }
+    return asksAboutEdges
+        && passed.add(vertex)
+        && facts.oldTies(vertex).stream()
+            .anyMatch(tie ->
+                tie.far().size() == 1
+                    && hasOneLeader(tie.far().iterator().next(), passed)
+                    && findsNothing(
+                        "MATCH (v%s) WHERE COUNT %s > 1".formatted(labels(vertex), subquery(tie))));
+  }
+
+  private String subquery(Tie tie) {
+    String far = tie.far().size() == 1 ? labels(tie.far().iterator().next()) : "";
+    return "{ (v)" + tie.arrow() + "(" + far + ") }";
+  }
+
+  /** The labels that a vertex needs to be all of these, as Cypher. */
+  private String labels(Variable... vertices) {
+    return Stream.of(vertices)
+        .flatMap(vertex -> facts.oldLabels(vertex).stream())
+        .map(ElementFacts::anyOf)
+        .sorted()
+        .distinct()
+        .collect(joining());
+  }
+
+  private boolean findsNothing(String match) {
+    return hasNoRow.test(match + " RETURN 1 LIMIT 1");
+  }
+}
