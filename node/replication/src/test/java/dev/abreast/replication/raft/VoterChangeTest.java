@@ -131,6 +131,10 @@ class VoterChangeTest extends PlayedVotersTestBase {
 
   @Test
   void aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved() throws Exception {
+    checkRemovalWaitsForLaggingVoter();
+  }
+
+  private void checkRemovalWaitsForLaggingVoter() throws Exception {
     startAsLeader();
     catchUp(second);
 
@@ -151,7 +155,7 @@ class VoterChangeTest extends PlayedVotersTestBase {
             .resolve("%018d.segment.draft".formatted(1));
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
     try {
-      aVoterThatAnswersButLacksTheLogDoesNotMakeUpForOneThatIsRemoved();
+      checkRemovalWaitsForLaggingVoter();
     } finally {
       Files.newInputStream(pipe).close();
     }
