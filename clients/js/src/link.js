@@ -100,7 +100,7 @@ export class Link {
     this.#renewsTokens = typeof token === "function";
     if (token !== undefined) {
       const source = typeof token === "string" ? () => token : token;
-      this.#tokens = new Tokens(source, () => this.#present());
+      this.#tokens = new Tokens(source, () => this.#onNewToken());
       this.#tokens.renew();
     }
     this.#dial(this.#nodes.next(), SILENCE_MS);
@@ -307,6 +307,13 @@ export class Link {
       },
     });
     return side;
+  }
+
+  #onNewToken() {
+    // The spare has the old token, which may be another user's.
+    this.#spare?.close();
+    this.#spare = undefined;
+    this.#present();
   }
 
   #present(connection = this.#current) {

@@ -109,7 +109,9 @@ final class Link {
     timeoutMillis = options.timeoutMillis();
     renewsTokens = options.renewsTokens();
     tokens =
-        options.tokens() == null ? null : new Tokens(environment, options.tokens(), this::present);
+        options.tokens() == null
+            ? null
+            : new Tokens(environment, options.tokens(), this::onNewToken);
   }
 
   void start() {
@@ -278,6 +280,12 @@ final class Link {
   /** What is left of the timeout since the first refusal. */
   private long millisUntilOverdue() {
     return timeoutMillis - (environment.monotonicMillis() - refusedAtMillis);
+  }
+
+  private void onNewToken() {
+    // The spare has the old token, which may be another user's.
+    dropSpare();
+    present();
   }
 
   private void present() {
