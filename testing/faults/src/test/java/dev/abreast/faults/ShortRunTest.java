@@ -3,6 +3,7 @@ package dev.abreast.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,20 +29,36 @@ class ShortRunTest {
     assertPromisesHold(folder, 16_940, "crowd,redefine");
   }
 
+  /** Each node takes itself to have one core, which leaves one of the job's four to the suite. */
+  @Test
+  void aClusterKeepsItsPromisesWhileItShedsGroups(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    run(
+        folder,
+        "--port=16960",
+        "--java-options=-Xmx512m -XX:ActiveProcessorCount=1",
+        "--replicas=0",
+        "--rate=40",
+        "--consoles=10",
+        "--faults=shed");
+  }
+
   private static void assertPromisesHold(Path folder, int port, String faults) {
-    int exitCode =
-        Faults.execute(
-            "run",
-            "--launcher=" + Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath(),
-            "--dir=" + folder,
-            "--port=" + port,
-            "--java-options=-Xmx512m",
-            "--voters=3",
-            "--replicas=1",
-            "--rate=200",
-            "--consoles=50",
-            "--seed=1",
-            "--faults=" + faults);
+    run(
+        folder,
+        "--port=" + port,
+        "--java-options=-Xmx512m",
+        "--replicas=1",
+        "--rate=200",
+        "--consoles=50",
+        "--faults=" + faults);
+  }
+
+  private static void run(Path folder, String... options) {
+    Path launcher = Path.of("../../tools/cli/target/dist/bin/abreast").toAbsolutePath();
+    Stream<String> usual =
+        Stream.of("run", "--launcher=" + launcher, "--dir=" + folder, "--voters=3", "--seed=1");
+    int exitCode = Faults.execute(Stream.concat(usual, Stream.of(options)).toArray(String[]::new));
     assertThat(exitCode).as("see the output above, and the logs in %s", folder).isZero();
     assertThat(Faults.execute("check", folder.resolve("3-voters/record").toString())).isZero();
   }

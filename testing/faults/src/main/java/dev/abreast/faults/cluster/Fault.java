@@ -37,7 +37,8 @@ public enum Fault {
   SWAP_ADDRESSES,
   FREEZE_LEADER_DISK,
   CROWD,
-  REDEFINE;
+  REDEFINE,
+  SHED;
 
   /** Those of a run that names none. The list is fixed, so that a seed keeps its meaning. */
   public static List<Fault> usual() {
@@ -54,6 +55,7 @@ public enum Fault {
           SURGE,
           CROWD,
           REDEFINE,
+          SHED,
           FIREWALL_LEADER,
           FREEZE_LEADER_DISK ->
           true;

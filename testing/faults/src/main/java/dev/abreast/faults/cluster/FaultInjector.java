@@ -28,6 +28,12 @@ public final class FaultInjector {
 
   private static final int CHECKPOINT_BALLAST = 200;
 
+  /** A node keeps 100 groups. Even at its slowest, it takes the others back within a minute. */
+  private static final int STRAINED_CONSOLES_A_NODE = 160;
+
+  private static final int STRAIN_STEP = 10;
+  private static final int MOST_STRAIN = 10_000;
+
   private final Cluster cluster;
   private final @Nullable Load load;
   private final Duration overloadTime;
@@ -120,7 +126,33 @@ public final class FaultInjector {
         dismissCrowd();
       }
       case REDEFINE -> redefine();
+      case SHED -> strainUntilShed();
     }
+  }
+
+  /** Views grow dearer until nodes end groups, so no machine is too fast for it. */
+  private void strainUntilShed() throws InterruptedException {
+    int crowd = STRAINED_CONSOLES_A_NODE * cluster.nodes.size();
+    load().addStrainedCrowd(crowd);
+    // Only a group that has been live counts as shed.
+    if (!load().awaitFresh()) {
+      cluster.onFailure.accept("some consoles were not live before the strain");
+    }
+    long before = load().shedGroups();
+    int strain = 0;
+    for (;
+        load().shedGroups() - before < crowd / 10 && strain < MOST_STRAIN;
+        strain += STRAIN_STEP) {
+      load().strain(STRAIN_STEP).join();
+      Thread.sleep(100);
+    }
+    log.accept(
+        "%d groups were shed by a strain of %d".formatted(load().shedGroups() - before, strain));
+    if (load().shedGroups() == before) {
+      cluster.onFailure.accept("no node ended a group in an overload");
+    }
+    load().strain(-strain).join();
+    dismissCrowd();
   }
 
   /** Some versions come before all consoles have taken up the last. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.abreast.client.Client;
+import dev.abreast.client.ConnectionState;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.client.JdkEnvironment;
@@ -25,9 +26,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Writers, readers and consoles on the {@link Bank}. One thread starts, steers and ends it. */
 public final class Load implements AutoCloseable {
@@ -53,6 +58,7 @@ public final class Load implements AutoCloseable {
   private final Map<Integer, Group> crowd = new HashMap<>();
   private final List<Thread> pacers = new ArrayList<>();
   private final LongAdder states = new LongAdder();
+  private final LongAdder shed = new LongAdder();
   private final LongAdder offered = new LongAdder();
   private final AtomicLong ballast = new AtomicLong();
   private final ScheduledExecutorService chores =
@@ -207,29 +213,68 @@ public final class Load implements AutoCloseable {
 
   /** Opens a multiple of the usual consoles besides, with many members each, in some form. */
   public void addCrowd(int factor, UnaryOperator<Map<String, Member>> form) {
-    JdkEnvironment thread = newThread();
     var own = new SplittableRandom(options.seed() + clients.size());
-    for (int i = 0; i < factor * options.consoles(); i++) {
+    addConsoles(factor * options.consoles(), _ -> form.apply(bank.console(STALLING_WIDTH, own)));
+  }
+
+  /** Opens so many consoles besides, whose views cost what {@link #strain} has added up to. */
+  public void addStrainedCrowd(int count) {
+    addConsoles(count, bank::strainedConsole);
+  }
+
+  private void addConsoles(int count, IntFunction<Map<String, Member>> members) {
+    JdkEnvironment thread = newThread();
+    for (int i = 0; i < count; i++) {
       Client client = connect(thread, urls);
-      crowd.put(
-          clients.size() - 1,
-          client.watch(form.apply(bank.console(STALLING_WIDTH, own)), _ -> states.increment()));
+      crowd.put(clients.size() - 1, client.watch(members.apply(i), countShedding(client)));
     }
   }
 
-  /** Closes those once every console is live at a recent revision, and says whether all were. */
-  public boolean dismissCrowd() throws InterruptedException {
+  /** Changes the views of a strained crowd, and their cost. Completes once that has an outcome. */
+  public CompletableFuture<Void> strain(int more) {
+    Writer writer = writers.getLast();
+    return writer.send(writer.name(bank.strain(more)));
+  }
+
+  /**
+   * Counts a group's states, and each time that the node which served it ends it for want of time.
+   */
+  private Consumer<GroupState> countShedding(Client client) {
+    var servedOn = new AtomicReference<@Nullable ConnectionState>();
+    return state -> {
+      states.increment();
+      String reason = state.staleReason();
+      if (reason == null) {
+        servedOn.set(client.connection());
+      } else if (reason.contains("cannot keep more groups fresh")
+          && client.connection().equals(servedOn.getAndSet(null))) {
+        shed.increment();
+      }
+    };
+  }
+
+  /** How often nodes have ended a crowd's group for want of time. */
+  public long shedGroups() {
+    return shed.sum();
+  }
+
+  /** Says whether every console became live at the last acknowledged revision, or a later one. */
+  public boolean awaitFresh() throws InterruptedException {
     long recent = lastRevision();
     List<Group> stale = new ArrayList<>(consoles);
     stale.addAll(crowd.values());
-    boolean recovered =
-        Await.until(
-            TIMEOUT,
-            () -> {
-              stale.removeIf(it ->
-                  it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
-              return stale.isEmpty();
-            });
+    return Await.until(
+        TIMEOUT,
+        () -> {
+          stale.removeIf(
+              it -> it.state().filter(now -> now.isLive() && now.revision() >= recent).isPresent());
+          return stale.isEmpty();
+        });
+  }
+
+  /** Closes the crowd once every console is fresh, and says whether all were. */
+  public boolean dismissCrowd() throws InterruptedException {
+    boolean recovered = awaitFresh();
     for (int number : crowd.keySet()) {
       clients.get(number).close();
       recorder.note(Event.Kind.LEFT, number, "");

@@ -28,6 +28,11 @@ public final class Bank {
   /** The counter that 60% of the consoles watch, numbered after the writers' own. */
   private static final int HOT = WRITERS;
 
+  /** The counter that says how much work the view of a strained console takes. */
+  private static final int STRAIN = HOT + 1;
+
+  static final int STEPS_A_STRAIN = 1000;
+
   private static final int BALLAST_VERTICES = 512;
   private static final String BALLAST = "0123456789abcdef".repeat(2048);
 
@@ -85,6 +90,16 @@ public final class Bank {
   /** A commit that changes 60% of the consoles. */
   public Commit hot() {
     return count(new CommitBuilder(), HOT);
+  }
+
+  /** A commit that changes every strained console, and adds so much to the work of each. */
+  public Commit strain(int more) {
+    return new CommitBuilder().put(vertex(COUNTER, STRAIN), it -> it.add("count", more)).build();
+  }
+
+  /** A console whose pushes are tiny, and whose view is its own and as costly as one likes. */
+  public Map<String, Member> strainedConsole(long number) {
+    return Map.of("strain", Panel.STRAIN.with(Map.of("id", firstId + STRAIN, "own", number)));
   }
 
   /** A large commit that no console sees, to bring on checkpoints and make them last. */

@@ -135,15 +135,19 @@ public final class Ledger implements Model {
   @Override
   public MemberResult result(Member member, long revision) {
     Panel panel = Panel.of(member);
-    long id = (Long) requireNonNull(member.params().get("id"));
     return new Rows(
         panel.columns,
-        rows(panel, id, revision).stream()
+        rows(panel, member, revision).stream()
             .map(Collections::<@Nullable Object>unmodifiableList)
             .toList());
   }
 
-  private List<List<Long>> rows(Panel panel, long id, long revision) {
+  private static long parameter(Member member, String name) {
+    return (Long) requireNonNull(member.params().get(name));
+  }
+
+  private List<List<Long>> rows(Panel panel, Member member, long revision) {
+    long id = parameter(member, "id");
     return switch (panel) {
       case ROSTER ->
           accounts(id, revision).stream().map(it -> List.of(it.id, amount(it, revision))).toList();
@@ -173,6 +177,12 @@ public final class Ledger implements Model {
       case COUNTER -> {
         long count = amount(find(new VertexId(Bank.COUNTER, id)), revision);
         yield count == Versions.ABSENT ? List.of() : List.of(List.of(count));
+      }
+      case STRAIN -> {
+        long count = Math.max(0, amount(find(new VertexId(Bank.COUNTER, id)), revision));
+        yield List.of(
+            List.of(
+                count * parameter(member, "own") + Bank.STEPS_A_STRAIN * count * (count + 1) / 2));
       }
     };
   }

@@ -4,8 +4,11 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The queries of the {@link Bank}. Each has one parameter, the id of the vertex it starts from. */
+/**
+ * The queries of the {@link Bank}. Each has a parameter for the id of the vertex it starts from.
+ */
 enum Panel {
   ROSTER("MATCH (a:Account)-[:IN]->(:Team {id:$id}) RETURN a.id AS account, a.balance AS balance"),
   TOTAL(
@@ -16,7 +19,13 @@ enum Panel {
   TEAMMATES(
       "MATCH (:Account {id:$id})-[:IN]->(t:Team)<-[:IN]-(o:Account)"
           + " RETURN t.id AS team, o.id AS account"),
-  COUNTER("MATCH (c:Counter {id:$id}) RETURN c.count AS n");
+  COUNTER("MATCH (c:Counter {id:$id}) RETURN c.count AS n"),
+  /** Its work grows with the count. Its second parameter keeps consoles from sharing a view. */
+  STRAIN(
+      "MATCH (c:Counter {id:$id}) UNWIND range(1, c.count) AS x"
+          + " RETURN sum(reduce(s = $own, y IN range(1, "
+          + Bank.STEPS_A_STRAIN
+          + ") | s + x)) AS n");
 
   private static final Panel[] ALL = values();
 
@@ -31,7 +40,11 @@ enum Panel {
   }
 
   Member at(long id) {
-    return new Member(query, Map.of("id", id));
+    return with(Map.of("id", id));
+  }
+
+  Member with(Map<String, @Nullable Object> parameters) {
+    return new Member(query, parameters);
   }
 
   /** Each version means the same, and has views of its own. */
