@@ -17,7 +17,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Every push equals the oracle at its revision, in whatever order the node's threads run. A seed
  * picks the queries, commits, requests, budgets and schedule. {@code -Dseeds=N} runs more, and
- * {@code -Dseed=N -Dseeds=1} replays one.
+ * {@code -Dseed=N -Dseeds=1} replays one. {@code -Dtrace} prints a checksum of each schedule, which
+ * must be the same in every JVM.
  */
 final class RandomScheduleTest {
   private static final int STEPS = 500;
@@ -101,6 +102,9 @@ final class RandomScheduleTest {
       assertThat(List.of(left.groups(), left.views(), left.watches(), left.memoryBytes()))
           .containsOnly(0L);
       assertThat(List.of(left.groupsStarting(), left.viewsAway(), left.reads())).containsOnly(0L);
+      if (Boolean.getBoolean("trace")) {
+        System.out.printf("seed %d had the schedule %x%n", seed, node.threads.checksum());
+      }
     } catch (AssertionError e) {
       throw new AssertionError("replay with -Dseed=" + seed + " -Dseeds=1", e);
     }

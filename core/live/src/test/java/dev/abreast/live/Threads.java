@@ -34,6 +34,7 @@ final class Threads {
 
   private final List<Pool> pools = new ArrayList<>();
   private final Random random;
+  private long checksum;
 
   Threads(Random random) {
     this.random = random;
@@ -55,8 +56,14 @@ final class Threads {
       return false;
     }
     Pool pool = ready.get(random.nextInt(ready.size()));
+    checksum = 31 * (31 * checksum + pools.indexOf(pool)) + pool.tasks.size();
     pool.tasks.remove(random.nextInt(Math.min(pool.threads, pool.tasks.size()))).run();
     return true;
+  }
+
+  /** Of the schedule so far: whose task ran at each step, and how many waited there. */
+  long checksum() {
+    return checksum;
   }
 
   void run(int steps) {

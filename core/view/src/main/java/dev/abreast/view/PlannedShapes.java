@@ -1,9 +1,10 @@
 package dev.abreast.view;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -18,8 +19,8 @@ final class PlannedShapes {
   private final Queue<Planning> entries = new ArrayDeque<>();
   private long bytes;
 
-  /** How many views run each planning. */
-  private final Map<Planning, Integer> running = new ConcurrentHashMap<>();
+  /** How many views run each planning. The order decides which are reviewed first. */
+  private final Map<Planning, Integer> running = Collections.synchronizedMap(new LinkedHashMap<>());
 
   PlannedShapes(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -45,7 +46,7 @@ final class PlannedShapes {
   }
 
   Stream<Planning> running() {
-    return running.keySet().stream();
+    return Stream.of(running.keySet().toArray(Planning[]::new));
   }
 
   private void forgetIfUnneeded(Planning planning) {

@@ -6,6 +6,7 @@ import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,7 @@ public final class Interest {
   /** The aspects that were ever watched, by {@link Keys#family}. */
   private final AtomicLongArray watched = new AtomicLongArray(Keys.FAMILIES);
 
-  private final Map<Relay, Running> relays = new ConcurrentHashMap<>();
+  private final Map<Relay, Running> relays = new LinkedHashMap<>();
   private final Set<Relay> costly = ConcurrentHashMap.newKeySet();
   private long widenings;
   private volatile Map<Name, Running[]> byLabel = Map.of();
