@@ -59,7 +59,7 @@ class SlowLinkTest extends InShell {
     }
   }
 
-  /** A commit is acknowledged before its groups are cut. A newer console's group is cut last. */
+  /** A commit is acknowledged before its groups are cut. Groups of one view are cut in one turn. */
   private void awaitGroupsAt(long revision) throws Exception {
     try (var newer = new RawSocket(port).upgrade("")) {
       newer.send(frame(SUBSCRIBE));

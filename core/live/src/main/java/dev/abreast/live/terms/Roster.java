@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** The members of a group or a read, checked, in the order in which the client gave them. */
 public record Roster(List<Panel> panels) {
   /**
-   * Raise this when a release gives any query another result, so that no resume spans it. {@code
-   * SemanticsTest} holds each number to the answers of a corpus.
+   * Raise this in each release, which may give some query another result, so that no resume spans
+   * it. {@code SemanticsTest} holds each number to the answers of a corpus.
    */
   public static final long SEMANTICS = 9;
 

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.Test;
  */
 final class SemanticsTest {
   private static final Path CORPUS = Path.of("src/test/resources/answers");
+  private static final Pattern VERSION = Pattern.compile("<version>(.+)</version>");
   private static final long TIME_MILLIS = Instant.parse("2027-10-31T00:59:56Z").toEpochMilli();
 
   private final Planner planner = new Planner(ViewLimits.DEFAULT);
@@ -59,6 +62,27 @@ final class SemanticsTest {
                 .mapToObj(i -> queries.get(i) + " now gives " + answers.get(i)))
         .as("changed answers; see \"Changing an answer\" in docs/testing.md")
         .isEmpty();
+  }
+
+  /** No corpus can show that a release has fixed no live view, so none may keep the number. */
+  @Test
+  void eachReleaseHasANumberOfItsOwn() throws IOException {
+    var numbers = new Properties();
+    try (var file = Files.newBufferedReader(CORPUS.resolve("releases.properties"))) {
+      numbers.load(file);
+    }
+    String version =
+        VERSION
+            .matcher(Files.readString(Path.of("pom.xml")))
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group(1);
+
+    assertThat(numbers).as("see \"Changing an answer\" in docs/testing.md").containsKey(version);
+    assertThat(numbers.values())
+        .doesNotHaveDuplicates()
+        .allMatch(number -> Long.parseLong(number.toString()) <= Roster.SEMANTICS);
   }
 
   private List<String> answers(List<String> queries) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,7 +47,8 @@ class JraftOverridesTest extends PlayedVotersTestBase {
     startAsLeader();
 
     // The first entry names the voters, and the second the cluster.
-    awaitNotice(committed -> committed == 2);
+    // Only a follower that has made the majority is sure to have its link open by then.
+    await(() -> others.stream().anyMatch(it -> hasNotice(it, committed -> committed == 2)));
   }
 
   @Test
@@ -60,12 +62,16 @@ class JraftOverridesTest extends PlayedVotersTestBase {
           public void onFailed(Failure failure) {}
         };
     startAsLeader();
+    // A follower that has had an entry has its link open.
+    await(() ->
+        others.stream()
+            .allMatch(it -> appendsTo(it).anyMatch(append -> append.getEntriesCount() > 0)));
     machine.mayGoOn = new CompletableFuture<>();
 
     for (int count = 1; count <= 2; count++) {
       long index = 2L + count;
       await(() -> node.propose(ByteBuffer.wrap(new byte[] {1}), unheard));
-      awaitNotice(committed -> committed >= index);
+      await(() -> others.stream().allMatch(it -> hasNotice(it, committed -> committed >= index)));
     }
 
     assertThat(machine.applied).hasValue(0);
@@ -119,14 +125,16 @@ class JraftOverridesTest extends PlayedVotersTestBase {
     await(() -> machine.applied.get() == count);
   }
 
-  /** Only a follower that has made the majority is sure to have its link open by then. */
-  private void awaitNotice(LongPredicate ofIndex) {
-    await(() ->
-        others.stream()
-            .flatMap(follower -> follower.requests.stream())
-            .anyMatch(asked ->
-                asked.request() instanceof AppendEntriesRequest notice
-                    && notice.getPeerId().isEmpty()
-                    && ofIndex.test(notice.getCommittedIndex())));
+  private static boolean hasNotice(Played follower, LongPredicate ofIndex) {
+    return appendsTo(follower)
+        .anyMatch(
+            notice -> notice.getPeerId().isEmpty() && ofIndex.test(notice.getCommittedIndex()));
+  }
+
+  private static Stream<AppendEntriesRequest> appendsTo(Played follower) {
+    return follower.requests.stream()
+        .map(Asked::request)
+        .filter(AppendEntriesRequest.class::isInstance)
+        .map(AppendEntriesRequest.class::cast);
   }
 }
