@@ -76,6 +76,8 @@ class IdleTimersTest implements SessionThread {
 
     assertThat(silences).allMatch(millis -> millis >= 500 && millis <= 940);
     assertThat(silences).hasSizeLessThan(6 * spokeMillis.length);
+    assertThat(silences.reversed().subList(0, spokeMillis.length))
+        .allMatch(millis -> millis >= 900);
     assertThat(LongStream.of(spokeMillis)).allMatch(millis -> millis > 4000);
   }
 
