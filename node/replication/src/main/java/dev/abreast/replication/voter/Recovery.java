@@ -55,15 +55,7 @@ public final class Recovery implements Closeable {
       }
     }
     for (Source node : List.copyOf(found)) {
-      for (Path path : keptIn(node.home().path())) {
-        try {
-          if (!isOpen(path)) {
-            found.add(new Source(open(path), node.home()));
-          }
-        } catch (IOException e) {
-          unreadable.add(cannotRead(path, e));
-        }
-      }
+      openKept(node, found, unreadable);
     }
     List<History> histories = new ArrayList<>();
     List<String> empty = new ArrayList<>();
@@ -185,17 +177,27 @@ public final class Recovery implements Closeable {
     return false;
   }
 
-  /** The data folders inside one, at any depth. A draft is half made or half deleted. */
-  private static List<Path> keptIn(Path folder) throws IOException {
-    List<Path> kept = new ArrayList<>();
-    for (Path inner : Disk.list(folder, ".*(?<!draft)")) {
-      if (!Files.isSymbolicLink(inner)
-          && PARTS.stream().map(inner::resolve).anyMatch(Files::isDirectory)) {
-        kept.add(inner);
-        kept.addAll(keptIn(inner));
+  /**
+   * Adds the data folders inside one, at any depth and through links. A draft is half made or half
+   * deleted.
+   */
+  private void openKept(Source outer, List<Source> found, List<String> unreadable)
+      throws IOException {
+    List<Path> expected = outer.folder().kept().list();
+    for (Path inner : Disk.list(outer.folder().path(), ".*(?<!draft)")) {
+      try {
+        if (PARTS.stream().map(inner::resolve).anyMatch(Files::isDirectory)) {
+          if (!isOpen(inner)) {
+            found.add(new Source(open(inner), outer.home()));
+            openKept(found.getLast(), found, unreadable);
+          }
+        } else if (expected.contains(inner) && !Files.exists(inner.resolve("identity"))) {
+          throw new IOException("it shows none of a node's files. Its disk may not be mounted");
+        }
+      } catch (IOException e) {
+        unreadable.add(cannotRead(inner, e));
       }
     }
-    return kept;
   }
 
   private static String cannotRead(Path folder, IOException problem) {

@@ -236,6 +236,23 @@ class RecoveryTest extends VotersTestBase {
     }
   }
 
+  @Test
+  void aKeptFolderIsReadThroughALinkAndMissedIfThatLeadsNowhere() throws Exception {
+    List<Block> blocks = follow(5);
+    store(blocks.subList(0, 2));
+    Path moved = node.path.resolveSibling("other-disk");
+    Files.createSymbolicLink(node.path.resolve("set-aside-1"), moved);
+    assertRefused("set-aside-1 can't be read", node.path);
+    Files.createDirectory(moved);
+    assertRefused("set-aside-1 can't be read", node.path);
+
+    store(moved, blocks);
+    Files.createSymbolicLink(moved.resolve("home"), node.path);
+
+    assertThat(survey(node.path).histories()).hasSize(2);
+    assertThat(recoverAmong(null, node.path).revision()).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".*segment|end", ".*segment|end|witness|applied", ".*"})
   void aVotersLogThatIsGoneIsNamed(String deleted) throws IOException {
