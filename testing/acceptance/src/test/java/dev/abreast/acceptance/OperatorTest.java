@@ -73,6 +73,28 @@ class OperatorTest extends InShell {
     assertThat(removal.awaitOutput("is not a voter").exitCode()).isEqualTo(2);
   }
 
+  /** That URL may be a load balancer's, and lead to any cluster or to none. */
+  @Test
+  void aChangeOfVotersGoesThroughTheGivenNodeAndNotTheLeadersClientUrl() throws Exception {
+    List<Integer> voters = List.of(port(0), port(1), port(2));
+    for (int i = 0; i < 3; i++) {
+      shell
+          .node(i, port(i), voters, "--client-url", "http://" + at(3))
+          .awaitOutput("serves clients");
+    }
+    for (int voter : voters) {
+      Shell.await(() -> http(voter, "/readyz", null).statusCode() == 200);
+      Shell.await(() -> http(voter, "/v1/status", null).body().contains("\"leader\""));
+    }
+    boolean firstLeads =
+        json(http(port, "/v1/status", null).body()).path("role").asString().equals("leader");
+    String follower = at(firstLeads ? 1 : 0);
+
+    Program removal = shell.abreast("voters", "--url", at(4) + "," + follower, "remove", follower);
+
+    assertThat(removal.result()).contains("Done", at(2)).doesNotContain(follower);
+  }
+
   /** Two threads that initialize Netty's headers at once can deadlock. */
   @Test
   void theHttpHeadersAreInitializedBeforeAClientOrTheWarmUpCanRace() throws Exception {

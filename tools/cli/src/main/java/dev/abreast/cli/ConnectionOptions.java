@@ -122,7 +122,24 @@ final class ConnectionOptions implements Http {
     return readAll(download(path));
   }
 
-  /** The same from one node, which need not be among those given. */
+  /** A body, and the node that gave it. */
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+  record Answer(String url, byte[] body) {}
+
+  /** As {@link #get}, for a caller that goes on with the same node. */
+  Answer ask(String path) throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder();
+    byte[] body = readAll(download(request, path));
+    return new Answer(nodeOf(request, path), body);
+  }
+
+  /** The node that a request was last sent to. */
+  private static String nodeOf(HttpRequest.Builder sent, String path) {
+    String url = sent.build().uri().toString();
+    return url.substring(0, url.length() - path.length());
+  }
+
+  /** As {@link #get} from one node, which need not be among those given. */
   byte[] getFrom(String url, String path) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder().timeout(Duration.ofSeconds(timeoutSeconds));
@@ -131,8 +148,13 @@ final class ConnectionOptions implements Http {
 
   /** As {@link #get}, for a body that is too long to hold. */
   InputStream download(String path) throws IOException, InterruptedException {
+    return download(HttpRequest.newBuilder(), path);
+  }
+
+  private InputStream download(HttpRequest.Builder request, String path)
+      throws IOException, InterruptedException {
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
-    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(timeout);
+    request.timeout(timeout);
     return new WatchedStream(
         exchange(request, urls, path), timeout, () -> requireTokenStillGood(request, path));
   }
@@ -142,9 +164,8 @@ final class ConnectionOptions implements Http {
    * same node is asked about the same token, whatever this machine's clock or the file now say.
    */
   private void requireTokenStillGood(HttpRequest.Builder sent, String path) {
-    String url = sent.build().uri().toString();
     try {
-      readAll(send(sent, List.of(url.substring(0, url.length() - path.length())), "/v1/status"));
+      readAll(send(sent, List.of(nodeOf(sent, path)), "/v1/status"));
     } catch (AbreastException e) {
       if (e.code() == ErrorCode.UNAUTHORIZED) {
         throw new AbreastException(

@@ -44,25 +44,22 @@ final class VotersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     byte[] request = Json.MAPPER.writeValueAsBytes(Map.of("address", voter.toString()));
-    Status status = Status.JSON.readValue(connection.get("/v1/status"), Status.class);
-    Status.Peer leader =
-        status.summary().voters().stream()
-            .filter(node -> node.role().equals("leader"))
-            .findAny()
-            .orElseThrow(() ->
-                new AbreastException(
-                    ErrorCode.UNAVAILABLE, "the node knows of no leader; try again"));
+    ConnectionOptions.Answer asked = connection.ask("/v1/status");
+    Status status = Status.JSON.readValue(asked.body(), Status.class);
+    if (status.summary().voters().stream().noneMatch(node -> node.role().equals("leader"))) {
+      throw new AbreastException(ErrorCode.UNAVAILABLE, "the node knows of no leader; try again");
+    }
     List<String> present = status.voters();
     if (action == Action.REMOVE && !present.contains(voter.toString())) {
       throw new IllegalArgumentException(
           "%s is not a voter, so nothing was removed. Name one exactly as here: %s"
               .formatted(voter, String.join(",", present)));
     }
-    // A leader's own URL may be a load balancer's, and only nodes since 0.5.0 pass a change on.
-    List<String> urls = status.role().equals("leader") ? connection.nodes() : List.of();
-    String url = urls.size() == 1 ? urls.getFirst() : leader.url();
+    // This node passes it on. The leader's own URL may be a balancer's, and lead to another
+    // cluster.
     byte[] answer =
-        connection.post(url, "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);
+        connection.post(
+            asked.url(), "/v1/voters/" + action.name().toLowerCase(Locale.ROOT), request);
     String voters =
         Json.MAPPER
             .readTree(answer)
