@@ -39,6 +39,21 @@ class RecoveredFolderTest extends NodesTestBase {
   }
 
   @Test
+  void twoCopiesThatStartAloneAtOneAddressAreTwoClusters() throws Exception {
+    recoverFirstVoter();
+    Address only = voters.getFirst();
+    copy(data(only), folder.resolve("copy"));
+
+    try (DataFolder one = DataFolder.open(data(only));
+        DataFolder other = DataFolder.open(folder.resolve("copy"))) {
+      LoneFounding.settleId(one, List.of(only));
+      LoneFounding.settleId(other, List.of(only));
+
+      assertThat(one.clusterId()).isNotEqualTo(other.clusterId());
+    }
+  }
+
+  @Test
   void aFirstStartThatWasCutShortIsFinished() throws Exception {
     String founded = recoverFirstVoter();
     Address only = voters.getFirst();

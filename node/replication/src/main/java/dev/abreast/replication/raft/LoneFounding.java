@@ -43,7 +43,7 @@ public final class LoneFounding {
           || label.getPeersCount() > 1) {
         return;
       }
-      if (first.clusterId().equals(nextId(id, label.getPeersList()))) {
+      if (isNextId(first.clusterId(), id, label.getPeersList())) {
         id = first.clusterId();
         folder.reassign(id);
       }
@@ -65,12 +65,21 @@ public final class LoneFounding {
   }
 
   /**
-   * It follows from the id before and the only voter, if there is one, so that a checkpoint which
-   * has it shows how far a call came.
+   * Its first half is random, so that two copies of a folder get two ids. The rest follows from the
+   * id before and the only voter, if there is one, so that a checkpoint shows how far a call came.
    */
   private static String nextId(String id, List<String> alone) {
+    String ending = endingAfter(id, alone);
+    return ControlEntry.newClusterId().substring(ending.length()) + ending;
+  }
+
+  private static boolean isNextId(String candidate, String id, List<String> alone) {
+    return candidate.endsWith(endingAfter(id, alone));
+  }
+
+  private static String endingAfter(String id, List<String> alone) {
     UUID hash = UUID.nameUUIDFromBytes((id + " " + String.join("", alone)).getBytes(UTF_8));
-    return HexFormat.of().toHexDigits(hash.getLeastSignificantBits());
+    return HexFormat.of().toHexDigits((int) hash.getLeastSignificantBits());
   }
 
   private static boolean hasRun(DataFolder folder) throws IOException {
