@@ -21,6 +21,8 @@ Nothing is ranked, so no term or epoch can outweigh a commit. `Coverage` has thr
 
 Otherwise it refuses, and `--choose` picks a side. That option can't pick a folder of which another has everything and more.
 
+The second proof [was an assumption](bugs/recover-drops-a-fork-in-silence.md). Since 0.9.1, digests that outlast checkpoints take its place, and the epoch matters only for the third.
+
 ## Options
 
 | Option | Verdict |

@@ -134,6 +134,10 @@ final class GraphHost implements FeedHost {
     diverged.complete(new Divergence(why, voters));
   }
 
+  void saveAncestry() {
+    folderWriter.execute(folder.ancestry()::saveEnded);
+  }
+
   void forgiveStrike() {
     folderWriter.execute(new Strikes(folder)::forgive);
   }

@@ -109,7 +109,13 @@ final class ReplicaFiles implements AutoCloseable {
     Graph graph = stored.graph();
     BlockLog.Replayed replayed;
     try {
-      replayed = log.replayInto(graph, block -> graph.replay(block, watch));
+      replayed =
+          log.replayInto(
+              graph,
+              block -> {
+                graph.replay(block, watch);
+                noteDigest(block);
+              });
     } catch (RuntimeException stopped) {
       stored = null;
       graph.close();
@@ -130,6 +136,7 @@ final class ReplicaFiles implements AutoCloseable {
 
   /** Notes the block that the loaded graph has just applied, and how long that took. */
   void record(Block block, long applyNanos) {
+    noteDigest(block);
     batch.add(block);
     batchBytes += block.bytes().length;
     reached = block.head();
@@ -138,6 +145,12 @@ final class ReplicaFiles implements AutoCloseable {
     }
     schedule.onApplied(block.bytes().length, applyNanos);
     checkpointIfDue();
+  }
+
+  private void noteDigest(Block block) {
+    if (folder.ancestry().note(block)) {
+      write(logWriter, folder.ancestry()::saveEnded);
+    }
   }
 
   private void checkpointIfDue() {
@@ -286,6 +299,7 @@ final class ReplicaFiles implements AutoCloseable {
       try (state) {
         keepVotersLog();
         folder.kept().makeRoom(state.wholeBytes());
+        folder.ancestry().saveAll();
         schedule.save(clusterId, new byte[0], state, atFullSpeed);
         saved = true;
         write(logWriter, () -> backlog.forgetThrough(revision));

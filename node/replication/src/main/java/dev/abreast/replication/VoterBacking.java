@@ -173,6 +173,9 @@ final class VoterBacking implements Backing, Consensus {
     public void onBlock(Block block) {
       folder.pauses().note(timeMillis, block.timeMillis());
       timeMillis = block.timeMillis();
+      if (folder.ancestry().note(block)) {
+        host.saveAncestry();
+      }
       network.execute(() -> feed.onBlock(block));
       host.onBlock(block);
     }

@@ -131,6 +131,12 @@ final class RecoverCommand implements Callable<Integer> {
     }
     survey.empty().forEach(reason -> warn("passed over: " + reason));
     choice.doubts().forEach(doubt -> warn("given up, so keep the other folder: " + doubt));
+    for (String tail : choice.overruled()) {
+      warn(
+          tail
+              + ", so they are dropped. Keep that folder if a majority of the voters was ever put"
+              + " back to old disks, since only then can they have been acknowledged.");
+    }
     for (History history : survey.histories()) {
       history.leftOut().forEach(part -> warn("left out of " + history.name() + ": " + part));
     }

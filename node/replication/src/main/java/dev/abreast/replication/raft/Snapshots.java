@@ -69,6 +69,7 @@ final class Snapshots implements SnapshotStorage {
     boolean repairs = damaged;
     disk.folder().kept().makeRoom(state.wholeBytes());
     disk.folder().pauses().save();
+    disk.folder().ancestry().saveAll();
     schedule.save(clusterId, label.toByteArray(), state, repairs);
     disk.onCheckpoint(label);
     if (repairs) {

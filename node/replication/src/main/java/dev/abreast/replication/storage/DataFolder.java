@@ -36,12 +36,20 @@ public final class DataFolder implements Closeable {
 
   static final List<String> HISTORY =
       List.of(
-          "raft", "blocks", BlockLog.REACHED_FILE, Voucher.FILE, "checkpoints", LINEAGE, PAUSES);
+          "raft",
+          "blocks",
+          BlockLog.REACHED_FILE,
+          Voucher.FILE,
+          "checkpoints",
+          LINEAGE,
+          PAUSES,
+          Ancestry.FOLDER);
 
   private final Path path;
   private final FileChannel lock;
   private final Checkpoints checkpoints;
   private final Pauses pauses;
+  private final Ancestry ancestry;
   private final KeptHistories kept;
   private volatile @Nullable String clusterId;
   private volatile long epoch;
@@ -58,6 +66,7 @@ public final class DataFolder implements Closeable {
     kept = new KeptHistories(this);
     kept.finishAny();
     pauses = new Pauses(path.resolve(PAUSES));
+    ancestry = new Ancestry(path.resolve(Ancestry.FOLDER));
     checkpoints = new Checkpoints(Disk.createFolder(path.resolve("checkpoints")));
     if (clusterId == null) {
       try (Checkpoint checkpoint = checkpoints.latest()) {
@@ -142,6 +151,10 @@ public final class DataFolder implements Closeable {
 
   public Pauses pauses() {
     return pauses;
+  }
+
+  public Ancestry ancestry() {
+    return ancestry;
   }
 
   public KeptHistories kept() {

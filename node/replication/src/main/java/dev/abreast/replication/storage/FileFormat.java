@@ -12,6 +12,7 @@ import java.nio.file.Path;
  */
 public record FileFormat(int magic, int version) {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
+  private static final int BODY_FIELD_BYTES = 2 * Integer.BYTES;
   private static final int MAX_FIELD_BYTES = 1 << 16;
 
   /** The length of a header that has this many bytes of fields. */
@@ -29,6 +30,26 @@ public record FileFormat(int magic, int version) {
     ByteBuffer header = ByteBuffer.allocate(headerBytes(fields.length));
     header.putInt(magic).putInt(version).putInt(fields.length).put(fields);
     return header.putInt(Disk.checksum(header.slice(0, header.position()))).flip();
+  }
+
+  /** A whole file: a header with the length and checksum of the body, and then the body. */
+  ByteBuffer withBody(ByteBuffer body) {
+    ByteBuffer fields = ByteBuffer.allocate(BODY_FIELD_BYTES);
+    ByteBuffer header = header(fields.putInt(body.remaining()).putInt(Disk.checksum(body)).array());
+    return ByteBuffer.allocate(header.limit() + body.remaining()).put(header).put(body).flip();
+  }
+
+  /** The checked body of a file that {@link #withBody} made. */
+  ByteBuffer readBody(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer fields = readHeader(file, channel, 0);
+      ByteBuffer body = ByteBuffer.allocate(fields.getInt());
+      Disk.read(file, channel, body, headerBytes(BODY_FIELD_BYTES));
+      if (Disk.checksum(body) != fields.getInt()) {
+        throw new DamagedFileException(file, "it fails its checksum");
+      }
+      return body;
+    }
   }
 
   /** Returns the fields of the header at {@code position}, once it has passed every check. */

@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingDouble;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -28,7 +27,6 @@ public final class Pauses {
   private static final long LEAST_MILLIS = 1_000;
 
   private static final FileFormat FORMAT = new FileFormat(0x41425053, 1);
-  private static final int FIELD_BYTES = 2 * Integer.BYTES;
   private static final Logger LOG = LoggerFactory.getLogger(Pauses.class);
 
   /** From the time of the commit before each pause to that of the one after it. */
@@ -39,13 +37,8 @@ public final class Pauses {
   /** A node needs none to run, so a file that can't be read counts as empty. */
   Pauses(Path file) {
     this.file = file;
-    try (FileChannel channel = FileChannel.open(file)) {
-      ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
-      ByteBuffer pairs = ByteBuffer.allocate(fields.getInt());
-      Disk.read(file, channel, pairs, FileFormat.headerBytes(FIELD_BYTES));
-      if (Disk.checksum(pairs) != fields.getInt()) {
-        throw new DamagedFileException(file, "it fails its checksum");
-      }
+    try {
+      ByteBuffer pairs = FORMAT.readBody(file);
       while (pairs.hasRemaining()) {
         spans.put(pairs.getLong(), pairs.getLong());
       }
@@ -92,9 +85,6 @@ public final class Pauses {
   private synchronized ByteBuffer encode() {
     ByteBuffer pairs = ByteBuffer.allocate(spans.size() * 2 * Long.BYTES);
     spans.forEach((from, to) -> pairs.putLong(from).putLong(to));
-    ByteBuffer fields = ByteBuffer.allocate(FIELD_BYTES);
-    fields.putInt(pairs.flip().limit()).putInt(Disk.checksum(pairs));
-    ByteBuffer header = FORMAT.header(fields.array());
-    return ByteBuffer.allocate(header.limit() + pairs.limit()).put(header).put(pairs).flip();
+    return FORMAT.withBody(pairs.flip());
   }
 }

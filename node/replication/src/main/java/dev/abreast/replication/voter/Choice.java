@@ -11,8 +11,9 @@ import java.util.stream.Stream;
  * The history that a recovery goes on from.
  *
  * @param doubts a sentence for each other folder that may have acknowledged commits which it lacks
+ * @param overruled one for each whose last commits it lacks, as those of a leader that was cut off
  */
-public record Choice(History history, List<String> doubts) {
+public record Choice(History history, List<String> doubts, List<String> overruled) {
   /** No folder may be recovered on the evidence. Nothing has been changed. */
   public static final class RefusedException extends Exception {
     private static final long serialVersionUID = 1;
@@ -65,7 +66,8 @@ public record Choice(History history, List<String> doubts) {
         coverage.own(),
         Stream.concat(
                 coverage.uncovered().stream().map(coverage::explain), survey.unreadable().stream())
-            .toList());
+            .toList(),
+        coverage.overruled());
   }
 
   private static String indent(List<?> lines) {

@@ -40,6 +40,16 @@ final class Coverage {
             && all.stream().anyMatch(link -> disprovesTail(link, other)));
   }
 
+  /** A sentence for each covered history that ends in commits which this one lacks. */
+  List<String> overruled() {
+    return all.stream()
+        .filter(other -> covers(other) && heldOf(other) < other.last())
+        .map(other ->
+            "%s has logged other commits after revision %d than those that the cluster confirmed"
+                .formatted(other.name(), heldOf(other)))
+        .toList();
+  }
+
   /** Says how a history that is not covered stands to this one. */
   String explain(History other) {
     long common = heldOf(other);
@@ -48,7 +58,7 @@ final class Coverage {
     if (common >= own.last()) {
       return "%s goes on past the end of %s".formatted(other.name(), own.name());
     } else if (end < Math.max(own.first(), other.first())) {
-      return "%s can't be compared: one ends at revision %d, and the other's checkpoint is at revision %d"
+      return "%s can't be compared: one ends at revision %d, and the other's digests begin at revision %d"
           .formatted(pair, end, Math.max(own.first(), other.first()));
     } else if (common == NOTHING) {
       return "%s fork: they have other commits at or before revision %d"
@@ -65,11 +75,6 @@ final class Coverage {
     held.put(history, revision);
     for (History other : all) {
       raise(other, history.lastInCommon(other, revision));
-      if (history.sharesMajorityWith(other)
-          && other.confirmed() < history.first()
-          && history.first() <= revision) {
-        raise(other, other.confirmed());
-      }
     }
   }
 

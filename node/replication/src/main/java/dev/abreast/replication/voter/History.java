@@ -1,8 +1,11 @@
 package dev.abreast.replication.voter;
 
+import dev.abreast.replication.storage.Ancestors;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one folder holds, in a form that can be compared with others on another machine. A digest
@@ -16,6 +19,7 @@ import java.util.SortedMap;
  * @param last the last revision that can be recovered, which may never have committed
  * @param digests by revision, at the end of each block from the checkpoint on. There may be one
  *     past {@code last}, of a commit that a replica applied and could not save
+ * @param earlier the digests that the node has kept from before those
  * @param leftOut what the folder holds, or once held, that can't be recovered
  */
 public record History(
@@ -26,6 +30,7 @@ public record History(
     long confirmed,
     long last,
     SortedMap<Long, Long> digests,
+    Ancestors earlier,
     List<String> leftOut) {
   /** Checks the parts, which may come from a file. */
   public History {
@@ -37,24 +42,32 @@ public record History(
 
   /** The same history under another name, such as one that says which machine has it. */
   History named(String other) {
-    return new History(other, cluster, epoch, term, confirmed, last, digests, leftOut);
+    return new History(other, cluster, epoch, term, confirmed, last, digests, earlier, leftOut);
   }
 
   /** The first revision whose digest is known. */
   long first() {
-    return digests.firstKey();
+    return earlier.revisions().isEmpty() ? digests.firstKey() : earlier.revisions().getLong(0);
+  }
+
+  private @Nullable Long digestAt(long revision) {
+    return revision < digests.firstKey() ? earlier.digestAt(revision) : digests.get(revision);
   }
 
   /** The highest revision, up to a limit, at which both have the same digest, or else -1. */
   long lastInCommon(History other, long limit) {
     long from = Math.max(first(), other.first());
     long to = Math.min(limit, other.digests.lastKey());
-    if (from <= to) {
-      for (var own : digests.reversed().entrySet()) {
-        if (own.getKey() < from) {
+    if (from > to) {
+      return -1;
+    }
+    for (Collection<Long> falling :
+        List.of(digests.reversed().keySet(), earlier.revisions().reversed())) {
+      for (long revision : falling) {
+        if (revision < from) {
           break;
-        } else if (own.getKey() <= to && own.getValue().equals(other.digests.get(own.getKey()))) {
-          return own.getKey();
+        } else if (revision <= to && Objects.equals(digestAt(revision), other.digestAt(revision))) {
+          return revision;
         }
       }
     }
@@ -64,14 +77,12 @@ public record History(
   /** Whether this is known to be without the commit that the other has at a revision. */
   boolean lacks(History other, long revision) {
     return revision > last
-        || (revision >= first()
-            && !Objects.equals(digests.get(revision), other.digests.get(revision)));
+        || (revision >= first() && !Objects.equals(digestAt(revision), other.digestAt(revision)));
   }
 
   /**
-   * Whether all that both have confirmed is one line of commits, whatever their digests show.
-   * Several voters, which an even epoch stands for, commit only one. A lone voter that is put back
-   * to an old disk gives out the same revisions again.
+   * Whether both are from one cluster of several voters, which an even epoch stands for. It commits
+   * only one line, unless a majority is put back to old disks.
    */
   boolean sharesMajorityWith(History other) {
     return cluster != 0

@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.raft.Founding;
+import dev.abreast.replication.storage.Ancestry;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +74,7 @@ public record NewCluster(
     if (replaces || !history.leftOut().isEmpty() || found.setAside() != 0) {
       folder.keepBeforeRecovery();
     }
+    saveDigests(history, folder.ancestry());
     Lineage.of(history).write(folder);
     return new NewCluster(
         found(folder, salvage.graph()),
@@ -79,6 +82,18 @@ public record NewCluster(
         history.leftOut(),
         found.setAside(),
         found.endsAsReplica());
+  }
+
+  /** The log that has them is about to go. */
+  private static void saveDigests(History history, Ancestry ancestry) {
+    Map.Entry<Long, Long> from = history.digests().firstEntry();
+    for (var to : history.digests().subMap(from.getKey() + 1, history.last() + 1).entrySet()) {
+      if (ancestry.note(from.getKey(), from.getValue(), to.getKey(), to.getValue())) {
+        ancestry.saveEnded();
+      }
+      from = to;
+    }
+    ancestry.saveAll();
   }
 
   static String whyEmpty(History history) {

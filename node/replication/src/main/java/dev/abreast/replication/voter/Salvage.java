@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,7 @@ final class Salvage implements AutoCloseable {
     boolean isUnproven =
         log.voters() == 1 || (endsAsReplica && log.hasVoterFiles() && !Voucher.covers(folder));
     long epoch = isUnproven && folder.epoch() % 2 == 0 ? 0 : folder.epoch();
+    SortedMap<Long, Long> known = saved != null ? saved.digests() : digests;
     History history =
         new History(
             folder.path().toString(),
@@ -119,7 +121,8 @@ final class Salvage implements AutoCloseable {
             saved != null ? saved.term() : term,
             saved != null ? saved.digests().firstKey() : confirmed.revision(),
             revision,
-            saved != null ? saved.digests() : digests,
+            known,
+            folder.ancestry().before(known.firstKey(), known.firstEntry().getValue()),
             leftOut);
     return new Found(history, setAside, endsAsReplica);
   }

@@ -3,6 +3,7 @@ package dev.abreast.replication.voter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.replication.storage.Ancestors;
 import dev.abreast.replication.voter.Choice.RefusedException;
 import java.util.List;
 import java.util.SortedMap;
@@ -13,16 +14,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Which history a recovery takes. Each is written with a letter for each commit. Those in the
- * checkpoint come before a {@code |}, and those that are not confirmed after a {@code ?}.
+ * checkpoint come before a {@code |}, and those that are not confirmed after a {@code ?}. The
+ * digests from before the checkpoint are kept back to a {@code <}.
  */
 class ChoiceTest {
   @ParameterizedTest
   @CsvSource({
     "|abc?de, 2, |abcd?, 2", // A follower has a commit that it never heard was acknowledged.
     "|abcd?, 2, |ab?xyzzy, 2", // A leader was cut off.
-    "abcd|e?, 2, |ab?xyzzy, 2",
-    "abcd|e?, 2, |ab?, 2", // A replica was down for long.
-    "abcd|e?, 2, |a?x, 2",
+    "ab<cd|e?, 2, |ab?xyzzy, 2",
+    "ab<cd|e?, 2, |ab?, 2", // A replica was down for long.
+    "ab<cd|e?, 1, |ab?, 1",
+    "<abcd|e?, 2, |a?x, 2",
     "|abcde?, 1, |ab?, 2", // A replica heard of the growth, and had fallen behind.
     "ab|cde?, 0, |ab?, 0",
   })
@@ -30,8 +33,12 @@ class ChoiceTest {
     History wanted = history(best, epoch);
     History rest = history(other, otherEpoch);
 
-    assertThat(Choice.best(survey(wanted, rest))).isEqualTo(new Choice(wanted, List.of()));
-    assertThat(Choice.best(survey(rest, wanted))).isEqualTo(new Choice(wanted, List.of()));
+    for (Survey survey : List.of(survey(wanted, rest), survey(rest, wanted))) {
+      Choice choice = Choice.best(survey);
+      assertThat(choice.history()).isEqualTo(wanted);
+      assertThat(choice.doubts()).isEmpty();
+      assertThat(choice.overruled()).hasSize(other.contains("x") ? 1 : 0);
+    }
     assertThatThrownBy(() -> Choice.picked(rest, survey(rest, wanted)))
         .hasMessageContaining("holds all that");
   }
@@ -47,6 +54,9 @@ class ChoiceTest {
     "abxyz|zy?, 1, |abcd?, 1, can't be compared",
     "abxyz|zy?, 4, |abcd?, 2, can't be compared",
     "abxyz|zy?, 0, |abcd?, 0, can't be compared",
+    "abcd|e?, 2, |ab?, 2, can't be compared",
+    "abcd|e?, 2, |a?x, 2, can't be compared",
+    "<abxyz|zy?, 2, |abcd?, 2, fork after revision 2", // A majority was put back.
     "|abxy?, 2, |abcd?, 2, fork after revision 2",
     "|ab?xyz, 2, |ab?c, 2, fork after revision 2", // Either may have gone on to commit.
   })
@@ -68,6 +78,7 @@ class ChoiceTest {
   @ParameterizedTest
   @CsvSource({"1, 2", "0, 0"})
   void aCheckpointIsNotTakenToHoldTheCommitsOfAnotherCluster(int cluster, int otherCluster) {
+    assertRefused("fork", history("<abxyz|zy?", 2, cluster), history("|ab?cd", 2, otherCluster));
     assertRefused(
         "can't be compared", history("abxyz|zy?", 2, cluster), history("|abcd?", 2, otherCluster));
   }
@@ -97,12 +108,30 @@ class ChoiceTest {
   }
 
   private static History history(String text, long epoch, int cluster) {
-    String commits = text.replaceAll("[|?]", "");
+    String commits = text.replaceAll("[<|?]", "");
+    String marked = text.replace("<", "");
+    int checkpoint = marked.indexOf('|');
     SortedMap<Long, Long> digests = new TreeMap<>();
-    for (int revision = text.indexOf('|'); revision <= commits.length(); revision++) {
-      digests.put((long) revision, (long) commits.substring(0, revision).hashCode());
+    Ancestors earlier = Ancestors.none();
+    int first = text.contains("<") ? text.indexOf('<') : checkpoint;
+    for (int revision = first; revision <= commits.length(); revision++) {
+      long digest = commits.substring(0, revision).hashCode();
+      if (revision < checkpoint) {
+        earlier.revisions().add(revision);
+        earlier.digests().add(digest);
+      } else {
+        digests.put((long) revision, digest);
+      }
     }
     return new History(
-        text, cluster, epoch, 1, text.indexOf('?') - 1, commits.length(), digests, List.of());
+        text,
+        cluster,
+        epoch,
+        1,
+        marked.indexOf('?') - 1,
+        commits.length(),
+        digests,
+        earlier,
+        List.of());
   }
 }
