@@ -52,6 +52,7 @@
               <includes>
                 <include>AgreementTest</include>
                 <include>ListingsTest</include>
+                <include>WritingTckTest</include>
               </includes>
               <reportNameSuffix>shrunk</reportNameSuffix>
               <systemPropertyVariables><abreast.shrunk>true</abreast.shrunk></systemPropertyVariables>

@@ -37,6 +37,7 @@ final class RefusalTest {
           RETURN 1 ? 2                             @ column 10: unexpected character '?'
           RETURN 12ab                              @ column 8: `12ab` is not a number
           RETURN 9223372036854775808               @ does not fit a 64-bit integer
+          MATCH (a) RETURN shortestPath((a)-[*]->(:B)) @ needs both ends known
           RETURN 017                               @ an octal one starts with 0o
           RETURN '\\u12'                           @ a Unicode escape needs
           MATCH (n) RETURN m                       @ column 18: `m` is not defined

@@ -16,6 +16,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
+import dev.abreast.oracle.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -92,11 +93,7 @@ final class WritesAtSizeTest {
   private final NaiveStore model = new NaiveStore();
 
   static LongStream seeds() {
-    Long only = Long.getLong("seed");
-    long first = Long.getLong("firstSeed", 0);
-    return only != null
-        ? LongStream.of(only)
-        : LongStream.range(first, first + Long.getLong("seeds", 8));
+    return Seeds.of(8);
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
@@ -28,7 +29,7 @@ final class Effects {
       case Write.Create create -> forEachRow(creations(create, false));
       case Write.Assign assign -> forEachRow(assignments(assign));
       case Write.Delete delete -> delete(delete);
-      case Write.ForEach loop -> forEachRow(loop(loop));
+      case Write.ForEach loop -> loop(loop);
       case Write.Merge merge -> merge(merge);
     };
   }
@@ -49,19 +50,39 @@ final class Effects {
     }
   }
 
-  private Action loop(Write.ForEach loop) {
+  private Effect loop(Write.ForEach loop) {
     Pipeline elements = clauses.pipeline(List.of(loop.loop()));
     List<Effect> body = new ArrayList<>();
     for (Write write : loop.body()) {
       body.add(of(write));
     }
-    return (run, writes, row) -> {
-      for (Row element : elements.apply(run, List.of(row), row)) {
-        List<Row> rows = List.of(element);
-        for (Effect effect : body) {
-          rows = effect.apply(run, writes, rows);
+    boolean listsFirst = listsMatches(loop.loop().list());
+    return (run, writes, rows) -> {
+      run.budget.tick(rows.size());
+      int atOnce = listsFirst ? rows.size() : 1;
+      for (int i = 0; i < rows.size(); i += atOnce) {
+        for (Row element : elements.apply(run, rows.subList(i, i + atOnce), rows.get(i))) {
+          List<Row> inner = List.of(element);
+          for (Effect effect : body) {
+            inner = effect.apply(run, writes, inner);
+          }
         }
       }
+      return rows;
+    };
+  }
+
+  /**
+   * Whether a loop's elements come from a pattern, which is then matched before any write, as that
+   * of a MATCH is. A CASE that only tests one is a condition, and sees what earlier rows wrote.
+   */
+  private static boolean listsMatches(Expr list) {
+    return switch (list) {
+      case Expr.Collect _ -> true;
+      case Expr.Case choice ->
+          listsMatches(choice.otherwise())
+              || choice.branches().stream().anyMatch(branch -> listsMatches(branch.result()));
+      default -> list.children().stream().anyMatch(Effects::listsMatches);
     };
   }
 

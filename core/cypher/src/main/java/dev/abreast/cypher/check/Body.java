@@ -38,7 +38,11 @@ record Body(
   }
 
   static Body of(List<Clause> clauses, List<Variable> columns) {
-    return new Body(clauses, List.of(), columns, new RowSequence(List.of(), columns, false, false));
+    return new Body(
+        clauses,
+        List.of(),
+        columns,
+        new RowSequence(List.of(), columns, false, RowSequence.Basis.LISTS));
   }
 
   static List<SortKey> ascending(Collection<Variable> variables) {

@@ -48,6 +48,12 @@ final class Branch {
       Checker checker, BranchContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
     boolean startsWithWith = !syntax.clause().isEmpty() && syntax.clause(0).with() != null;
     Scope scope = use == Body.Use.CALL_WITH_IMPORTS && !startsWithWith ? Scope.EMPTY : outer;
+    if (use == Body.Use.CALL_WITH_IMPORTS
+        && startsWithWith
+        && checker.edition.atLeast(Edition.SIXTH)) {
+      ProjectionContext imports = syntax.clause(0).with().projection();
+      scope = imports.STAR() == null ? scope.importing(Projection.variableNames(imports)) : scope;
+    }
     return new Branch(checker, scope).check(syntax, use, isOrderSeen);
   }
 
@@ -219,6 +225,11 @@ final class Branch {
     Block block = Body.of(inner, columns.stream().distinct().toList()).unordered(firstSlot);
     clauses.add(new Clause.Apply(checker.stage(syntax), block, syntax.OPTIONAL() != null));
     sequence = sequence.nesting(own);
+    if (own.basis() == RowSequence.Basis.ASKED
+        && !own.keys().isEmpty()
+        && checker.edition.atLeast(Edition.SIXTH)) {
+      sequence = sequence.asked();
+    }
   }
 
   private Scope imported(@Nullable ImportListContext syntax) {

@@ -26,6 +26,7 @@ import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
@@ -94,7 +95,13 @@ final class Patterns {
    * {@code shortestPath()} as a value, which is a path or null, or the list of the other function.
    */
   Expr shortest(ShortestAtomContext syntax, Scope scope) {
-    syntax.node().forEach(node -> requireDefined(node.filler().variable(), scope));
+    for (FillerContext end : fillers(syntax.node())) {
+      requireDefined(end.variable(), scope);
+      if (end.variable() == null && !isNamedById(end) && checker.edition.atLeast(Edition.SIXTH)) {
+        throw Position.of(end)
+            .bad("as a value, a shortest path needs both ends known; bind this one in a MATCH");
+      }
+    }
     int firstSlot = checker.nextSlot();
     List<Clause> clauses = new ArrayList<>();
     Builder builder = new Builder(scope, false);
@@ -108,6 +115,14 @@ final class Patterns {
     builder.finish(null, clauses, syntax);
     Expr all = new Expr.Collect(Body.of(clauses, List.of(path)).ordered(firstSlot));
     return syntax.SHORTEST_PATH() == null ? all : new Expr.Call(ScalarFunction.HEAD, List.of(all));
+  }
+
+  private static boolean isNamedById(FillerContext node) {
+    return node.labels() != null
+        && Labels.alternatives(node.labels()).size() == 1
+        && node.map() != null
+        && node.map().entry().stream()
+            .anyMatch(each -> Literals.name(each.name()).equals(Entities.ID));
   }
 
   private static List<FillerContext> fillers(List<NodeContext> nodes) {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.misc.Interval;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -136,6 +137,13 @@ final class Projection {
     boolean groups = !aggregates.isEmpty() || syntax.DISTINCT() != null;
     if (groups) {
       keyItems.forEach((item, key) -> noteKey(item, key, keyNames));
+      if (keys.isEmpty()
+          && syntax.STAR() != null
+          && before.hasGlobals()
+          && checker.edition.atLeast(Edition.SIXTH)) {
+        // The outer variables are keys too, so no rows make no group. They never vary.
+        keys.add(hold(checker.parameters.constant(true), null, syntax));
+      }
       aggregate(keys, aggregates);
       Set<String> ungrouped =
           checker.edition.atLeast(Edition.SECOND) ? before.locals().keySet() : Set.of();
@@ -188,6 +196,11 @@ final class Projection {
       }
     }
     return items;
+  }
+
+  /** The variables that are items by themselves. */
+  static List<String> variableNames(ProjectionContext syntax) {
+    return syntax.item().stream().flatMap(item -> Stream.ofNullable(variableName(item))).toList();
   }
 
   /** The name of the variable that an item is, if it is one. */

@@ -31,30 +31,50 @@ import java.util.stream.Stream;
  * @param named those variables that hold only what was looked up by id. That is one vertex as a
  *     rule, so rows that differ only in them don't count as being in no order
  * @param isSorted whether no clause has added rows since the keys were chosen
- * @param isPartial whether the keys only order the rows that came from one row, such as a list's
- *     elements, and those rows were themselves in no order
+ * @param basis where the keys come from
  */
 record RowSequence(
     List<SortKey> keys,
     List<Variable> identity,
     List<Variable> named,
     boolean isSorted,
-    boolean isPartial) {
+    Basis basis) {
+  enum Basis {
+    /** They are positions in lists, if there are any. */
+    LISTS,
+    /**
+     * They only order the rows that came from one row, such as a list's elements, and those rows
+     * were themselves in no order.
+     */
+    PARTIAL,
+    /** Some come from an ORDER BY or a UNION. */
+    ASKED
+  }
+
   /** The one row that a block starts from, or that an aggregate with no keys gives. */
-  static final RowSequence ONE_ROW = new RowSequence(List.of(), List.of(), false, false);
+  static final RowSequence ONE_ROW = new RowSequence(List.of(), List.of(), false, Basis.LISTS);
 
   RowSequence {
     keys = keys.stream().distinct().toList();
     identity = identity.stream().distinct().toList();
   }
 
-  RowSequence(List<SortKey> keys, List<Variable> identity, boolean isSorted, boolean isPartial) {
-    this(keys, identity, List.of(), isSorted, isPartial);
+  RowSequence(List<SortKey> keys, List<Variable> identity, boolean isSorted, Basis basis) {
+    this(keys, identity, List.of(), isSorted, basis);
   }
 
   /** Whether there is one row, but for several vertices that were looked up by one id. */
   boolean isLikeOneRow() {
     return named.containsAll(identity);
+  }
+
+  boolean isPartial() {
+    return basis == Basis.PARTIAL;
+  }
+
+  /** The same order, which an aggregate must keep. */
+  RowSequence asked() {
+    return new RowSequence(keys, identity, named, isSorted, Basis.ASKED);
   }
 
   /** The keys, and what breaks the ties of a sort. */
@@ -64,7 +84,7 @@ record RowSequence(
 
   /** After a clause that gives each row's extensions in no order. */
   RowSequence extendedBy(List<Variable> added) {
-    return new RowSequence(settledKeys(), concat(identity, added), named, false, isPartial);
+    return new RowSequence(settledKeys(), concat(identity, added), named, false, basis);
   }
 
   /** The same, for a clause that looks a vertex up by its id. */
@@ -73,7 +93,7 @@ record RowSequence(
   }
 
   private RowSequence naming(List<Variable> more) {
-    return new RowSequence(keys, identity, concat(named, more), isSorted, isPartial);
+    return new RowSequence(keys, identity, concat(named, more), isSorted, basis);
   }
 
   /** After a clause that gives each row's extensions in the order of {@code inner}. */
@@ -81,23 +101,24 @@ record RowSequence(
     if (inner.keys.isEmpty()) {
       return extendedBy(inner.identity).naming(inner.named);
     }
+    boolean staysPartial = keys.isEmpty() ? inner.isPartial() || !isLikeOneRow() : isPartial();
     return new RowSequence(
         concat(concat(keys, Body.ascending(identity)), inner.keys),
         concat(identity, inner.identity),
         concat(named, inner.named),
         inner.isSorted,
-        keys.isEmpty() ? inner.isPartial || !isLikeOneRow() : isPartial);
+        staysPartial ? Basis.PARTIAL : basis == Basis.ASKED ? basis : Basis.LISTS);
   }
 
   /** After an UNWIND that numbers its elements. */
   RowSequence unwinding(Variable position) {
     List<Variable> added = List.of(position);
-    return nesting(new RowSequence(Body.ascending(added), added, false, false));
+    return nesting(new RowSequence(Body.ascending(added), added, false, Basis.LISTS));
   }
 
   /** After an ORDER BY. */
   RowSequence sortedBy(List<SortKey> asked) {
-    return new RowSequence(asked, identity, named, true, false);
+    return new RowSequence(asked, identity, named, true, Basis.ASKED);
   }
 
   /**
@@ -108,7 +129,7 @@ record RowSequence(
   RowSequence knownBy(List<Variable> columns, Typing typing) {
     List<Variable> rest = identity.stream().filter(each -> !named.contains(each)).toList();
     if (!columns.containsAll(rest)) {
-      return new RowSequence(keys, columns, true, isPartial);
+      return new RowSequence(keys, columns, true, basis);
     }
     // The ties of an ORDER BY go by the columns, even those of two vertices with one id.
     List<Variable> telling = isSorted && !keys.isEmpty() ? identity : rest;
@@ -120,7 +141,7 @@ record RowSequence(
         columns.subList(0, end).stream()
             .filter(each -> identity.contains(each) || !typing.of(each).equals(Types.LIST))
             .toList();
-    return new RowSequence(keys, concat(deciding, named), named, true, isPartial);
+    return new RowSequence(keys, concat(deciding, named), named, true, basis);
   }
 
   /** Without the keys that are the same for every row of a subquery, since it imports them. */
@@ -130,11 +151,11 @@ record RowSequence(
         identity.stream().filter(each -> each.slot() >= firstSlot).toList(),
         named.stream().filter(each -> each.slot() >= firstSlot).toList(),
         isSorted,
-        isPartial);
+        basis);
   }
 
   RowSequence unordered() {
-    return new RowSequence(List.of(), identity, named, false, false);
+    return new RowSequence(List.of(), identity, named, false, Basis.LISTS);
   }
 
   /**
@@ -171,7 +192,7 @@ record RowSequence(
             List.copyOf(aggregations),
             clause.collectOrder(),
             firstOrder.stream().distinct().toList()));
-    return new RowSequence(after, clause.keys(), true, isPartial && !after.isEmpty());
+    return new RowSequence(after, clause.keys(), true, after.isEmpty() ? Basis.LISTS : basis);
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {

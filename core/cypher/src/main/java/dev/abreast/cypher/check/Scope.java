@@ -6,9 +6,10 @@ import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param locals the variables that a WITH replaces
  * @param globals the outer variables that a subquery sees in all of its clauses
  * @param grouped after an aggregation, the variables that hold its keys and its aggregates
- * @param renamed those globals that are only the old names of grouping keys
+ * @param lent names that expressions may read, though Cypher has them out of scope: the old names
+ *     of grouping keys, and those that a subquery's first WITH doesn't import
  */
 record Scope(
     Map<String, Variable> locals,
     Map<String, Variable> globals,
     Map<Phrase, Variable> grouped,
-    Set<String> renamed) {
+    Set<String> lent) {
 
   static final Scope EMPTY = new Scope(Map.of(), Map.of(), Map.of(), Set.of());
 
@@ -50,16 +52,16 @@ record Scope(
   }
 
   /**
-   * The same in a pattern that may define names. To Cypher a key's old name is a new variable
-   * there, but its writer may mean the key, and would then match the whole graph.
+   * The same in a pattern that may define names. To Cypher a {@link #lent} name is a new variable
+   * there, but its writer may mean the old one, and would then match the whole graph.
    */
   @Nullable Variable useOrDefine(VariableContext syntax) {
     String name = Literals.name(syntax);
-    if (isRenamed(name)) {
+    if (lent.contains(name)) {
       throw Position.of(syntax)
           .bad(
               Literals.quote(name)
-                  + " has been renamed by an aggregate or DISTINCT; use its new name here, or another name for a new variable");
+                  + " has been renamed or left out by WITH or RETURN; use a projected name here, or another name for a new variable");
     }
     return use(syntax);
   }
@@ -96,13 +98,16 @@ record Scope(
 
   /** After a projection, which leaves the globals as they are. */
   Scope withLocals(Map<String, Variable> newLocals, Map<Phrase, Variable> newGrouped) {
-    return new Scope(newLocals, globals, newGrouped, renamed);
+    Set<String> still = new HashSet<>(lent);
+    still.removeIf(
+        name -> !Objects.equals(find(name), newLocals.getOrDefault(name, globals.get(name))));
+    return new Scope(newLocals, globals, newGrouped, still);
   }
 
   /** Lets the ORDER BY and WHERE of a grouping read its keys by the names that they had before. */
   Scope withOldNames(Map<String, Variable> keys) {
     Map<String, Variable> all = new HashMap<>(globals);
-    Set<String> old = new HashSet<>(renamed);
+    Set<String> old = new HashSet<>(lent);
     keys.forEach((name, key) -> {
       if (!locals.containsKey(name) && !key.equals(all.put(name, key))) {
         old.add(name);
@@ -118,7 +123,7 @@ record Scope(
   Scope reserving(Set<String> names) {
     Map<String, Variable> all = new HashMap<>(globals);
     names.stream().filter(name -> find(name) == null).forEach(name -> all.put(name, UNGROUPED));
-    return new Scope(locals, all, grouped, renamed);
+    return new Scope(locals, all, grouped, lent);
   }
 
   /** The start of a subquery that imports variables by starting with WITH. */
@@ -128,23 +133,26 @@ record Scope(
     asGlobals()
         .globals
         .forEach((name, variable) ->
-            (variable.equals(UNGROUPED) || isRenamed(name) ? reserved : usable)
+            (variable.equals(UNGROUPED) || lent.contains(name) ? reserved : usable)
                 .put(name, variable));
-    return new Scope(usable, reserved, Map.of(), stillRenamed());
+    return new Scope(usable, reserved, Map.of(), lent);
   }
 
   /** The start of a subquery that sees every variable. */
   Scope asGlobals() {
     Map<String, Variable> all = new HashMap<>(globals);
     all.putAll(locals);
-    return new Scope(Map.of(), all, grouped, stillRenamed());
+    return new Scope(Map.of(), all, grouped, lent);
   }
 
-  private boolean isRenamed(String name) {
-    return renamed.contains(name) && !locals.containsKey(name);
+  /** For the first WITH of a CALL with no list of imports, which imports only these names. */
+  Scope importing(List<String> names) {
+    Set<String> others = new HashSet<>(lent);
+    locals.keySet().stream().filter(name -> !names.contains(name)).forEach(others::add);
+    return new Scope(locals, globals, grouped, others);
   }
 
-  private Set<String> stillRenamed() {
-    return renamed.stream().filter(this::isRenamed).collect(Collectors.toSet());
+  boolean hasGlobals() {
+    return !globals.values().stream().allMatch(UNGROUPED::equals);
   }
 }

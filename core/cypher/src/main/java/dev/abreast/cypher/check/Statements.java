@@ -6,10 +6,12 @@ import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.check.RowSequence.Basis;
 import dev.abreast.cypher.grammar.CypherParser.BranchContext;
 import dev.abreast.cypher.grammar.CypherParser.StatementContext;
 import dev.abreast.cypher.grammar.CypherParser.UnionContext;
 import dev.abreast.cypher.syntax.Position;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -73,7 +75,12 @@ final class Statements {
         parts.stream()
             .map(part -> part.body().sequence())
             .allMatch(each -> each.isPartial() || (each.keys().isEmpty() && !each.isLikeOneRow()));
-    RowSequence sequence = new RowSequence(keys, columns, true, isPartial && isOrderSeen);
+    RowSequence sequence =
+        new RowSequence(
+            keys, columns, true, isPartial && isOrderSeen ? Basis.PARTIAL : Basis.LISTS);
+    if (isOrderSeen && checker.edition.atLeast(Edition.SIXTH)) {
+      sequence = sequence.asked();
+    }
     if (!all && !columns.isEmpty()) {
       Clause.Aggregate distinct =
           new Clause.Aggregate(checker.stage(syntax), columns, List.of(), List.of());
