@@ -312,6 +312,18 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aCopyOfAnEarlierReleaseIsComparedOnce() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write("MATCH (b:AbreastFollower) REMOVE b.checked CREATE (:depots {id: 404})");
+    expectStop(follow(), "vertices labelled depots that PostgreSQL lacks");
+
+    write("MATCH (b:AbreastFollower) SET b.own_vertices = true");
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    assertThat(follow().awaitOutput("Following").err()).doesNotContain("Comparing");
+    assertThat(rows("MATCH (d:depots) RETURN count(d)")).hasToString("[[3]]");
+  }
+
+  @Test
   void aFollowerCanGiveUpALabelThatItShares() throws Exception {
     followFleet().process().destroyForcibly().waitFor();
     write(SHARE_LABELS);

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that enter or leave a partition outside the stream stop the follower, and no others do. */
 class FollowPartitionsTest extends WithDatabase {
@@ -92,10 +94,11 @@ class FollowPartitionsTest extends WithDatabase {
     expectUnseen("UPDATE docs SET body = 'AP'", unlogged("UPDATE docs SET body = 'B1'"));
   }
 
-  @Test
-  void infinityIsNoOtherDate() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"2020-01-01", "9999-12-31"})
+  void infinityIsNoOtherDate(String day) throws Exception {
     database.execute(
-        DOCS + "; ALTER TABLE docs ADD ends date; UPDATE docs SET ends = '2020-01-01'");
+        DOCS + "; ALTER TABLE docs ADD ends date; UPDATE docs SET ends = '" + day + "'");
     Program follower =
         follow(
                 "--recopy",

@@ -258,39 +258,55 @@ class FollowTest extends WithDatabase {
   }
 
   @Test
-  void onlyAValueThatFitsNoVertexIsShortened() throws Exception {
+  void theNameOfAnObjectIsNeverCopied() throws Exception {
     database.execute(
         """
-        CREATE TABLE files (id int PRIMARY KEY, a text, b text, raw bytea);
-        INSERT INTO files VALUES (1, NULL, NULL, repeat('x', 9000000)::bytea)\
+        CREATE TYPE step AS (n int, target regclass);
+        CREATE TABLE jobs (id int PRIMARY KEY, target regclass, steps step[]);
+        CREATE TABLE sizes (id regclass PRIMARY KEY)\
         """);
-    Program follower = follow().awaitOutput("Following");
-    String sizes = "MATCH (f:files) RETURN size(f.a), size(f.b), size(f.raw)";
-    awaitRows(follower, sizes, "[[null, null, 265]]");
-    assertThat(follower.err()).contains("Warning: in public.files.raw");
-    String digest =
-        database.value("SELECT encode(sha256(convert_to(raw::text, 'UTF8')), 'hex') FROM files");
-    assertThat(rows("MATCH (f:files) RETURN f.raw"))
-        .containsExactly(List.of("\\x" + "78".repeat(99) + "\0" + digest));
-
-    database.execute("UPDATE files SET a = repeat('x', 9000000)");
-    awaitRows(follower, sizes, "[[9000000, null, 265]]");
-    database.execute("UPDATE files SET b = repeat('\"', 9000000)");
-    awaitRows(follower, sizes, "[[9000000, 265, 265]]");
-    database.execute("UPDATE files SET b = repeat('x', 8000000)");
-    expectStop(follower, "MiB");
-    assertThat(rows(sizes)).hasToString("[[9000000, 265, 265]]");
+    Files.writeString(
+        shell.folder.resolve("named.json"),
+        "{\"tables\":{\"public.jobs\":{\"label\":\"jobs\",\"properties\":{\"target\":\"t\"}}}}");
+    Program refused = follow("--mapping", "named.json");
+    expectStop(refused, "public.jobs.target names an object");
+    assertThat(follow().awaitOutput("Following").err())
+        .contains("Left out: public.jobs.steps", "Left out: public.sizes");
   }
 
   @Test
-  void anArrayOfDoublesIsShortenedByItsStoredSize() throws Exception {
+  void aValueThatFitsNoVertexStopsIt() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE files (id int PRIMARY KEY, a text, b text, raw bytea);
+        INSERT INTO files VALUES (1, repeat('x', 9000000), NULL, repeat('x', 9000000)::bytea)\
+        """);
+    String sizes = "MATCH (f:files) RETURN size(f.a), size(f.b), size(f.raw)";
+    expectStop(follow(), "in public.files.raw, a value takes over 16 MiB");
+    assertThat(rows(sizes)).isEmpty();
+
+    Map<String, String> causes =
+        Map.of("repeat('\"', 9000000)", "in public.files.b", "repeat('x', 8000000)", "one vertex");
+    for (var cause : causes.entrySet()) {
+      database.execute("UPDATE files SET raw = NULL, b = NULL");
+      Program follower = follow("--recopy").awaitOutput("Following");
+      database.execute("UPDATE files SET b = " + cause.getKey());
+      expectStop(follower, cause.getValue());
+      assertThat(rows(sizes)).hasToString("[[9000000, null, null]]");
+    }
+  }
+
+  @Test
+  void anArrayOfDoublesCountsByItsStoredSize() throws Exception {
     database.execute(
         """
         CREATE TABLE traces (id int PRIMARY KEY, samples float8[]);
-        INSERT INTO traces VALUES (1, array_fill(0.5, ARRAY[1860000])), (2, array_fill(0.5, ARRAY[1870000]))\
+        INSERT INTO traces VALUES (1, array_fill(0.5, ARRAY[1860000]))\
         """);
-    awaitRows(
-        follow(), "MATCH (t:traces) RETURN size(t.samples) ORDER BY t.id", "[[1860000], [265]]");
+    Program follower = follow();
+    awaitRows(follower, "MATCH (t:traces) RETURN size(t.samples)", "[[1860000]]");
+    database.execute("INSERT INTO traces VALUES (2, array_fill(0.5, ARRAY[1870000]))");
+    expectStop(follower, "in public.traces.samples, a value takes over 16 MiB");
   }
 
   @Test

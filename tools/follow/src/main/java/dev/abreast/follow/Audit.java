@@ -9,6 +9,7 @@ import dev.abreast.model.VertexId;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ final class Audit implements RowChanges {
   /** Rows by their keys in the graph. {@link Table#UNCHANGED} marks what is not to be compared. */
   private final Map<Object, @Nullable Object[]> page = new LinkedHashMap<>();
 
+  private final List<String> overfullLabels = new ArrayList<>();
   private long pageChars;
   private boolean doubtsEarlierStates;
 
@@ -141,6 +143,11 @@ final class Audit implements RowChanges {
    */
   boolean doubtsEarlierStates() {
     return doubtsEarlierStates;
+  }
+
+  /** After an audit of all rows: the labels that have more vertices than their tables have rows. */
+  List<String> overfullLabels() {
+    return overfullLabels;
   }
 
   @Override
@@ -270,7 +277,7 @@ final class Audit implements RowChanges {
         });
     comparePage(table);
     if (doubts.isOfAllRows() && table.link == null && surplus(table, touched) > 0) {
-      throw CannotFollow.strangeVertices(table.start.label());
+      overfullLabels.add(table.start.label());
     }
   }
 
@@ -355,7 +362,7 @@ final class Audit implements RowChanges {
       String cause =
           isRewritten(table)
               ? "a partition of %s has been rewritten, and the rows differ from those that PostgreSQL sent, as after it was unlogged for a time"
-              : "the graph lacks rows of %s or has other values, as after its label was shared with another follower";
+              : "the graph lacks rows of %s or has other values, as after an earlier release has cut a value or let another follower share its label";
       throw CannotFollow.withoutNewCopy(cause.formatted(table.relation.name())).kept();
     }
   }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param departures the lines of the {@link Departures} that the place has accounted for
  * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
+ * @param isChecked whether the copy is known to be free of what releases before 0.9.1 may have
+ *     left: another follower's rows, cut values and older stand-ins for infinity
+ * @param hasUsersVertices whether the user has said that vertices without a row are their own
  */
 record Bookmark(
     Place place,
@@ -30,8 +33,11 @@ record Bookmark(
     List<String> labels,
     List<String> departures,
     long wholeLsn,
-    @Nullable String stop) {
+    @Nullable String stop,
+    boolean isChecked,
+    boolean hasUsersVertices) {
   static final String LABEL = "AbreastFollower";
+  static final String USERS_VERTICES = "own_vertices";
 
   static Bookmark of(Map<?, ?> properties) {
     if (properties.get("lsn") instanceof Long lsn
@@ -50,7 +56,9 @@ record Bookmark(
           labels,
           properties.get("departures") instanceof List<?> traces ? texts(traces) : List.of(),
           properties.get("whole") instanceof Long wholeLsn ? wholeLsn : 0,
-          properties.get("stop") instanceof String stop ? stop : null);
+          properties.get("stop") instanceof String stop ? stop : null,
+          properties.get("checked") instanceof Boolean isChecked && isChecked,
+          properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn);
     }
     throw new CannotFollow(
         "the follower's " + LABEL + " vertex has been changed; delete it, and run with --recopy");
@@ -101,6 +109,10 @@ record Bookmark(
         new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
   }
 
+  static Change noteChecked(String name) {
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("checked", true)));
+  }
+
   static Change keepWhole(String name, long wholeLsn) {
     return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("whole", wholeLsn)));
   }
@@ -113,6 +125,7 @@ record Bookmark(
     properties.put("departures", departures.isEmpty() ? null : departures);
     properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
     properties.put("stop", stop);
+    properties.put("checked", isChecked);
     return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
   }
 }

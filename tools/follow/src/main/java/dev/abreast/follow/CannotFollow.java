@@ -1,5 +1,7 @@
 package dev.abreast.follow;
 
+import java.util.List;
+
 /** Trouble that trying again won't mend. The graph stays at a state that the database had. */
 public final class CannotFollow extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -37,10 +39,11 @@ public final class CannotFollow extends RuntimeException {
   }
 
   /** It is not kept, since the vertices may be the user's own, which a new copy would delete. */
-  static CannotFollow strangeVertices(String label) {
+  static CannotFollow strangeVertices(List<String> labels, String follower) {
     return new CannotFollow(
-        "the graph has vertices labelled %s that PostgreSQL lacks, which another follower may have left under release 0.3.0. Run again with --recopy to delete them. If they are your own, let the follower of 0.7.0 apply one transaction first"
-            .formatted(label));
+        "the graph has vertices labelled %s that PostgreSQL lacks, which another follower may have left under release 0.3.0. Run again with --recopy to delete them. If they are your own, say so and run again: abreast commit '{\"do\":[{\"put\":[\"%s\",\"%s\"],\"set\":{\"%s\":true}}]}'"
+            .formatted(
+                String.join(" and ", labels), Bookmark.LABEL, follower, Bookmark.USERS_VERTICES));
   }
 
   CannotFollow kept() {

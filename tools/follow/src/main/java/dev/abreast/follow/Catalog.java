@@ -33,6 +33,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
    * @param modifier its own, or its domain's
    * @param baseType what is under any domain, and for an array its elements' type
    * @param ignoresCase whether it may call different texts equal
+   * @param namesAnObject whether its text holds the name of a table, a role or the like, which
+   *     changes unsent
    */
   record Column(
       String name,
@@ -42,19 +44,14 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       String baseType,
       boolean isArray,
       boolean isGenerated,
-      boolean ignoresCase) {
+      boolean ignoresCase,
+      boolean namesAnObject) {
     boolean isEnum() {
       return baseType.equals("anyenum");
     }
 
     boolean isDated() {
       return baseType.matches("date|timestamp|timestamptz");
-    }
-
-    /** Whether its text is the name of a table, a role or the like, which changes unsent. */
-    boolean namesAnObject() {
-      return baseType.matches(
-          "reg(class|collation|config|dictionary|namespace|oper|operator|proc|procedure|role|type)|aclitem");
     }
   }
 
@@ -107,11 +104,23 @@ record Catalog(Map<String, Catalog.Relation> tables) {
           SELECT t.oid, b.name, b.is_array OR t.typtype <> 'd', greatest(b.modifier, t.typtypmod)
           FROM base b JOIN pg_type t
           ON b.oid = CASE WHEN t.typtype = 'd' THEN t.typbasetype
-                          WHEN t.typlen = -1 AND t.typdelim = ',' THEN t.typelem END)
+                          WHEN t.typlen = -1 AND t.typdelim = ',' THEN t.typelem END),
+        parts(whole, part) AS MATERIALIZED (
+            SELECT oid, greatest(typbasetype, typelem) FROM pg_type
+          UNION ALL
+            SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid AND attnum > 0
+          UNION ALL
+            SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range),
+        naming(oid) AS (
+            SELECT oid FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace
+              AND (typname ~ '^reg' OR typname = 'aclitem')
+          UNION
+            SELECT whole FROM parts JOIN naming ON part = naming.oid)
       SELECT a.attrelid::regclass::text, a.attname, a.attnum, a.atttypid,
              greatest(a.atttypmod, b.modifier), b.name, b.is_array, a.attgenerated <> '',
              b.name = 'citext' OR a.attcollation IN (
-               SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
+               SELECT oid FROM pg_collation WHERE NOT collisdeterministic),
+             a.atttypid IN (SELECT oid FROM naming)
       FROM pg_attribute a JOIN base b ON b.oid = a.atttypid JOIN pg_class c ON c.oid = a.attrelid
       WHERE a.attnum > 0 AND NOT a.attisdropped AND c.relkind IN ('r', 'p')
       ORDER BY a.attnum\
@@ -186,7 +195,8 @@ record Catalog(Map<String, Catalog.Relation> tables) {
             row.getString(6),
             row.getBoolean(7),
             row.getBoolean(8),
-            row.getBoolean(9)));
+            row.getBoolean(9),
+            row.getBoolean(10)));
   }
 
   private static Map.Entry<String, ForeignKey> foreignKey(ResultSet row) throws SQLException {

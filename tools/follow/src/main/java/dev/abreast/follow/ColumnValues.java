@@ -40,12 +40,9 @@ final class ColumnValues {
 
   private final String name;
   private final boolean isArray;
-  private final boolean mayBeInfinite;
-  private final boolean isDate;
   private final Function<String, Object> scalar;
   private final Consumer<String> notes;
   private boolean hasWarned;
-  private boolean hasShortened;
 
   ColumnValues(String table, Column column, Mapping.Entry entry, Consumer<String> notes) {
     this.notes = notes;
@@ -53,8 +50,6 @@ final class ColumnValues {
     boolean mayRound = entry.rounded().contains(column.name());
     name = table + "." + column.name();
     isArray = column.isArray() && !asText;
-    mayBeInfinite = column.isDated() && !asText;
-    isDate = column.baseType().equals("date");
     scalar =
         switch (asText ? "text" : column.baseType()) {
           case "bool" -> text -> text.equals("t");
@@ -94,13 +89,9 @@ final class ColumnValues {
     return text.replaceFirst(" +\\z", "");
   }
 
-  /** Whether a property has this text's value, as this release or an earlier one would store it. */
+  /** Whether a property has this text's value. */
   boolean matches(String text, @Nullable Object stored) {
-    if (stored != null && LongTexts.isShortened(stored)) {
-      return stored.equals(LongTexts.shortened(text));
-    }
-    return isSame(parse(text), stored)
-        || (mayBeInfinite && isSame(parse(withFourDigitYears(text)), stored));
+    return isSame(parse(text), stored);
   }
 
   /** Whether a property has the value of a part of an id, which may be any text. */
@@ -114,12 +105,6 @@ final class ColumnValues {
 
   private Object typed(String text) {
     return isArray ? list(text) : scalar.apply(text);
-  }
-
-  /** Releases before 0.5.0 stored the infinities as these. */
-  private String withFourDigitYears(String text) {
-    return text.replace("-infinity", isDate ? "0001-01-01" : "0001-01-01 00:00")
-        .replace("infinity", isDate ? "9999-12-31" : "9999-12-31 23:59:59");
   }
 
   private static boolean isSame(Object value, @Nullable Object stored) {
@@ -147,15 +132,10 @@ final class ColumnValues {
     }
   }
 
-  /** What stands in for a value that does not fit its vertex or edge. */
-  String shortened(String text) {
-    if (!hasShortened) {
-      hasShortened = true;
-      notes.accept(
-          "Warning: in %s, a value takes over %d MiB, so only its beginning and its digest are kept."
-              .formatted(name, Limits.REQUEST_BYTES >> 20));
-    }
-    return LongTexts.shortened(text);
+  CannotFollow tooLarge() {
+    return CannotFollow.withoutNewCopy(
+        "in %s, a value takes over %d MiB, which no property can hold. A mapping can leave the column out"
+            .formatted(name, Limits.REQUEST_BYTES >> 20));
   }
 
   private List<Object> list(String text) {

@@ -180,7 +180,9 @@ final class DefaultMapping {
         .filter(key -> MappingResolver.named(table, key.name()).size() == 1)
         .filter(key ->
             table.columns().values().stream()
-                .noneMatch(column -> column.isGenerated() && key.columns().contains(column.name())))
+                .noneMatch(column ->
+                    (column.isGenerated() || column.namesAnObject())
+                        && key.columns().contains(column.name())))
         .toList();
   }
 
@@ -216,8 +218,7 @@ final class DefaultMapping {
             "Left out: " + table.name() + "." + name + " " + MappingResolver.GENERATED + ".");
       } else if (column.namesAnObject()) {
         notes.accept(
-            "Left out: %s.%s names an object, and PostgreSQL does not say when that is renamed."
-                .formatted(table.name(), name));
+            "Left out: " + table.name() + "." + name + " " + MappingResolver.NAMES_AN_OBJECT + ".");
       } else if (!leftOut.contains(name)) {
         properties.put(name, name.equals("id") ? unused(name, taken) : name);
       }

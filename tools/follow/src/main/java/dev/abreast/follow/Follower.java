@@ -231,7 +231,9 @@ public final class Follower {
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
     Bookmark claim =
-        new Bookmark(attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null);
+        new Bookmark(
+            attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null, false,
+            false);
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -273,7 +275,9 @@ public final class Follower {
               mapping.labels(),
               departures.takeChange().orElse(List.of()),
               0,
-              null);
+              null,
+              true,
+              false);
       Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
       for (String label : replaced) {
         if (options.inSteps()) {

@@ -6,7 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
-/** Stands in for a text that is too long for the graph, with its beginning and its digest. */
+/** Stands in for a text that is too long for an id, with its beginning and its digest. */
 final class LongTexts {
   /** No text of PostgreSQL has this character, so none is mistaken for a shortened one. */
   private static final String CUT = "\0";

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks a mapping against a catalog, and joins the two into {@link Table}s. */
 final class MappingResolver {
   static final String GENERATED = "is generated, and PostgreSQL does not send such columns";
+  static final String NAMES_AN_OBJECT =
+      "names an object, and PostgreSQL does not say when that is renamed";
 
   final Mapping mapping;
   final Map<String, Table> tables = new LinkedHashMap<>();
@@ -44,6 +46,9 @@ final class MappingResolver {
     }
     if (table.hasVirtualIdentity()) {
       return "has REPLICA IDENTITY FULL and a virtual column, which PostgreSQL can't publish";
+    }
+    if (table.key().stream().anyMatch(name -> column(table, name).namesAnObject())) {
+      return "has a key that " + NAMES_AN_OBJECT;
     }
     return table.key().stream().anyMatch(name -> column(table, name).isGenerated())
         ? "has a key that " + GENERATED
@@ -152,6 +157,7 @@ final class MappingResolver {
   private static int place(Relation table, String name, List<Column> read) {
     Column column = column(table, name);
     require(!column.isGenerated(), table.name() + "." + name + " " + GENERATED);
+    require(!column.namesAnObject(), table.name() + "." + name + " " + NAMES_AN_OBJECT);
     if (!read.contains(column)) {
       read.add(column);
     }

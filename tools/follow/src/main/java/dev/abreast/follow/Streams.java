@@ -78,8 +78,11 @@ final class Streams {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
     }
     Place place = bookmark.place();
-    if (place.hasNoProof() && auditedLsn == 0) {
-      watch.doubtAllRows(); // Release 0.3.0 let another follower write under the same labels.
+    // Release 0.3.0 keeps no proof, and may have run since the check.
+    if ((!bookmark.isChecked() || place.hasNoProof()) && auditedLsn == 0) {
+      notes.accept(
+          "Comparing the graph with the database, since an earlier release made this copy.");
+      watch.doubtAllRows();
     }
     try (Connection replication = sessions.openForReplication();
         SlotStream stream = new SlotStream(replication, slot.name, place.resumeLsn())) {
@@ -90,6 +93,10 @@ final class Streams {
         try (Connection reading = sessions.open()) {
           Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables);
           auditedLsn = audit.run(stream);
+          if (!audit.overfullLabels().isEmpty() && !bookmark.hasUsersVertices()) {
+            throw CannotFollow.strangeVertices(audit.overfullLabels(), slot.name);
+          }
+          news.add(Bookmark.noteChecked(slot.name));
           if (audit.doubtsEarlierStates()) {
             news.add(Bookmark.keepWhole(slot.name, decoder.place().lsn()));
           }

@@ -155,10 +155,7 @@ final class Table {
     return chars;
   }
 
-  /**
-   * Shortens a value that by itself fits no vertex or edge. The rest of the row has no say in that,
-   * since PostgreSQL would not send the value again once there was room for it.
-   */
+  /** Throws for a value that by itself fits no vertex or edge. */
   private static Object valueOf(Property property, String text) {
     if (text.length() <= MOST_JSON_BYTES) {
       Object value = property.values().parse(text);
@@ -166,7 +163,7 @@ final class Table {
         return value;
       }
     }
-    return property.values().shortened(text);
+    throw property.values().tooLarge();
   }
 
   /** The larger of its sizes as JSON and as stored. Only a double is much shorter as JSON. */

@@ -1,0 +1,25 @@
+# The follower stored a part of a large value
+
+## Who found it
+
+The tester of the connectors, a model. The manual had it as a caveat.
+
+## How it showed
+
+A `bytea` of 9 MB became 200 characters and a hash. The follower warned and went on, so queries answered from a value that PostgreSQL never had.
+
+## Cause
+
+Cutting was chosen so that one row would not stop a whole database.
+
+## Fix
+
+The follower stops, and names the column. A long id is still cut, since it only names its vertex.
+
+## Test
+
+`FollowTest`: `aValueThatFitsNoVertexStopsIt` and `anArrayOfDoublesCountsByItsStoredSize`. They replace the two tests that asked for the cut.
+
+## Cost
+
+A database with such a value needs a mapping without that column.
