@@ -47,6 +47,7 @@ final class JsonInput {
   private final MemoryCharge charge;
   private long chargedBytes;
   private boolean isLimited = true;
+  private boolean allowsEmptyNames;
 
   private JsonInput(JsonParser parser, MemoryCharge charge) {
     this.parser = parser;
@@ -211,6 +212,11 @@ final class JsonInput {
     isLimited = false;
   }
 
+  JsonInput allowingEmptyNames(boolean allows) {
+    allowsEmptyNames = allows;
+    return this;
+  }
+
   boolean isLimited() {
     return isLimited;
   }
@@ -221,7 +227,7 @@ final class JsonInput {
   }
 
   String checkName(String name) {
-    if (isLimited && name.isEmpty()) {
+    if (isLimited && name.isEmpty() && !allowsEmptyNames) {
       throw bad("has an empty name");
     }
     return within(name, Limits.NAME_BYTES);

@@ -83,6 +83,30 @@ final class JsonOutput {
         });
   }
 
+  /** The length of such an object, which is not kept. */
+  static long lengthOfObject(Consumer<JsonGenerator> fields) {
+    var counter = new ByteCounter();
+    try (JsonGenerator out = FACTORY.createGenerator(ObjectWriteContext.empty(), counter)) {
+      fields.accept(out.writeStartObject());
+      out.writeEndObject();
+    }
+    return counter.length;
+  }
+
+  private static final class ByteCounter extends OutputStream {
+    long length;
+
+    @Override
+    public void write(int one) {
+      length++;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int count) {
+      length += count;
+    }
+  }
+
   /** How much one of this class's generators has written. */
   static long length(JsonGenerator out) {
     return ((BoundedBytes) out.streamWriteOutputTarget()).length

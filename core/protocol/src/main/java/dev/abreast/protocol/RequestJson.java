@@ -85,6 +85,20 @@ public final class RequestJson {
   }
 
   /**
+   * Reads a commit of an export. It may have the empty names that release 0.3.0 could store.
+   *
+   * @param changes takes the changes in place of the commit, unless it is null
+   */
+  public static Commit decodeExportedCommit(
+      byte[] json,
+      @Nullable String cluster,
+      MemoryCharge charge,
+      @Nullable Consumer<Change> changes) {
+    var reader = new RequestReader("commit", changes);
+    return ((Request.Commit) read(reader, true, json, 0, json.length, cluster, charge)).commit();
+  }
+
+  /**
    * Reads the body of {@code POST /v1/query}.
    *
    * @throws AbreastException if it is refused
@@ -108,15 +122,31 @@ public final class RequestJson {
       @Nullable String cluster,
       MemoryCharge charge,
       @Nullable Consumer<Change> changes) {
+    return read(new RequestReader(bodyOp, changes), false, json, offset, length, cluster, charge);
+  }
+
+  private static Request read(
+      RequestReader reader,
+      boolean allowsEmptyNames,
+      byte[] json,
+      int offset,
+      int length,
+      @Nullable String cluster,
+      MemoryCharge charge) {
     if (length > Limits.REQUEST_BYTES) {
       throw new AbreastException(
           ErrorCode.TOO_LARGE,
           "the request has %d bytes, past the limit of %d".formatted(length, Limits.REQUEST_BYTES));
     }
     charge.add((long) TEXT_COPIES * length);
-    var reader = new RequestReader(bodyOp, changes);
     Request request =
-        JsonInput.read(JsonInput.REQUESTS, json, offset, length, charge, reader::read);
+        JsonInput.read(
+            JsonInput.REQUESTS,
+            json,
+            offset,
+            length,
+            charge,
+            in -> reader.read(in.allowingEmptyNames(allowsEmptyNames)));
     String named = reader.cluster();
     if (named == null || named.equals(cluster)) {
       return request;

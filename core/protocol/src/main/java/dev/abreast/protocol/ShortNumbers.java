@@ -1,16 +1,16 @@
 package dev.abreast.protocol;
 
 import dev.abreast.model.Limits;
+import dev.abreast.model.Point;
 import java.math.BigDecimal;
-import java.util.Comparator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.util.JsonGeneratorDelegate;
 
 /**
  * Writes each number in the fewest characters that a node reads exactly: no integer is wrapped, and
- * 1000000.0 is 1e6. A value that came in one request then fits in one again, however it was spelt.
+ * 1000000.0 is 1e6. A list of numbers that came in one request then fits in one again, however it
+ * was spelt.
  */
 final class ShortNumbers extends JsonGeneratorDelegate {
   private ShortNumbers(JsonGenerator out) {
@@ -25,6 +25,26 @@ final class ShortNumbers extends JsonGeneratorDelegate {
         : JsonOutput.object(out -> fields.accept(new ShortNumbers(out)));
   }
 
+  /** Whether {@link #ifNeeded} gives an object that fits a request. */
+  static boolean fit(Consumer<JsonGenerator> fields) {
+    return JsonOutput.lengthOfObject(fields) <= Limits.REQUEST_BYTES
+        || JsonOutput.lengthOfObject(out -> fields.accept(new ShortNumbers(out)))
+            <= Limits.REQUEST_BYTES;
+  }
+
+  /** A coordinate is read as a double in any case, so a whole one needs no fraction. */
+  void writeCoordinates(Point point) {
+    writeStartObject();
+    point
+        .coordinates()
+        .forEach((axis, number) -> {
+          String plain = BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+          writeName(axis);
+          writeNumber(shorter(plain, number));
+        });
+    writeEndObject();
+  }
+
   @Override
   public JsonGenerator writeNumber(double number) {
     if (number == 0) {
@@ -32,9 +52,13 @@ final class ShortNumbers extends JsonGeneratorDelegate {
     }
     BigDecimal exact = BigDecimal.valueOf(number).stripTrailingZeros();
     String plain = exact.toPlainString() + (exact.scale() > 0 ? "" : ".0");
-    return super.writeNumber(
-        Stream.of(plain, exact.unscaledValue() + "e" + -exact.scale())
-            .min(Comparator.comparingInt(String::length))
-            .orElseThrow());
+    return super.writeNumber(shorter(plain, number));
+  }
+
+  /** The plain form of a number, or the one with an exponent if that is shorter. */
+  private static String shorter(String plain, double number) {
+    BigDecimal exact = BigDecimal.valueOf(number).stripTrailingZeros();
+    String scaled = exact.unscaledValue() + "e" + -exact.scale();
+    return scaled.length() < plain.length() ? scaled : plain;
   }
 }

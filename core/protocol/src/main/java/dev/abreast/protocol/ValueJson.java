@@ -4,6 +4,7 @@ import dev.abreast.model.CompoundType;
 import dev.abreast.model.Edge;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Path;
+import dev.abreast.model.Point;
 import dev.abreast.model.Vertex;
 import dev.abreast.model.VertexId;
 import java.util.List;
@@ -114,7 +115,12 @@ public final class ValueJson {
           "a value is a boolean, a number, a string, a time, a point, a list or a map, not a "
               + value.getClass().getName());
     }
-    write(out.writeStartObject().writeName(type.key()), type.toJson(value));
+    out.writeStartObject().writeName(type.key());
+    if (value instanceof Point point && out instanceof ShortNumbers brief) {
+      brief.writeCoordinates(point);
+    } else {
+      write(out, type.toJson(value));
+    }
     out.writeEndObject();
   }
 

@@ -73,7 +73,8 @@ final class Endpoints {
     DefinitionEndpoints definitionEndpoints =
         new DefinitionEndpoints(backend, new Definer(backend));
     return List.of(
-        new Route(POST, "/v1/commit", Role.CONSOLE, this::commit),
+        new Route(POST, "/v1/commit", Role.CONSOLE, body -> commit(body, false)),
+        new Route(POST, "/v1/commit/restore", Role.WRITE, body -> commit(body, true)),
         new Route(POST, "/v1/query", Role.CONSOLE, this::query),
         new Route(GET, "/v1/definitions", Role.ADMIN, _ -> definitionEndpoints.list()),
         new Route(
@@ -111,11 +112,14 @@ final class Endpoints {
         new Route(OPTIONS, "/readyz", null, _ -> readiness()));
   }
 
-  private CompletableFuture<Reply> commit(Route.Body body) {
+  private CompletableFuture<Reply> commit(Route.Body body, boolean isExported) {
     CommitEncoder encoder = backend.encoder(new CommitCodec(), body.grant());
     Commit rest =
-        RequestJson.decodeCommit(
-            body.bytes(), replication.clusterId(), body.charge(), encoder::add);
+        isExported
+            ? RequestJson.decodeExportedCommit(
+                body.bytes(), replication.clusterId(), body.charge(), encoder::add)
+            : RequestJson.decodeCommit(
+                body.bytes(), replication.clusterId(), body.charge(), encoder::add);
     RetryKey key = body.retryKey();
     Backend.finish(
         encoder,

@@ -6,13 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.Client;
 import dev.abreast.client.CommitBuilder;
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.transfer.Export;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
@@ -219,6 +226,43 @@ class DataTest extends InShell {
     startCluster("target", 1);
     shell.abreast("import", url, "graph.jsonl").result();
     assertThat(rows(port, "MATCH (v) RETURN size(v.image)")).isEqualTo("[[" + length + "]]");
+  }
+
+  @Test
+  void aValueThatFitsOnlyAsItsClientSpeltItIsRefused() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx2g", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    String commit = quoted("{'do':[{'put':['Log',1],'set':{'all':['%s',{'$date':'20270105'}]}}]}");
+    String full =
+        commit.formatted("x".repeat(Limits.REQUEST_BYTES - commit.formatted("").length()));
+    assertThat(Wire.http(port, "/v1/commit", full).body())
+        .contains("too_large", "as an export spells it");
+  }
+
+  @Test
+  void emptyNamesOutlastAnExportAndARestore() throws Exception {
+    try (Graph old = new Graph();
+        var out = Files.newOutputStream(shell.folder.resolve("old.jsonl"))) {
+      VertexId vertex = new VertexId("", 1);
+      Update nameless = Update.setting(Map.of("", 7L));
+      old.apply(
+          0,
+          Commit.of(
+              new Change.Put(vertex, nameless),
+              new Change.Link(new EdgeId(vertex, "", vertex), nameless)));
+      new Export(old, _ -> {}).writeTo(out);
+    }
+    String exported = Files.readString(shell.folder.resolve("old.jsonl"));
+    assertThat(exported).contains(quoted("{'put':['',1],'set':{'':7}}"), "link");
+    var cluster = startCluster("imported", 1);
+    shell.abreast("import", url, "old.jsonl").result();
+    shell.abreast("backup", url, "saved").result();
+    stop(cluster);
+
+    startCluster("restored", 1);
+    shell.abreast("restore", url, "saved").result();
+    assertThat(shell.abreast("export", url).result()).isEqualToIgnoringNewLines(exported);
   }
 
   @Test

@@ -23,6 +23,7 @@ class RolesTest extends WithTenants {
       rwa    /v1/notices {'members':{'m':{'name':'mine'}}}
       mrwa   /metrics
       mrwa   /v1/status
+      wa     /v1/commit/restore {'do':[]}
       a      /v1/backup
       a      /v1/views
       a      /v1/definitions

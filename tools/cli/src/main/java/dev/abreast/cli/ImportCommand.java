@@ -116,7 +116,7 @@ final class ImportCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     Import.Input input = input();
     if (dryRun) {
-      var _ = check(input);
+      check(input).requireWhole();
       return Exit.OK;
     }
     try (Client client = connection.client()) {
@@ -133,6 +133,7 @@ final class ImportCommand implements Callable<Integer> {
                 job.changes(), (System.nanoTime() - startNanos) / 1e9, revision);
             Exit.requireWritten();
           });
+      job.requireWhole();
     }
     return Exit.OK;
   }

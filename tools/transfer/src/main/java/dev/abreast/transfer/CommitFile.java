@@ -7,6 +7,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Guard;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Update;
 import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
@@ -21,13 +22,14 @@ import java.util.stream.LongStream;
 final class CommitFile implements Source {
   private static final int CHUNK_CHARS = 256 << 10;
 
-  private record Line(long number, String text) {}
+  private record Line(long number, String text, boolean mayBeExported) {}
 
   private record Parsed(long number, int chars, Commit commit) {}
 
   private final TextFile file;
   private final Reach reach;
   private final ExportMarks marks;
+  private boolean isChecked;
   private long commits;
   private long changes;
   private long firstLine = Long.MAX_VALUE;
@@ -54,6 +56,7 @@ final class CommitFile implements Source {
             parsed.commit().changes().forEach(reach::add);
           }
         });
+    isChecked = true;
     return changes;
   }
 
@@ -104,7 +107,7 @@ final class CommitFile implements Source {
           if (line.number() < start) {
             return;
           }
-          if (hasOnlyChanges(commit)) {
+          if (hasOnlyChanges(commit) && !EmptyNames.areIn(commit)) {
             packer.add(line.number(), commit.changes(), line.chars());
           } else {
             packer.flush();
@@ -144,7 +147,10 @@ final class CommitFile implements Source {
     }
     byte[] json = line.text().getBytes(UTF_8);
     try {
-      Commit commit = RequestJson.decodeCommit(json, 0, json.length, null);
+      Commit commit =
+          line.mayBeExported()
+              ? RequestJson.decodeExportedCommit(json, null, MemoryCharge.NONE, null)
+              : RequestJson.decodeCommit(json, 0, json.length, null);
       if (commit.stage() != null) {
         throw file.fault(line.number(), "an import can't resume a stage; use 'abreast commit'");
       }
@@ -187,9 +193,9 @@ final class CommitFile implements Source {
           number++;
           chars += line.length();
           if (ExportMarks.isMark(line)) {
-            onMark.accept(new Line(number, line));
+            onMark.accept(new Line(number, line, true));
           } else if (!line.isBlank()) {
-            chunk.add(new Line(number, line));
+            chunk.add(new Line(number, line, isChecked || marks.isWithinExport()));
           }
         }
         parsing.submit(() -> chunk.stream().map(parser).toList());

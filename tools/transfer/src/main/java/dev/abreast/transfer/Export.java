@@ -96,6 +96,9 @@ public final class Export {
           }
           progress.add(line.changes());
         });
+    if (leftOut() > 0) {
+      out.write(encoding.apply(lineOf(ExportMarks.INCOMPLETE.getBytes(UTF_8))));
+    }
     out.write(encoding.apply(lineOf(ExportMarks.LAST.getBytes(UTF_8))));
   }
 
@@ -245,10 +248,7 @@ public final class Export {
 
     void fill() {
       while (ready.size() < COMMITS_AHEAD && changes.hasNext()) {
-        Change change = omissions.withoutEmptyNames(changes.next());
-        if (change == null) {
-          continue;
-        }
+        Change change = changes.next();
         int chars = chars(change);
         if (chars <= Batch.MAX_CHARS) {
           packer.add(0, List.of(change), chars);

@@ -10,7 +10,11 @@ final class ExportMarks {
   static final String FIRST = mark("begins");
   static final String LAST = mark("ends");
 
+  /** Comes before the last line if the export has left something out. */
+  static final String INCOMPLETE = mark("incomplete");
+
   private boolean wereSeen;
+  private boolean isIncomplete;
 
   /** What is wrong if the export that has begun never ends, or null if none has begun. */
   private @Nullable IllegalArgumentException unended;
@@ -20,7 +24,7 @@ final class ExportMarks {
   }
 
   static boolean isMark(String line) {
-    return line.equals(FIRST) || line.equals(LAST);
+    return line.equals(FIRST) || line.equals(LAST) || line.equals(INCOMPLETE);
   }
 
   /** Takes the next mark of an import, which may hold several exports, each in several files. */
@@ -32,6 +36,8 @@ final class ExportMarks {
           file.fault(
               number,
               "the export that begins here is cut short, since its last line is missing. Export again, or take out this line to load only a part");
+    } else if (mark.equals(INCOMPLETE)) {
+      isIncomplete = true;
     } else {
       unended = null;
     }
@@ -40,6 +46,15 @@ final class ExportMarks {
   /** Releases before 0.6.0 count marks as batches. */
   boolean wereSeen() {
     return wereSeen;
+  }
+
+  /** Whether the marks so far have begun an export, and not ended it. */
+  boolean isWithinExport() {
+    return unended != null;
+  }
+
+  boolean isIncomplete() {
+    return isIncomplete;
   }
 
   void requireEnded() {

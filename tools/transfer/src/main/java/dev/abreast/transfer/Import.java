@@ -77,6 +77,7 @@ public final class Import {
   private final StringBuilder fingerprint = new StringBuilder();
   private final StringBuilder paths = new StringBuilder();
   private final boolean hasExport;
+  private final boolean isIncomplete;
   private long changes;
 
   /** Reads and checks every file. */
@@ -124,6 +125,7 @@ public final class Import {
     }
     marks.requireEnded();
     hasExport = marks.wereSeen();
+    isIncomplete = marks.isIncomplete();
     // Other values make other batches, so a count from before must not be gone on from.
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
@@ -203,6 +205,14 @@ public final class Import {
   /** How many changes the files hold, or once they are loaded, how many this run has applied. */
   public long changes() {
     return changes;
+  }
+
+  /** Throws if an export says that it lacks a part of its graph. */
+  public void requireWhole() throws IOException {
+    if (isIncomplete) {
+      throw new IOException(
+          "the export lacks values that it named as left out when it was written. A backup of its graph holds those too, and 'abreast restore --data' keeps them");
+    }
   }
 
   /**

@@ -118,11 +118,15 @@ final class Loader {
       sendAlone(step, () -> applyOnce(receipt), Commit.of(receipt.delete()));
       return;
     }
+    if (EmptyNames.areIn(step.commit()) && CommitFile.isRepeatable(step.commit())) {
+      sendAlone(step, () -> post(EmptyNames.PATH, step.commit()), Commit.of());
+      return;
+    }
     awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
     if (isTooLarge(send(step)) && CommitFile.isRepeatable(step.commit())) {
       // A line may fill a request, and leave no room for the bookmark.
       inFlight.removeLast();
-      sendAlone(step, () -> post(step.commit()), Commit.of());
+      sendAlone(step, () -> post("/v1/commit", step.commit()), Commit.of());
     }
   }
 
@@ -171,9 +175,9 @@ final class Loader {
   }
 
   /** Only HTTP adds nothing to a commit. Returns its refusal, or null. */
-  private @Nullable Failure post(Commit commit) {
+  private @Nullable Failure post(String path, Commit commit) {
     try {
-      var _ = http.post("/v1/commit", RequestJson.encodeCommit(commit));
+      var _ = http.post(path, RequestJson.encodeCommit(commit));
       return null;
     } catch (AbreastException refused) {
       return refused.failure();

@@ -80,8 +80,7 @@ public final class Restore {
     export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     loader.awaitAll();
     long after = countVertices() - 1; // The bookmark is still there.
-    long sent =
-        graph.stats().vertices() - export.omissions().vertices() - (graph.isHalfLoaded() ? 1 : 0);
+    long sent = graph.stats().vertices() - (graph.isHalfLoaded() ? 1 : 0);
     if (after < sent) {
       throw new IOException(
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"

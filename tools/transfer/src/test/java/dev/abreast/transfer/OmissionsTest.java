@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
@@ -10,17 +11,19 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Member;
+import dev.abreast.model.Point;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** An export of what version 0.3.0 could store, but no request can hold. */
+/** An export of what an earlier release could store, but an ordinary request could not hold. */
 class OmissionsTest extends WithFiles {
   private final Graph graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.TWO);
   private final List<String> said = new CopyOnWriteArrayList<>();
@@ -31,7 +34,7 @@ class OmissionsTest extends WithFiles {
   }
 
   @Test
-  void eachEmptyNameIsNamedAndTheRestIsCarried() throws IOException {
+  void emptyNamesAreCarriedButOnlyByAnExport() throws IOException {
     String statement =
         """
         CREATE (a:A:``:B {id: 1, km: 4, ``: 0})-[:R {w: 2, ``: 0}]->(b:A {id: 'x'}),
@@ -40,15 +43,26 @@ class OmissionsTest extends WithFiles {
     apply(new Change.Cypher(new Member(statement, Map.of())));
 
     assertThat(exportAndImport())
-        .contains("{'put':['A',1],'set':{'km':4},'add_labels':['B']}", "{'put':['A','x']}")
-        .containsOnlyOnce("'link'")
-        .contains("'set':{'w':2}");
-    assertThat(said)
-        .hasSize(6)
         .contains(
-            "Left out property \"\" of vertex [\"A\",1]: its name is empty",
-            "Left out label \"\" of vertex [\"A\",1]: its name is empty",
-            "Left out vertex [\"\",3]: its label is empty");
+            "'':0",
+            "'add_labels':['','B']",
+            "{'put':['',3]}",
+            "[['A',1],'',['A','x']",
+            "'R',['',3]");
+    assertThat(said).isEmpty();
+    check().requireWhole();
+
+    commits.add(write("{\"do\":[{\"put\":[\"\",3]}]}"));
+    assertRefused("line 1", "empty name");
+  }
+
+  @Test
+  void wholeCoordinatesAreSpeltBrieflyWhereTheyMustBe() throws IOException {
+    var points = Collections.nCopies(620_000, Point.cartesian(1, 0));
+    apply(new Change.Put(new VertexId("A", 1), Update.setting(Map.of("points", points))));
+
+    assertThat(exportAndImport().split("'x':1,'y':0}", -1).length).isEqualTo(1 + points.size());
+    assertThat(said).isEmpty();
   }
 
   @Test
@@ -60,6 +74,7 @@ class OmissionsTest extends WithFiles {
     assertThat(exportAndImport())
         .isEqualTo("{'do':[{'put':['A',1]},{'put':['A',2],'set':{'km':4}}]}\n");
     assertThat(said).hasSize(2).allMatch(line -> line.contains("property \"log\" of vertex"));
+    assertThatThrownBy(check()::requireWhole).hasMessageContaining("left out");
   }
 
   private void apply(Change change) {

@@ -28,6 +28,7 @@ import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.Exportable;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.server.access.Grant;
@@ -135,6 +136,7 @@ public final class CommitEncoder {
     if (change instanceof Change.Cypher(Member statement)) {
       addStatement(statement);
     } else {
+      Exportable.require(change);
       codec.add(change);
     }
   }
