@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -76,6 +77,22 @@ class ImportRerunTest extends InShell {
     try (var link = new HoldingLink(port, checked)) {
       rerun.complete(loadThrough(link.url(), "pay.jsonl", "--timeout=300"));
       assertThat(rerun.join().awaitOutput("has ended since").exitCode()).isEqualTo(2);
+    }
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void norIfTheEarlierRunEndsBeforeItHasConnected() throws Exception {
+    interrupt("pay.jsonl");
+    var earlier = new FutureTask<>(() -> load("pay.jsonl").result());
+    HoldingLink.Moment connecting =
+        _ -> {
+          earlier.run();
+          return earlier.get().isEmpty();
+        };
+    try (var link = new HoldingLink(port, connecting)) {
+      var rerun = loadThrough(link.url(), "pay.jsonl", "--timeout=300");
+      assertThat(rerun.awaitOutput("has ended since").exitCode()).isEqualTo(2);
     }
     assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
   }
@@ -372,6 +389,20 @@ class ImportRerunTest extends InShell {
       load(input).result();
       assertThat(rows(BALANCES)).isEqualTo("[[%d,%d]]".formatted(10 * run, LINES));
     }
+  }
+
+  @Test
+  void rowsThatMeetTheEdgesOfAnEarlierImportAreCounted() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]},{'put':['A',3]}");
+    String header = ":START_ID(A),:END_ID(A),amount";
+    write("may.csv", 2, i -> i == 0 ? header : "1,2,10");
+    write("june.csv", 3, i -> i == 0 ? header : "1," + (4 - i) + ",20");
+    var first = load("--edges=PAID=may.csv");
+    first.result();
+    assertThat(first.err()).doesNotContain("already");
+    var second = load("--edges=PAID=june.csv");
+    second.result();
+    assertThat(second.err()).contains("1 rows have no key", "june.csv, line 3");
   }
 
   @Test

@@ -190,7 +190,7 @@ final class Claim {
   private Committed end(Commit last) {
     return fence == null || last.retryKey() != null
         ? commit(client, last)
-        : fence.close(key -> commit(client, key == null ? last : last.withRetryKey(key)));
+        : fence.close(key -> commit(last, key));
   }
 
   /** Tells the user, and then deletes the bookmark along with the refusal. */
@@ -200,12 +200,12 @@ final class Claim {
     }
     done.make(revision);
     List<Bookmark> deleted = Stream.concat(refusal.stream(), Stream.of(bookmark)).toList();
+    Commit removal =
+        new Commit(
+            List.of(bookmark.isUnclaimedSince()), deleted.stream().map(Bookmark::delete).toList());
     try {
-      commit(
-          client,
-          new Commit(
-              List.of(bookmark.isUnclaimedSince()),
-              deleted.stream().map(Bookmark::delete).toList()));
+      var _ =
+          fence == null ? commit(client, removal) : fence.closeInTime(key -> commit(removal, key));
     } catch (AbreastException e) {
       report.accept(
           "All is loaded, but the _Import vertex may be left (%s). Delete it with:%n  %s"
@@ -238,6 +238,10 @@ final class Claim {
 
   private static List<Change> with(List<Change> changes, Change last) {
     return Stream.concat(changes.stream(), Stream.of(last)).toList();
+  }
+
+  private Committed commit(Commit commit, @Nullable RetryKey key) {
+    return commit(client, key == null ? commit : commit.withRetryKey(key));
   }
 
   private static Committed commit(Client client, Commit commit) {

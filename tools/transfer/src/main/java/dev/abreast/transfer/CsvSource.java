@@ -44,6 +44,11 @@ final class CsvSource implements Source {
       return true;
     }
 
+    /** Whether rows with the same ends are parallel edges. */
+    default boolean keepsRowsApart() {
+      return false;
+    }
+
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
 
@@ -120,6 +125,10 @@ final class CsvSource implements Source {
           }
         });
     flush();
+  }
+
+  boolean keepsRowsApart() {
+    return columns().layout().keepsRowsApart();
   }
 
   void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {

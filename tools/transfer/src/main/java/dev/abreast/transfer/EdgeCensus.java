@@ -57,6 +57,14 @@ final class EdgeCensus {
     }
   }
 
+  /** The types that have rows of which each is an edge of its own. */
+  List<String> typesOfSeparateRows() {
+    return byType.entrySet().stream()
+        .filter(type -> type.getValue().separate().size() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Counts a row that is skipped, since an end is empty, or in none of several labels. */
   void countUnknownEnd() {
     rowsWithUnknownEnds++;

@@ -82,6 +82,11 @@ final class EdgeLayout implements CsvSource.Layout {
   }
 
   @Override
+  public boolean keepsRowsApart() {
+    return !merges;
+  }
+
+  @Override
   public boolean leavesGap(Row row) {
     return edges.leavesGaps() && edge(row) != null;
   }

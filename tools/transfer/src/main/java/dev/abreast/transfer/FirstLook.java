@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.Member;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ public final class FirstLook {
   final long revision;
 
   final List<Bookmark> bookmarks;
+
+  /** When this process began, which may be long before it could connect. */
+  final long startMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
 
   public FirstLook(Client client) {
     revision = revisionOf(client);

@@ -245,6 +245,7 @@ public final class Import {
       reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
         catalog.labels().forEach(label -> refuseTwins(graph, label));
+        new EarlierEdges(client).find(edgeSources, edges.typesOfSeparateRows()).forEach(report);
       } else {
         report.accept("Going on from " + start + ", where an earlier run was refused");
       }
@@ -257,8 +258,7 @@ public final class Import {
       reruns.refuseAfter(Receipt.findOrphans(client, unused));
     }
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
-    Fence fence =
-        bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look.revision);
+    Fence fence = bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look);
     Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
     Closure closure = hasExport ? closureAmong(unfinished) : Closure.NONE;
     boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
@@ -372,8 +372,8 @@ public final class Import {
   /** A vertex is named by its first label only. */
   private static List<Object> existing(Client client, String label, List<Object> ids) {
     String query =
-        "UNWIND $ids AS id MATCH (v:`%s` {id: id}) WHERE labels(v)[0] = $label RETURN v.id"
-            .formatted(label.replace("`", "``"));
+        "UNWIND $ids AS id MATCH (v:%s {id: id}) WHERE labels(v)[0] = $label RETURN v.id"
+            .formatted(Loader.quoted(label));
     return Loader.rows(client, query, Map.of("ids", ids, "label", label)).stream()
         .map(row -> Objects.requireNonNull(row.getFirst()))
         .toList();

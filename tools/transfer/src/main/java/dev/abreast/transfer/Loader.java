@@ -88,6 +88,11 @@ final class Loader {
     };
   }
 
+  /** A label or a type, as a query spells it. */
+  static String quoted(String name) {
+    return '`' + name.replace("`", "``") + '`';
+  }
+
   /** The first value of a query's first row, if it has a row. */
   static @Nullable Object firstValue(
       Client client, String query, Map<String, @Nullable Object> params) {
