@@ -14,7 +14,7 @@ The export spelt `1` as `1.0`, so the value no longer fitted a request. Only sta
 
 ## Fix
 
-A line that is too long now has whole coordinates without a fraction, which rescues such stored values. Other short spellings exist, such as a date without dashes, so a node also refuses a plain change whose value would not fit again. An export that still leaves a value out gets a further mark, and its import exits with 1.
+A line that is too long now has whole coordinates without a fraction, which rescues such stored values. Other short spellings exist, such as `x`, `y` and `srid` for a place on the earth, so a node also refuses a plain change whose value would not fit again. An export that still leaves a value out gets a further mark, and its import exits with 1.
 
 ## Test
 

@@ -22,4 +22,4 @@ The follower stops, and names the column. A long id is still cut, since it only 
 
 ## Cost
 
-A database with such a value needs a mapping without that column.
+A database with such a value needs a mapping without that column. This brings back a stop that the cut had once removed, since no vertex can hold the whole value.

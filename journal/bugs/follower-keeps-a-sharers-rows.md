@@ -14,7 +14,7 @@ Only a bookmark that 0.3.0 had moved last was audited, and nothing recorded whic
 
 ## Fix
 
-A bookmark now says whether its copy has been checked. Any other copy gets one audit of all rows, which also finds cut values and old stand-ins.
+A bookmark that this release has moved has [counts of rows](truncate-deletes-your-own-data.md). Any other copy gets one audit of all rows, which also finds cut values and old stand-ins.
 
 It is true that nothing tells a sharer's vertex from the user's own. But that only rules out deciding without the user. The follower stops at a surplus, and the user either makes a new copy or says that the vertices are theirs.
 

@@ -18,11 +18,11 @@ Every read of edges passes over those with a key, which also mends the audit's c
 
 Leaving only keyed edges alone was not enough, since `CREATE` gives an edge no key.
 
-Two cases stay. A client's only keyless edge on a `NULL` foreign key whose columns are not stored, and its keyless edge of a join table's type at a `TRUNCATE`, are still removed. In both, the graph and the stream are exactly what they would be had PostgreSQL held that reference. Only a mark on every copied edge could tell them apart, and that would change what queries return from every copy.
+One case stays. A client's only keyless edge on a `NULL` foreign key whose columns are not stored is still removed. There the graph and the stream are exactly what they would be had PostgreSQL held that reference. Only a mark on every copied edge could tell them apart, and that would change what queries return from every copy.
 
 ## Test
 
-`FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey` and `anEdgeThatNothingTellsFromItsOwnStopsIt`.
+`FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge` and `anEdgeThatNothingTellsFromItsOwnStopsIt`.
 
 ## Cost
 

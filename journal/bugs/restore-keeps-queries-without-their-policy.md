@@ -18,13 +18,13 @@ The policies are stored together before any data. If they are refused, the resto
 
 Three smaller faults were real too:
 
-- A restore that was killed before its first batch left its definitions to the restore of another backup. Names now go last, and a restore that may have stored policies can be finished only with its own file.
+- A restore that was killed before its first batch left its definitions to the restore of another backup. Names now go last, and a restore that may have stored policies can be finished only with its own file. A cluster that has policies or names for consoles which the backup lacks is refused.
 - One refused constraint kept the later ones from being created. All are now tried, and the graph stays closed until all are there.
 - `restore --data` with a misspelt file took the mark off a folder whose restore was cut short. The mark now stays.
 
 ## Test
 
-`RestoreTest`.
+`RestoreTest`, and `HalfLoadedTest.aRestoreRefusesAQueryForConsolesThatTheBackupLacks`.
 
 ## Cost
 

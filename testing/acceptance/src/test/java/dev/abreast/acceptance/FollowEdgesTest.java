@@ -274,6 +274,37 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aTruncateRemovesNothingOfTheUsersOwn() throws Exception {
+    Program follower = followFleet();
+    database.execute("INSERT INTO depots VALUES (3), (4); DELETE FROM depots WHERE id = 3");
+    database.execute("TRUNCATE visits; INSERT INTO visits VALUES (7, 1), (7, 2), (7, 4)");
+    database.execute("DELETE FROM depots WHERE id = 1; UPDATE trucks SET km = 1");
+    awaitRows(follower, "MATCH (t:trucks) RETURN min(t.km)", "[[1]]");
+    write("CREATE (:depots {id: 'pop-up'}), (:depots {id: 404}), (:Yard:depots {id: 405})");
+    write("MATCH (t:trucks {id: 8}), (d:depots {id: 4}) CREATE (t)-[:VISITS {mine: true}]->(d)");
+
+    database.execute("TRUNCATE visits");
+    expectStop(follower, "1 more edges of the type VISITS");
+    write("MATCH ()-[v:VISITS {mine: true}]->() DELETE v");
+    database.execute("TRUNCATE depots CASCADE");
+    expectStop(follow(), "1 more vertices labelled depots");
+    write("MATCH (d:depots {id: 404}) DELETE d");
+    awaitRows(
+        follow(), "MATCH (d:depots) RETURN d.id ORDER BY toString(d.id)", "[[405], [pop-up]]");
+  }
+
+  @Test
+  void aJoinRowTakesNoValueFromTheUsersParallelEdge() throws Exception {
+    database.execute(
+        FLEET
+            + "; ALTER TABLE visits ADD note text; UPDATE visits SET note = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 200) i)");
+    Program follower = follow().awaitOutput("Following");
+    write("MATCH (t)-[:VISITS]->(d) CREATE (t)-[:VISITS {note: 'A plan'}]->(d)");
+    database.execute("UPDATE visits SET depot_id = 1");
+    awaitRows(follower, "MATCH ()-[v:VISITS]->(:depots {id: 1}) RETURN size(v.note)", "[[6400]]");
+  }
+
+  @Test
   void aKeyOfAnotherKindOfTimeGivesNoEdge() throws Exception {
     database.execute(
         """
@@ -314,12 +345,15 @@ class FollowEdgesTest extends WithDatabase {
   @Test
   void aCopyOfAnEarlierReleaseIsComparedOnce() throws Exception {
     followFleet().process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower) REMOVE b.checked CREATE (:depots {id: 404})");
+    write("MATCH (b:AbreastFollower) REMOVE b.rows CREATE (:depots {id: 404})");
     expectStop(follow(), "vertices labelled depots that PostgreSQL lacks");
 
     write("MATCH (b:AbreastFollower) SET b.own_vertices = true");
     follow().awaitOutput("Following").process().destroyForcibly().waitFor();
-    assertThat(follow().awaitOutput("Following").err()).doesNotContain("Comparing");
+    Program follower = follow().awaitOutput("Following");
+    assertThat(follower.err()).doesNotContain("Comparing");
+    database.execute("TRUNCATE depots CASCADE");
+    expectStop(follower, "1 more vertices labelled depots");
     assertThat(rows("MATCH (d:depots) RETURN count(d)")).hasToString("[[3]]");
   }
 

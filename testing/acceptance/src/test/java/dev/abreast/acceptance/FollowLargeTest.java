@@ -32,6 +32,30 @@ class FollowLargeTest extends WithDatabase {
   }
 
   @Test
+  void aFullGraphKeepsAStop() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF docs FOR VALUES FROM (0) TO (1)\
+        """);
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    // The bookmark grows with its first transaction.
+    database.execute("INSERT INTO docs VALUES (0)");
+    awaitRows(follower, DOCS, "[[1]]");
+    follower.process().destroyForcibly().waitFor();
+    FullGraphTest.fill(port);
+    database.execute(
+        """
+        CREATE TABLE late (LIKE docs INCLUDING ALL); INSERT INTO late VALUES (1);
+        ALTER TABLE docs ATTACH PARTITION late DEFAULT\
+        """);
+    expectStop(follow(), "--recopy");
+    database.execute("DROP TABLE late");
+    expectStop(follow(), "an earlier run stopped");
+  }
+
+  @Test
   void wideRowsAreCopiedInASmallHeap() throws Exception {
     shell.abreast("sandbox", "--port", port).awaitOutput("http://");
     database.execute(

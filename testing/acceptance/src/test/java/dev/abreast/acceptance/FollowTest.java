@@ -310,6 +310,18 @@ class FollowTest extends WithDatabase {
   }
 
   @Test
+  void listsOfListsOfBooleansStayText() throws Exception {
+    database.execute(
+        """
+        CREATE DOMAIN week AS boolean[]; CREATE TABLE rotas (id int PRIMARY KEY, weeks week[]);
+        INSERT INTO rotas VALUES (1, '{"{t,t}","{t}"}')\
+        """);
+    follow().awaitOutput("Following");
+    assertThat(rows("MATCH (r:rotas) RETURN r.weeks"))
+        .containsExactly(List.of(database.value("SELECT weeks::text FROM rotas")));
+  }
+
+  @Test
   void aDecimalIsNeverRoundedUnasked() throws Exception {
     database.execute(
         "CREATE TABLE fees (id int PRIMARY KEY, fee numeric(30, 10)); INSERT INTO fees VALUES (1, 19.99)");

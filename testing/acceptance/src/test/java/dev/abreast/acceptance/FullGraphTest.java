@@ -32,11 +32,7 @@ class FullGraphTest extends InShell {
   void anImportThatAFullGraphRefusedIsNotTakenForOneThatEnded() throws Exception {
     shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
     shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
-    for (int id = 0, length = 1 << 19; length > 0; id++) {
-      if (put(id, length).statusCode() != 200) {
-        length /= 2;
-      }
-    }
+    fill(port);
     Files.writeString(
         shell.folder.resolve("fee.jsonl"), "{\"do\":[{\"put\":[\"Fee\",1],\"add\":{\"n\":1}}]}");
     for (int run = 0; run < 2; run++) {
@@ -58,7 +54,37 @@ class FullGraphTest extends InShell {
     }
   }
 
+  @Test
+  void anImportOfDeletesMakesRoom() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
+    fill(port);
+    Files.writeString(shell.folder.resolve("old.jsonl"), "{\"do\":[{\"delete\":[\"Doc\",0]}]}");
+    shell.abreast("import", url, "old.jsonl").result();
+    assertThat(put(0, 500_000).statusCode()).isEqualTo(200);
+
+    String bookmark = "{\"do\":[{\"put\":[\"_Import\",%d],\"set\":{\"text\":\"%s\"}}]}";
+    int taken = 0;
+    while (http(port, "/v1/commit", bookmark.formatted(taken, "x".repeat(50_000))).statusCode()
+        == 200) {
+      assertThat(++taken).as("the room past the limit is small").isLessThan(10);
+    }
+  }
+
+  /** Leaves no room for any further vertex. */
+  static void fill(int port) throws Exception {
+    for (int id = 0, length = 1 << 19; length > 0; id++) {
+      if (put(port, id, length).statusCode() != 200) {
+        length /= 2;
+      }
+    }
+  }
+
   private HttpResponse<String> put(int id, int length) throws Exception {
+    return put(port, id, length);
+  }
+
+  private static HttpResponse<String> put(int port, int id, int length) throws Exception {
     String commit =
         "{\"do\":[{\"put\":[\"Doc\",%d],\"set\":{\"text\":\"%s\"}}]}"
             .formatted(id, "x".repeat(length));

@@ -46,6 +46,9 @@ class HalfLoadedTest extends WithTenants {
       assertThat(code(message)).isEqualTo("unavailable");
     }
     assertClosed();
+    Files.writeString(
+        shell.folder.resolve("adds"), quoted("{'do':[{'put':['Scan',19999],'add':{'n':1}}]}"));
+    assertThat(run("import", "adds").awaitOutput("only partly loaded").exitCode()).isEqualTo(2);
 
     run(load, "saved").result();
     assertOpen();
@@ -71,6 +74,16 @@ class HalfLoadedTest extends WithTenants {
     Files.writeString(saved, Files.readString(saved).replace(":15000}", ":-15000}"));
     run("import", "saved").result();
     assertOpen();
+  }
+
+  @Test
+  void aRestoreRefusesAQueryForConsolesThatTheBackupLacks() throws Exception {
+    saveAndWipe("backup");
+    define("{'notes':{'query':'MATCH (l:Load) RETURN l.note'}}");
+    var refused = run("restore", "saved");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.err()).contains("\"notes\"");
+    assertThat(read("MATCH (v) RETURN count(v)")).isEqualTo("[[0]]");
   }
 
   private void saveAndWipe(String command) throws Exception {

@@ -57,6 +57,7 @@ final class Audit implements RowChanges {
   private final Map<Object, @Nullable Object[]> page = new LinkedHashMap<>();
 
   private final List<String> overfullLabels = new ArrayList<>();
+  private final List<Long> rowsAtPlace = new ArrayList<>();
   private long pageChars;
   private boolean doubtsEarlierStates;
 
@@ -148,6 +149,11 @@ final class Audit implements RowChanges {
   /** After an audit of all rows: the labels that have more vertices than their tables have rows. */
   List<String> overfullLabels() {
     return overfullLabels;
+  }
+
+  /** After an audit of all rows: the {@link RowCounts}. */
+  List<Long> rowsAtPlace() {
+    return rowsAtPlace;
   }
 
   @Override
@@ -276,8 +282,12 @@ final class Audit implements RowChanges {
           }
         });
     comparePage(table);
-    if (doubts.isOfAllRows() && table.link == null && surplus(table, touched) > 0) {
-      overfullLabels.add(table.start.label());
+    if (doubts.isOfAllRows()) {
+      long surplus = surplus(table, touched);
+      rowsAtPlace.add(graph.count(table) - surplus);
+      if (table.link == null && surplus > 0) {
+        overfullLabels.add(table.start.label());
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.abreast.model.VertexId;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ final class Batch implements RowChanges {
   private final Map<Object, Row> rows = new LinkedHashMap<>();
   private final List<Change> unlinks = new ArrayList<>();
 
+  /** The vertices that outlast a truncate, since no row can have their ids. */
+  private final Set<VertexId> spared = new HashSet<>();
+
   /** The keys that the open transaction has removed, though it may insert them again. */
   private final List<Object> removing = new ArrayList<>();
 
@@ -65,6 +69,27 @@ final class Batch implements RowChanges {
 
   int transactions() {
     return transactions;
+  }
+
+  Set<Table> truncated() {
+    return truncated;
+  }
+
+  List<Object> sparedIn(Table table) {
+    return spared.stream()
+        .filter(vertex -> table.link == null && vertex.label().equals(table.start.label()))
+        .map(Object.class::cast)
+        .toList();
+  }
+
+  /** How many rows each table gains, counted from its truncate if it has one. */
+  Map<Table, Long> growth() {
+    Map<Table, Long> growth = new HashMap<>();
+    for (Row row : rows.values()) {
+      boolean wasThere = !row.isNew() && !truncated.contains(row.table());
+      growth.merge(row.table(), (row.values() == null ? 0L : 1L) - (wasThere ? 1 : 0), Long::sum);
+    }
+    return growth;
   }
 
   /** About how much memory it takes. */
@@ -111,7 +136,17 @@ final class Batch implements RowChanges {
     rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
     Table.Reference link = table.link;
     if (link == null) {
-      before.get().vertices(table.start.label(), vertex -> remove(table, vertex));
+      before
+          .get()
+          .vertices(
+              table.start.label(),
+              vertex -> {
+                if (table.mayHave(vertex)) {
+                  remove(table, vertex);
+                } else if (spared.add(vertex)) {
+                  charge(ROW_BYTES);
+                }
+              });
       return;
     }
     List<VertexId> starts = new ArrayList<>();

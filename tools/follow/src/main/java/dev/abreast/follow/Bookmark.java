@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param departures the lines of the {@link Departures} that the place has accounted for
  * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
- * @param isChecked whether the copy is known to be free of what releases before 0.9.1 may have
- *     left: another follower's rows, cut values and older stand-ins for infinity
+ * @param rows the {@link RowCounts}, or none if a release before 0.9.1 has moved the bookmark. That
+ *     may also have left another follower's rows, cut values or older stand-ins for infinity
  * @param hasUsersVertices whether the user has said that vertices without a row are their own
  */
 record Bookmark(
@@ -34,7 +34,7 @@ record Bookmark(
     List<String> departures,
     long wholeLsn,
     @Nullable String stop,
-    boolean isChecked,
+    List<Long> rows,
     boolean hasUsersVertices) {
   static final String LABEL = "AbreastFollower";
   static final String USERS_VERTICES = "own_vertices";
@@ -57,11 +57,22 @@ record Bookmark(
           properties.get("departures") instanceof List<?> traces ? texts(traces) : List.of(),
           properties.get("whole") instanceof Long wholeLsn ? wholeLsn : 0,
           properties.get("stop") instanceof String stop ? stop : null,
-          properties.get("checked") instanceof Boolean isChecked && isChecked,
+          countsAt(lsn, properties.get("rows")),
           properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn);
     }
     throw new CannotFollow(
         "the follower's " + LABEL + " vertex has been changed; delete it, and run with --recopy");
+  }
+
+  /** The property begins with the position for which its counts hold. */
+  private static List<Long> countsAt(long lsn, @Nullable Object property) {
+    return property instanceof List<?> list && list.indexOf(lsn) == 0
+        ? list.stream().skip(1).filter(Long.class::isInstance).map(Long.class::cast).toList()
+        : List.of();
+  }
+
+  private static List<Long> countsProperty(Place place, List<Long> rows) {
+    return Stream.concat(Stream.of(place.lsn()), rows.stream()).toList();
   }
 
   private static List<String> texts(List<?> list) {
@@ -109,8 +120,9 @@ record Bookmark(
         new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
   }
 
-  static Change noteChecked(String name) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("checked", true)));
+  static Change count(String name, Place place, List<Long> rows) {
+    return new Change.Put(
+        new VertexId(LABEL, name), Update.setting(Map.of("rows", countsProperty(place, rows))));
   }
 
   static Change keepWhole(String name, long wholeLsn) {
@@ -125,7 +137,7 @@ record Bookmark(
     properties.put("departures", departures.isEmpty() ? null : departures);
     properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
     properties.put("stop", stop);
-    properties.put("checked", isChecked);
+    properties.put("rows", countsProperty(place, rows));
     return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
   }
 }

@@ -46,6 +46,19 @@ public final class CannotFollow extends RuntimeException {
                 String.join(" and ", labels), Bookmark.LABEL, follower, Bookmark.USERS_VERTICES));
   }
 
+  static CannotFollow truncatesUsersData(Table table, long surplus) {
+    Table.Reference link = table.link;
+    return new CannotFollow(
+        "%s was truncated, and the graph has %,d more %s than it had rows. Nothing shows which are your own, so remove them or give them %s, and run this again. --recopy would delete them"
+            .formatted(
+                table.relation.name(),
+                surplus,
+                link == null
+                    ? "vertices labelled " + table.start.label()
+                    : "edges of the type " + link.type(),
+                link == null ? "another first label" : "a key"));
+  }
+
   CannotFollow kept() {
     return new CannotFollow(String.valueOf(getMessage()), true);
   }

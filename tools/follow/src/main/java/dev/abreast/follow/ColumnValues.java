@@ -52,7 +52,7 @@ final class ColumnValues {
     isArray = column.isArray() && !asText;
     scalar =
         switch (asText ? "text" : column.baseType()) {
-          case "bool" -> text -> text.equals("t");
+          case "bool" -> ColumnValues::truth;
           case "int2", "int4", "int8", "oid" -> Long::valueOf;
           case "float4", "float8" -> Double::valueOf;
           case "numeric" ->
@@ -195,6 +195,14 @@ final class ColumnValues {
   private static boolean isWhole(int modifier) {
     int declared = modifier - Integer.BYTES;
     return modifier > 0 && (declared & 0xFFFF) == 0 && declared >> 16 <= LONG_DIGITS;
+  }
+
+  /** An element of an array is a whole array if its type is a domain over one. */
+  private static Object truth(String text) {
+    if (!text.equals("t") && !text.equals("f")) {
+      throw new IllegalArgumentException("a boolean is t or f");
+    }
+    return text.equals("t");
   }
 
   private static boolean isInfinite(String text) {

@@ -4,6 +4,9 @@ import dev.abreast.model.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,21 +52,23 @@ final class FirstCopy {
     }
   }
 
-  /** Gives the changes that make the copy, and returns the number of rows. */
-  long write(Consumer<Change> out) throws SQLException {
-    long rows = 0;
+  /** Gives the changes that make the copy, and returns each table's number of rows. */
+  List<Long> write(Consumer<Change> out) throws SQLException {
+    Map<Table, Long> rows = new HashMap<>();
     for (Table table : tables) {
       if (table.link == null) {
-        rows += read(table, "vertices", row -> table.writeVertex(table.key(row), row, true, out));
+        rows.put(
+            table,
+            read(table, "vertices", row -> table.writeVertex(table.key(row), row, true, out)));
       }
     }
     for (Table table : tables) {
       if (table.hasEdges()) {
         long found = read(table, "edges", row -> table.writeEdges(table.key(row), row, true, out));
-        rows += table.link == null ? 0 : found;
+        rows.putIfAbsent(table, found);
       }
     }
-    return rows;
+    return tables.stream().map(table -> rows.getOrDefault(table, 0L)).toList();
   }
 
   private long read(Table table, String purpose, Consumer<@Nullable Object[]> out)

@@ -4,6 +4,7 @@ import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.VertexId;
 import java.sql.Connection;
@@ -154,6 +155,9 @@ public final class Follower {
           "the graph was copied with another mapping. Run again with --recopy to copy the database anew");
     } else if (bookmark.stop() != null) {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
+    } else if (bookmark.facts().isEmpty()) {
+      throw CannotFollow.withoutNewCopy(
+          "an earlier run stopped, and the graph was too full to keep the cause");
     }
     requireOwnRows(bookmark.labels());
     Sender sender = new Sender(client, slot.name, bookmark.place(), false);
@@ -179,12 +183,18 @@ public final class Follower {
   /** Keeps a stop in the bookmark, since its cause may leave no trace for the next start. */
   private void remember(CannotFollow stop) throws InterruptedException {
     Commit note = Commit.of(Bookmark.stop(options.name(), stop));
+    // No copy is without facts, so this says the same and takes no room.
+    Commit withoutFacts = Commit.of(Bookmark.relyOn(options.name(), List.of()));
     while (true) {
       try {
         client.commit(note).join();
         return;
       } catch (RuntimeException e) {
         Failure failure = AbreastException.find(e).orElseThrow(() -> e);
+        if (failure.code() == ErrorCode.GRAPH_FULL && !note.equals(withoutFacts)) {
+          note = withoutFacts;
+          continue;
+        }
         if (!failure.code().isTransient()) {
           notes.accept("Warning: the graph can't keep this stop, since " + failure.message());
           return;
@@ -232,8 +242,8 @@ public final class Follower {
     List<String> written = options.inSteps() ? replaced : owned;
     Bookmark claim =
         new Bookmark(
-            attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null, false,
-            false);
+            attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null,
+            List.of(), false);
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -265,19 +275,7 @@ public final class Follower {
         throw new SQLException("a table changed as the copy began", "40001");
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
-      Bookmark bookmark =
-          new Bookmark(
-              Place.ofCopy(made.getConsistentPoint().asLong()),
-              mapping,
-              isEdited,
-              CatalogAssumption.lines(facts),
-              List.of(),
-              mapping.labels(),
-              departures.takeChange().orElse(List.of()),
-              0,
-              null,
-              true,
-              false);
+      List<String> departed = departures.takeChange().orElse(List.of());
       Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
       for (String label : replaced) {
         if (options.inSteps()) {
@@ -287,11 +285,25 @@ public final class Follower {
         }
       }
       sender.endDeletes();
-      long rows = copy.write(sender);
+      List<Long> counts = copy.write(sender);
       reading.commit();
+      Bookmark bookmark =
+          new Bookmark(
+              Place.ofCopy(made.getConsistentPoint().asLong()),
+              mapping,
+              isEdited,
+              CatalogAssumption.lines(facts),
+              List.of(),
+              mapping.labels(),
+              departed,
+              0,
+              null,
+              counts,
+              false);
       requireUntorn(sessions, slot, bookmark);
       sender.finish(bookmark.write(slot.name), bookmark.place());
       sender.awaitAll();
+      long rows = counts.stream().mapToLong(Long::longValue).sum();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
       return bookmark;
     }

@@ -106,6 +106,7 @@ final class SlotForwarder {
     boolean hasPartitions = tables.stream().anyMatch(table -> table.relation.isPartitioned());
     long backlogLsn = auditedLsn == 0 ? slot.endOfLog() : auditedLsn;
     Departures departures = new Departures(slot.connection, tables, bookmark.departures());
+    RowCounts counts = new RowCounts(tables, bookmark.rows());
     if (bookmark.wholeLsn() > sentLsn) {
       reach =
           new Reach(
@@ -156,7 +157,13 @@ final class SlotForwarder {
         }
         List<Change> news = watch.takeNews();
         departures.takeChange().ifPresent(lines -> news.add(Bookmark.accountFor(slot.name, lines)));
-        pass(outdated, news, message == null, lsn == auditedLsn && lsn > sentLsn, startNanos);
+        pass(
+            counts,
+            outdated,
+            news,
+            message == null,
+            lsn == auditedLsn && lsn > sentLsn,
+            startNanos);
       }
     }
   }
@@ -182,6 +189,7 @@ final class SlotForwarder {
   }
 
   private void pass(
+      RowCounts counts,
       OldEdges.Outdated outdated,
       List<Change> news,
       boolean isIdle,
@@ -190,6 +198,7 @@ final class SlotForwarder {
       throws SQLException {
     Place read = decoder.place();
     if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
+      news.add(Bookmark.count(slot.name, read, counts.pass(batch, this::settledGraph)));
       pace.sending(batch.transactions(), read.lsn());
       batch.write(outdated, sender);
       news.forEach(sender);

@@ -78,10 +78,11 @@ final class Streams {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
     }
     Place place = bookmark.place();
-    // Release 0.3.0 keeps no proof, and may have run since the check.
-    if ((!bookmark.isChecked() || place.hasNoProof()) && auditedLsn == 0) {
+    boolean isOfEarlierRelease =
+        bookmark.rows().size() != schema.tables.size() || (place.hasNoProof() && auditedLsn == 0);
+    if (isOfEarlierRelease) {
       notes.accept(
-          "Comparing the graph with the database, since an earlier release made this copy.");
+          "Comparing the graph with the database, since an earlier release has written this copy.");
       watch.doubtAllRows();
     }
     try (Connection replication = sessions.openForReplication();
@@ -96,7 +97,9 @@ final class Streams {
           if (!audit.overfullLabels().isEmpty() && !bookmark.hasUsersVertices()) {
             throw CannotFollow.strangeVertices(audit.overfullLabels(), slot.name);
           }
-          news.add(Bookmark.noteChecked(slot.name));
+          if (isOfEarlierRelease) {
+            news.add(Bookmark.count(slot.name, place, audit.rowsAtPlace()));
+          }
           if (audit.doubtsEarlierStates()) {
             news.add(Bookmark.keepWhole(slot.name, decoder.place().lsn()));
           }

@@ -225,8 +225,7 @@ final class Table {
 
   /** Whether an end names this vertex, as far as a row's stored properties tell. */
   boolean mayName(End end, Map<?, ?> stored, VertexId vertex) {
-    @Nullable Object[] row = new Object[columns.size()];
-    texts(end, vertex).forEach((place, text) -> row[place] = text);
+    @Nullable Object[] row = rowNaming(end, vertex);
     for (Property property : propertiesOf(end)) {
       Object value = stored.get(property.name());
       if (value instanceof String || value instanceof Long) {
@@ -237,6 +236,22 @@ final class Table {
         return false;
       }
     }
+    return agrees(end, row, vertex);
+  }
+
+  /** Whether the type of the key allows for a row with this vertex's id. */
+  boolean mayHave(VertexId vertex) {
+    return agrees(start, rowNaming(start, vertex), vertex);
+  }
+
+  private @Nullable Object[] rowNaming(End end, VertexId vertex) {
+    @Nullable Object[] row = new Object[columns.size()];
+    texts(end, vertex).forEach((place, text) -> row[place] = text);
+    return row;
+  }
+
+  /** A null in the row stands for a value that is not known. */
+  private boolean agrees(End end, @Nullable Object[] row, VertexId vertex) {
     try {
       return hasNull(end, row) || vertex.equals(vertex(end, row));
     } catch (NumberFormatException _) {

@@ -38,13 +38,26 @@ record Closure(String id, String note, List<String> replaced) {
     return notes;
   }
 
+  /** For work that must apply once. Its bookmark may not have been loaded, or only that. */
+  static void requireNone(Client client) {
+    if (!readAll(client).isEmpty()) {
+      throw new IllegalArgumentException(
+          "a backup or an export is only partly loaded. " + advice());
+    }
+  }
+
   /** After a load, tells the user if another one keeps the graph closed. */
   static void reportOthers(Client client, Consumer<String> report) {
     if (!readAll(client).isEmpty()) {
       report.accept(
-          "Consoles and followers still wait, since another backup or export is only partly loaded. Finish that load, or open the graph as it is with:%n  %s"
-              .formatted(Bookmark.commandToDelete(Stream.of(HalfLoaded.MARK.id().toString()))));
+          "Consoles and followers still wait, since another backup or export is only partly loaded. "
+              + advice());
     }
+  }
+
+  private static String advice() {
+    return "Finish that load, or open the graph as it is with:%n  %s"
+        .formatted(Bookmark.commandToDelete(Stream.of(HalfLoaded.MARK.id().toString())));
   }
 
   Closure withNote(String other) {

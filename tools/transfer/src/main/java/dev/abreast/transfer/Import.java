@@ -225,6 +225,9 @@ public final class Import {
       throws IOException, InterruptedException {
     Lookup graph = (label, ids) -> existing(client, label, ids);
     List<Bookmark> first = Bookmark.readAll(client);
+    if (!hasExport && (hasBegun(first) || !reruns.unrepeatableFiles().isEmpty())) {
+      Closure.requireNone(client);
+    }
     // An edge that is loaded may have lost an end since.
     if (reruns.findStart(first) == null && (edges.skipsDangling() || !hasBegun(first))) {
       findDanglingEdges(graph).forEach(report);

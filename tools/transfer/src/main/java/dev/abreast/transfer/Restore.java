@@ -57,6 +57,9 @@ public final class Restore {
       requireEmpty(existing, others);
     }
     var definitions = new RestoredDefinitions(graph.definitions(), client, http, report);
+    if (!hasBegun) {
+      definitions.requireNoForeign();
+    }
     Closure closure =
         earlier.filter(Bookmark::isFinished).isPresent()
             ? Closure.NONE

@@ -39,6 +39,9 @@ final class RestoredDefinitions {
   private final Map<String, Definition> missingPolicies = new LinkedHashMap<>();
   private final Map<String, Definition> missingNames = new LinkedHashMap<>();
 
+  /** What the cluster has for consoles, and the backup lacks. */
+  private final List<String> foreign = new ArrayList<>();
+
   /** Throws if the token can't store them, or if the cluster defines one of them otherwise. */
   RestoredDefinitions(Definitions saved, Client client, Http http, Consumer<String> report)
       throws IOException, InterruptedException {
@@ -46,11 +49,15 @@ final class RestoredDefinitions {
     this.client = client;
     this.http = http;
     this.report = report;
-    if (saved.byName().isEmpty() && saved.constraints().isEmpty()) {
-      return;
-    }
     byte[] json = presentDefinitions();
     Map<String, @Nullable Definition> all = DefinitionJson.decode(json, 0, json.length);
+    all.forEach((name, present) -> {
+      if (present != null
+          && saved.find(name) == null
+          && (present.allowsConsoles() || present instanceof Definition.Policy)) {
+        foreign.add(name);
+      }
+    });
     saved
         .all()
         .forEach((name, wanted) -> {
@@ -64,6 +71,15 @@ final class RestoredDefinitions {
                     .formatted(TextFile.shown(name)));
           }
         });
+  }
+
+  /** Throws if the cluster's own definitions could show consoles what the backup's did not. */
+  void requireNoForeign() {
+    if (!foreign.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster has %,d policies or names for consoles that the backup lacks, such as %s; remove them with 'abreast define', and run this again"
+              .formatted(foreign.size(), TextFile.shown(foreign.getFirst())));
+    }
   }
 
   /** Stores all policies, or else stores none and returns what is wrong. */
@@ -128,10 +144,14 @@ final class RestoredDefinitions {
     try {
       return http.get(DEFINITIONS);
     } catch (AbreastException e) {
-      throw e.code() == ErrorCode.FORBIDDEN
-          ? new AbreastException(
-              e.code(), "the backup holds definitions or constraints, so it needs an admin token")
-          : e;
+      if (e.code() != ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      if (saved.byName().isEmpty() && saved.constraints().isEmpty()) {
+        return DefinitionJson.encode(Map.of());
+      }
+      throw new AbreastException(
+          e.code(), "the backup holds definitions or constraints, so it needs an admin token");
     }
   }
 

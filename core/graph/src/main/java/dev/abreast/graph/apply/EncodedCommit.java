@@ -98,7 +98,7 @@ public final class EncodedCommit {
 
   int[] hashes = new int[0];
 
-  private int vertexCount;
+  int vertexCount;
   private int nameCount;
   private int[] labels = new int[0];
   private int[] idFrom = new int[0];

@@ -460,7 +460,8 @@ public final class Writer {
     if (commit.stage != null) {
       return recordPart(commit, commit.stage);
     }
-    Outcome outcome = change(commit, limit);
+    Outcome outcome =
+        change(commit, ImportAllowance.covers(commit, limit, store.level) ? null : limit);
     if (outcome instanceof Committed) {
       block.write(commit.in.data, commit.sizeAt, commit.guardsAt);
     }
