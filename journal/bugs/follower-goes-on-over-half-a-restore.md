@@ -14,7 +14,7 @@ The follower's bookmark is an ordinary vertex, so it arrives before the edges.
 
 ## Fix
 
-The follower waits while the graph has [the mark of an unfinished load](restore-by-url-shows-hidden-rows.md), and each of its commits is guarded on the absence of that mark. Sending bookmarks last would not have helped with existing exports, or with a follower that was already running.
+The follower waits while the graph has [the mark of an unfinished load](restore-by-url-shows-hidden-rows.md), and each of its commits is guarded on the absence of that mark. Sending bookmarks last would not have helped with existing exports, or with a follower that was already running. `abreast update` and an import keep bookmarks too, so they refuse such a graph unless starting over does no harm.
 
 ## Test
 

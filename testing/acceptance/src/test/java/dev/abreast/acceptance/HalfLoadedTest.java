@@ -49,6 +49,8 @@ class HalfLoadedTest extends WithTenants {
     Files.writeString(
         shell.folder.resolve("adds"), quoted("{'do':[{'put':['Scan',19999],'add':{'n':1}}]}"));
     assertThat(run("import", "adds").awaitOutput("only partly loaded").exitCode()).isEqualTo(2);
+    var update = run("update", "MATCH (s:Scan) SET s.n = s.n + 1");
+    assertThat(update.awaitOutput("only partly loaded").exitCode()).isEqualTo(2);
 
     run(load, "saved").result();
     assertOpen();

@@ -38,7 +38,7 @@ record Closure(String id, String note, List<String> replaced) {
     return notes;
   }
 
-  /** For work that must apply once. Its bookmark may not have been loaded, or only that. */
+  /** For work that must apply once. Its bookmark may be loaded without its data, or the reverse. */
   static void requireNone(Client client) {
     if (!readAll(client).isEmpty()) {
       throw new IllegalArgumentException(
