@@ -4,6 +4,7 @@ import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.apply.RetryTable;
 import dev.abreast.graph.apply.Writer;
 import dev.abreast.graph.checkpoint.CheckpointLoader;
+import dev.abreast.graph.constraint.EdgeDuplicates;
 import dev.abreast.graph.decide.Decider;
 import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.graph.index.IndexKeyLayout;
@@ -285,10 +286,11 @@ public final class Graph implements AutoCloseable {
     Optional<PropertyIndex> unfinished =
         lock.get(() -> {
           store.horizon.checkRevision(revision());
+          requireWholeRevision();
           return Optional.ofNullable(store.indexes.findOrStart(definition, keyLayout))
               .filter(index -> !index.addSlice(revision()));
         });
-    unfinished.ifPresent(index -> index.readSlice(store.history.pinNewest()));
+    unfinished.ifPresent(PropertyIndex::readSlice);
     return unfinished.isEmpty();
   }
 
@@ -313,6 +315,24 @@ public final class Graph implements AutoCloseable {
   }
 
   /**
+   * Compares a short slice of the indexes that the log counts on with the data. One that lacks an
+   * entry is returned, and is built again before the next commit that needs it.
+   */
+  public Optional<IndexDefinition> auditIndexes() {
+    return lock.get(() -> store.isClosed() ? Optional.empty() : store.indexes.audit(revision()));
+  }
+
+  /** Whether a unique constraint on edges is adopted or on trial. */
+  public boolean checksKeysOfEdges() {
+    return lock.get(writer::checksKeysOfEdges);
+  }
+
+  /** Says how to treat them in the entries to come, which release 0.9.0 has applied before. */
+  public void expect(EdgeDuplicates duplicates) {
+    lock.run(() -> store.edgeDuplicates = duplicates);
+  }
+
+  /**
    * Drops the indexes that nothing has used for a long time. Call it about once a second.
    *
    * @return the indexes to {@linkplain #buildIndex build}: those that queries have {@linkplain
@@ -330,10 +350,7 @@ public final class Graph implements AutoCloseable {
    */
   public Checkpoint checkpoint(boolean withRetries) {
     return lock.get(() -> {
-      if (writer.isInBlock()) {
-        throw new AbreastException(
-            ErrorCode.UNAVAILABLE, "this node has stopped in the middle of a commit");
-      }
+      requireWholeRevision();
       writer.saveRegisters(withRetries);
       return new Checkpoint(store, writer, lock, withRetries);
     });
@@ -394,6 +411,13 @@ public final class Graph implements AutoCloseable {
   @Override
   public void close() {
     lock.run(store::close);
+  }
+
+  private void requireWholeRevision() {
+    if (writer.isInBlock()) {
+      throw new AbreastException(
+          ErrorCode.UNAVAILABLE, "this node has stopped in the middle of a commit");
+    }
   }
 
   private Writer openWriter() {

@@ -11,7 +11,8 @@ public interface IndexLookups {
 
   /**
    * Whether an index can be walked here. Asking counts as a use, which keeps it for some seconds at
-   * least. A walk of one that has been dropped since throws {@code compacted}.
+   * least, unless the node runs short of memory. A walk of one that has been dropped since throws
+   * {@code compacted}.
    */
   boolean has(IndexDefinition index);
 

@@ -2,6 +2,7 @@ package dev.abreast.graph;
 
 import static dev.abreast.graph.memory.Hashes.combine;
 
+import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
@@ -152,6 +153,7 @@ public final class Keys {
         }
         yield hash;
       }
+      case LongValue known -> known.hash(seed);
       case null, default -> {
         CompoundType type = CompoundType.of(value);
         // No stored value equals any other.

@@ -170,6 +170,20 @@ final class ConstraintsTest {
   }
 
   @Test
+  void theOldestTrialGivesWayToANewConstraint() {
+    long since = startTrial();
+    for (int i = 0; i < 127; i++) {
+      nowMillis++;
+      send(new Try(ConstrainedCommits.parse("(t:Truck) REQUIRE t.p" + i + " IS UNIQUE")));
+    }
+    Constraint serial = ConstrainedCommits.parse("(t:Truck) REQUIRE t.serial IS UNIQUE");
+    Constraint younger = ConstrainedCommits.parse("(t:Truck) REQUIRE t.p0 IS UNIQUE");
+    assertThat(adopt(new Add("serial", serial, false, 0, ""))).isInstanceOf(Committed.class);
+    assertThat(send(ADD.after(since, ""))).isEqualTo(ConstraintCommand.UNTRIED);
+    assertThat(send(new Add("p0", younger, false, since + 1, ""))).isInstanceOf(Committed.class);
+  }
+
+  @Test
   void theyWaitForTheirFeatureLevel() {
     graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN);
     assertThat(send(ADD)).isEqualTo(OutcomeCodec.LEVEL_TOO_LOW);

@@ -2,7 +2,11 @@ package dev.abreast.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -18,6 +22,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Builds changes, and reads a snapshot into the model's form. */
 final class Graphs {
@@ -43,6 +49,25 @@ final class Graphs {
 
   static Change link(VertexId from, String type, VertexId to) {
     return new Change.Link(new EdgeId(from, type, to), Update.NONE);
+  }
+
+  static Commit commitOf(int count, IntFunction<Change> change) {
+    return new Commit(List.of(), IntStream.range(0, count).mapToObj(change).toList());
+  }
+
+  /** Adopts a constraint that the data are known to keep. */
+  static void adopt(Graph graph, String declaration) {
+    adopt(graph, ConstrainedCommits.parse(declaration));
+  }
+
+  static void adopt(Graph graph, Constraint constraint) {
+    long since = graph.revision() + 1;
+    List<byte[]> commands =
+        List.of(
+            new ConstraintCommand.Try(constraint).asCommit(Commit.of()),
+            new ConstraintCommand.Add("c" + since, constraint, false, since, "")
+                .asCommit(Commit.of()));
+    assertThat(graph.apply(0, commands).outcomes()).hasOnlyElementsOfType(Committed.class);
   }
 
   static int find(Snapshot snapshot, VertexId vertex) {

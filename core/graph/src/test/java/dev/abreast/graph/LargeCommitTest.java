@@ -2,11 +2,11 @@ package dev.abreast.graph;
 
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
+import static dev.abreast.graph.Heap.liveBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
-import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 
 /** The graph is outside the heap, so a large commit should leave nothing in it. */
@@ -39,10 +39,5 @@ class LargeCommitTest {
 
   private static Commit document(String letter) {
     return Commit.of(put(truck(1), "text", letter.repeat(TEXT_BYTES)));
-  }
-
-  private static long liveBytes() {
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 }

@@ -39,7 +39,8 @@ final class KnownIndexes {
   /** No property has the empty name, which stands for the id. */
   private record Field(String property, Axis axis, Terms terms) {
     static Field of(IndexDefinition.Field field) {
-      return new Field(Objects.toString(field.property(), ""), field.axis(), field.terms());
+      Name property = field.property();
+      return new Field(property == null ? "" : property.text(), field.axis(), field.terms());
     }
 
     IndexDefinition.Field definition() {

@@ -124,6 +124,7 @@ public final class Node implements AutoCloseable {
     var indexes =
         new KnownIndexes(config.data(), replication, KnownIndexes.LARGE, System::nanoTime);
     threads.every(KnownIndexes.TIMER_MILLIS, indexes::tend);
+    threads.every(IndexAudit.TIMER_MILLIS, new IndexAudit(replication));
     traffic.warmsUpWhile(() -> warmUp.holdsNodeBack() || indexes.holdNodeBack());
     if (!config.voters().equals(List.of(config.advertise()))) {
       Thread.ofPlatform().name("warm-up").daemon().start(warmUp::loadCode);

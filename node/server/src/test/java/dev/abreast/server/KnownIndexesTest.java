@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Terms;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.protocol.RequestJson;
@@ -29,7 +30,7 @@ class KnownIndexesTest {
 
   private static final String GRAPH =
       """
-      {"do":[{"put":["A",1],"set":{"x":"a"}},{"put":["A",2],"set":{"x":"b"}},
+      {"do":[{"put":["A",1],"set":{"x":"a"}},{"put":["A",2],"set":{"x":"b"},"add_labels":["C"]},
       {"put":["B",1],"set":{"x":"c"}},
       {"link":[["A",1],"R",["B",1]],"set":{"x":1}},{"link":[["A",2],"R",["B",1]],"set":{"x":2}}]}
       """;
@@ -37,6 +38,7 @@ class KnownIndexesTest {
   private static final List<IndexDefinition> INDEXES =
       List.of(
           IndexDefinition.ofValues(Name.of("A"), Name.of("x"), Terms.LOWER),
+          IndexDefinition.ofValues(Name.of("A"), Name.of(OtherLabels.property("A", "C"))),
           IndexDefinition.ofOrder(Name.of("A"), null),
           IndexDefinition.ofEdges(Name.of("R"), Name.of("x")));
 

@@ -3,12 +3,12 @@ package dev.abreast.graph.apply;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.graph.constraint.Rule;
 import dev.abreast.graph.constraint.StepCheck;
-import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -18,6 +18,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,10 @@ final class Constraints {
   private static final long LATELY_MILLIS = 10_000;
   private static final int MOST_INDEXES = 128;
 
+  // From feature level 9, a commit may set so many unique keys, and some more for each change.
+  private static final long KEYS_IN_COMMIT = 5_000_000;
+  private static final long KEYS_PER_CHANGE = 8;
+
   private static final class Trial {
     /** The revision that began it. */
     long since;
@@ -53,6 +58,12 @@ final class Constraints {
   private final QueryIndexes queryIndexes;
   private final Map<Constraint, Trial> trials = new LinkedHashMap<>();
   private Set<IndexDefinition> keptIndexes = Set.of();
+
+  /** Those of them that this node has had no memory for. */
+  private final List<IndexDefinition> unbuilt = new ArrayList<>();
+
+  private long keptLosses;
+  private long mostKeys;
 
   /** The adopted ones in order of name, and then those on trial. */
   private List<Constraint> checked = List.of();
@@ -103,6 +114,11 @@ final class Constraints {
     }
   }
 
+  /** Those that are adopted or on trial. */
+  Stream<Constraint> all() {
+    return Stream.concat(definitions.constraints().values().stream(), trials.keySet().stream());
+  }
+
   /** The rules that have refused a commit since the last lull in refusals. It is only a hint. */
   List<Rule> refusing() {
     return refusing;
@@ -124,11 +140,26 @@ final class Constraints {
     isPrepared = false;
   }
 
-  /** Gets ready to check a commit, which takes complete indexes. No step may be open. */
+  /** Gets ready to check a commit. No step may be open. */
   void prepare(long revision) {
-    if (isPrepared && (check == null || labelsVersion == store.otherLabels.version())) {
-      return;
+    boolean isOutdated =
+        !isPrepared || (check != null && labelsVersion != store.otherLabels.version());
+    if (isOutdated) {
+      listRules();
     }
+    if (isOutdated || keptLosses != store.indexes.keptLosses()) {
+      keptLosses = store.indexes.keptLosses();
+      unbuilt.clear();
+      unbuilt.addAll(keptIndexes);
+    }
+    if (check != null && !unbuilt.isEmpty()) {
+      unbuilt.forEach(index -> build(index, Integer.MAX_VALUE, revision));
+      unbuilt.removeIf(store.indexes::isProved);
+      check.findIndexes();
+    }
+  }
+
+  private void listRules() {
     isPrepared = true;
     labelsVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
@@ -138,7 +169,6 @@ final class Constraints {
     keptIndexes = new HashSet<>();
     checked.forEach(constraint -> keptIndexes.addAll(indexesOf(constraint)));
     before.forEach(this::releaseUnlessNeeded);
-    keptIndexes.forEach(index -> build(index, Integer.MAX_VALUE, revision));
     check = checked.isEmpty() ? null : new StepCheck(store, checked, keptIndexes);
   }
 
@@ -148,11 +178,7 @@ final class Constraints {
 
   /** Returns how many of the slices are left. */
   private int build(IndexDefinition definition, int slices, long revision) {
-    PropertyIndex index = store.indexes.keep(definition);
-    int left = slices;
-    while (left > 0 && !index.buildSlice(revision)) {
-      left--;
-    }
+    int left = store.indexes.tryToKeep(definition, slices, revision);
     releaseUnlessNeeded(definition);
     return left;
   }
@@ -163,16 +189,33 @@ final class Constraints {
     }
   }
 
-  void beginStep() {
+  void beginStep(int changeCount) {
+    mostKeys = KEYS_IN_COMMIT + KEYS_PER_CHANGE * changeCount;
     if (check != null) {
       check.beginStep();
     }
   }
 
+  /** Throws a {@link Refusal} once the step has set more unique keys than it may. */
   void endChange() {
-    if (check != null) {
-      check.endChange();
+    if (check == null) {
+      return;
     }
+    check.endChange();
+    if (store.level.atLeast(FeatureLevel.NINE) && check.countKeys() > mostKeys) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "a commit sets at most "
+              + KEYS_IN_COMMIT
+              + " keys of unique constraints, and "
+              + KEYS_PER_CHANGE
+              + " more for each change: use several commits");
+    }
+  }
+
+  /** About how many entries the open step adds to indexes. Levels before 9 count none. */
+  long keysToFile() {
+    return check == null ? 0 : check.keysToFile();
   }
 
   /** Says why the open step must be undone. If this is null, the step must be kept. */
@@ -257,16 +300,35 @@ final class Constraints {
     if (checked.contains(constraint)) {
       return;
     }
-    Set<IndexDefinition> all = new HashSet<>(keptIndexes);
+    Refusal refusal = objectionTo(constraint, checked);
+    // A trial may have been abandoned, so from level 9 the oldest give way.
+    List<Constraint> others = new ArrayList<>(checked);
+    List<Constraint> yielding = new ArrayList<>(trials.keySet());
+    yielding.sort(Comparator.comparingLong(each -> requireNonNull(trials.get(each)).renewedMillis));
+    while (refusal != null && !yielding.isEmpty() && store.level.atLeast(FeatureLevel.NINE)) {
+      others.remove(yielding.removeFirst());
+      refusal = objectionTo(constraint, others);
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+    isPrepared &= !trials.keySet().retainAll(Set.copyOf(others));
+  }
+
+  /** Why there is no room for a constraint beside others, or null if there is. */
+  private @Nullable Refusal objectionTo(Constraint constraint, List<Constraint> others) {
+    Set<IndexDefinition> all = new HashSet<>();
+    others.forEach(other -> all.addAll(indexesOf(other)));
     boolean needsMore = all.addAll(indexesOf(constraint));
-    if (checked.size() >= Limits.CONSTRAINTS || (needsMore && all.size() > MOST_INDEXES)) {
-      throw pastLimit();
+    if (others.size() >= Limits.CONSTRAINTS || (needsMore && all.size() > MOST_INDEXES)) {
+      return pastLimit();
     }
     var sizes = StoreSnapshot.ofWriter(store).estimates();
     if (needsMore && !queryIndexes.fits(all.stream().mapToLong(each -> each.sizeIn(sizes)).sum())) {
-      throw new Refusal(
+      return new Refusal(
           ErrorCode.GRAPH_FULL, "the graph's limit leaves no room for this constraint's index");
     }
+    return null;
   }
 
   /** Whether the adopted constraints and some more do, with the labels that now share a vertex. */

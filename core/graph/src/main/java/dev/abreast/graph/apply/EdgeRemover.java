@@ -164,7 +164,7 @@ final class EdgeRemover {
 
   private void dropProperties(long edge, Properties stored) {
     store.touches.edge(edge, Keys.EXISTENCE | properties.clear(stored));
-    store.indexes.edgeChanged(ends.type, edge, properties.before(), properties.after());
+    store.indexUpkeep.edgeChanges(store.types.get(ends.type).name, edge, stored, properties);
     properties.store(stored, 0);
   }
 

@@ -117,7 +117,8 @@ final class Editor {
 
   /** Keeps the step, or undoes it if it is past the limit or breaks a constraint. */
   @Nullable Failure end(long revision, @Nullable GraphLimit limit) {
-    if (limit != null && limit.isExceededByStep()) {
+    if (limit != null
+        && (limit.isExceededByStep() || limit.isExceededWithKeys(constraints.keysToFile()))) {
       store.undoStep();
       return limit.refuseGrowth(revision);
     }
@@ -141,7 +142,7 @@ final class Editor {
     finder.meter.reset();
     rewrites.beginCommit();
     effect = 0;
-    constraints.beginStep();
+    constraints.beginStep(changeCount);
     store.beginStep();
   }
 
@@ -229,7 +230,8 @@ final class Editor {
   private Names.Entry touchVertex(int vertex, long mask) {
     Names.Entry label = store.labels.get(record.identity().readVarint() - 1);
     store.touches.vertex(vertex, label.number, mask);
-    store.indexes.changed(label.name, vertex, mask, properties.before(), properties.after());
+    store.indexUpkeep.vertexChanges(
+        label.name, vertex, (mask & Keys.EXISTENCE) != 0, old, properties);
     addEffect(mask);
     return label;
   }
@@ -273,7 +275,7 @@ final class Editor {
       EncodedCommit commit, int flags, Names.Entry type, long edge, long existence) {
     long mask = properties.apply(commit, (flags & REPLACE) != 0, list.properties(old));
     if (mask != 0) {
-      store.indexes.edgeChanged(type.number, edge, properties.before(), properties.after());
+      store.indexUpkeep.edgeChanges(type.name, edge, old, properties);
       list.setField(properties.store(old, PropertyStorage.MAX_BYTES_IN_LEAF));
     }
     if ((mask | existence) != 0) {

@@ -8,6 +8,7 @@ import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Values;
@@ -204,6 +205,13 @@ public final class EncodedCommit {
   /** Whether it came from {@link CommitCodec#defining}, or holds a command for the constraints. */
   boolean isDefinition() {
     return changeCount == 0 && changesAt + 1 < guardsAt;
+  }
+
+  /** What it asks of the constraints, if that is what it does. */
+  public @Nullable ConstraintCommand constraintCommand() {
+    return isDefinition() && in.seek(changesAt).readByte() == CommitFormat.COMMANDS_CONSTRAINTS
+        ? ConstraintCommand.read(in)
+        : null;
   }
 
   private void readBody() {

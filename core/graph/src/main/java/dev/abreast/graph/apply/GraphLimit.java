@@ -1,6 +1,7 @@
 package dev.abreast.graph.apply;
 
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -11,6 +12,9 @@ import dev.abreast.model.Failure;
 public final class GraphLimit {
   /** Writer names may take this share of the limit: a quarter. */
   private static final int NAMES_SHARE = 4;
+
+  /** A voter has a quarter more memory than the limit, and indexes may take half of that. */
+  private static final int SHARE_PAST_LIMIT = 8;
 
   private final Store store;
   private final WriterNames names;
@@ -61,6 +65,18 @@ public final class GraphLimit {
   boolean isExceededByStep() {
     long growth = store.size.growthInStep();
     return growth > 0 && usedBytes() + growth > bytes;
+  }
+
+  /** Whether it makes the graph larger, and leaves no room for the keys that it files. */
+  boolean isExceededWithKeys(long keys) {
+    long growth = store.size.growthInStep();
+    return keys > 0 && growth > 0 && !hasRoom(growth, keys);
+  }
+
+  /** Whether every voter can hold so many more bytes of data, and entries of indexes. */
+  boolean hasRoom(long moreBytes, long entries) {
+    return usedBytes() + moreBytes + entries * Indexes.BYTES_PER_VERTEX - bytes
+        <= bytes / SHARE_PAST_LIMIT;
   }
 
   Failure refuseGrowth(long revision) {

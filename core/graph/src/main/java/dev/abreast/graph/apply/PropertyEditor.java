@@ -10,6 +10,7 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.PropertyChange;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
@@ -25,7 +26,7 @@ import java.util.Arrays;
  * Works out the {@link Properties} that an update leaves, and which of them it changed. Of those
  * that are kept apart, it reads and writes only the ones that the update names.
  */
-final class PropertyEditor {
+final class PropertyEditor implements PropertyChange {
   private static final int MAX_BYTES = Limits.REQUEST_BYTES;
   private static final int NO_MORE = Integer.MAX_VALUE;
 
@@ -64,6 +65,9 @@ final class PropertyEditor {
 
   /** If they are, three ints for each that changed: its number, and its bounds in the result. */
   private final IntArrayList changed = new IntArrayList();
+
+  /** The numbers of all that changed, in order. */
+  private final IntArrayList altered = new IntArrayList();
 
   /** The mask of what changed, as the digest has it: by number alone. */
   private long numberBits;
@@ -131,13 +135,13 @@ final class PropertyEditor {
     return merge(true, old);
   }
 
-  /** The old values of all that the update changed, and maybe more. */
-  Properties before() {
-    return before;
+  @Override
+  public boolean alters(int number) {
+    return Arrays.binarySearch(altered.elements(), 0, altered.size(), number) >= 0;
   }
 
-  /** What became of {@link #before}. */
-  Properties after() {
+  @Override
+  public Properties after() {
     return resultView.wrap(result);
   }
 
@@ -239,6 +243,7 @@ final class PropertyEditor {
   private long mergeIntoResult(boolean replace) {
     result.clear();
     changed.clear();
+    altered.clear();
     nextEdit = 0;
     numberBits = 0;
     keptLabels = 0;
@@ -294,6 +299,7 @@ final class PropertyEditor {
   /** Notes that the property from {@code from} to the result's end changed, and returns its bit. */
   private long noteChange(int number, boolean existed, int from) {
     numberBits |= Keys.bit(number);
+    altered.add(number);
     if (wasLong) {
       changed.add(number);
       changed.add(from);

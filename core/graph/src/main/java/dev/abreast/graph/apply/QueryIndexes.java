@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.index.PropertyIndex;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
@@ -30,9 +29,6 @@ public final class QueryIndexes {
   private static final int FEW_VERTICES = Scale.of(64, 2);
 
   private static final int MAX_COUNT = 256;
-
-  /** A voter has a quarter more memory than the graph's limit, and they may take half of that. */
-  private static final int SHARE_PAST_LIMIT = 8;
 
   private static final int VERTICES_AT_ONCE = Scale.of(200_000, 20);
   private static final int STEPS_PER_VERTEX = 2;
@@ -108,7 +104,7 @@ public final class QueryIndexes {
     Name property = Name.ofAny(index.property());
     if (!isReady(index)) {
       if (!share.isUsedUp()) {
-        pay(index, verticesOf(label), store.indexes.keep(IndexDefinition.of(index)), revision);
+        pay(index, verticesOf(label), revision);
       }
       if (!isReady(index)) {
         throw new Refusal(
@@ -121,14 +117,15 @@ public final class QueryIndexes {
 
   /** Builds those that are ready, so that no commit must wait for that. No step may be open. */
   void buildAll(long revision) {
-    paid.keySet().stream().filter(this::isReady).forEach(index -> build(index, revision));
+    for (Index index : paid.keySet()) {
+      if (isReady(index)) {
+        store.indexes.tryToKeep(IndexDefinition.of(index), Integer.MAX_VALUE, revision);
+      }
+    }
   }
 
   private void build(Index index, long revision) {
-    PropertyIndex own = store.indexes.keep(IndexDefinition.of(index));
-    for (boolean isBuilt = own.answersAt(revision); !isBuilt; ) {
-      isBuilt = own.buildSlice(revision);
-    }
+    store.indexes.keep(IndexDefinition.of(index), Integer.MAX_VALUE, revision);
   }
 
   boolean has(IndexDefinition definition) {
@@ -141,8 +138,7 @@ public final class QueryIndexes {
     for (Index index : paid.keySet()) {
       vertices += verticesOf(Name.of(index.label()));
     }
-    long pastLimit = limit.usedBytes() + vertices * Indexes.BYTES_PER_VERTEX - limit.bytes();
-    return pastLimit <= limit.bytes() / SHARE_PAST_LIMIT;
+    return limit.hasRoom(0, vertices);
   }
 
   private long verticesOf(Name label) {
@@ -150,15 +146,14 @@ public final class QueryIndexes {
     return known == null ? 0 : known.count;
   }
 
-  private void pay(Index index, long vertices, PropertyIndex own, long revision) {
+  private void pay(Index index, long vertices, long revision) {
     long total = paid.getOrDefault(index, 0L) + VERTICES_AT_ONCE;
     Map<Index, Long> more = new LinkedHashMap<>(paid);
     more.put(index, total >= vertices ? READY : total);
     paid = more;
     share.spend(Math.min(vertices, VERTICES_AT_ONCE) * STEPS_PER_VERTEX);
-    for (int built = 0; built < VERTICES_AT_ONCE && !own.buildSlice(revision); ) {
-      built += PropertyIndex.VERTICES_IN_SLICE;
-    }
+    int slices = Math.ceilDiv(VERTICES_AT_ONCE, PropertyIndex.VERTICES_IN_SLICE);
+    store.indexes.keep(IndexDefinition.of(index), slices, revision);
     Bytes saved = new Bytes();
     paid.forEach((each, count) -> {
       saved.writeSized(each.label().getBytes(UTF_8)).writeSized(each.property().getBytes(UTF_8));

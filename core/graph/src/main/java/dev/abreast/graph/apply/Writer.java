@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
-import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OutcomeCodec;
@@ -13,6 +12,7 @@ import dev.abreast.graph.Stamp;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.EdgeDuplicates;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.store.Registers.Register;
@@ -145,6 +145,11 @@ public final class Writer {
   public void buildQueryIndexes() {
     indexes.buildAll(revision);
     constraints.prepare(revision);
+  }
+
+  /** Whether a unique constraint on edges is adopted or on trial. */
+  public boolean checksKeysOfEdges() {
+    return constraints.all().anyMatch(EdgeDuplicates::concern);
   }
 
   /** Brings the registers up to date, for a checkpoint. */
@@ -506,10 +511,10 @@ public final class Writer {
   }
 
   private @Nullable Failure define(EncodedCommit commit) {
-    if (commit.in.seek(commit.changesAt).readByte() != CommitFormat.COMMANDS_CONSTRAINTS) {
+    ConstraintCommand command = commit.constraintCommand();
+    if (command == null) {
       return definitions.apply(commit, revision + 1);
     }
-    ConstraintCommand command = ConstraintCommand.read(commit.in);
     if (isInBlock) {
       constraints.note(command, revision);
       return null;

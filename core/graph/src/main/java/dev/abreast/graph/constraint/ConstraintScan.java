@@ -3,12 +3,10 @@ package dev.abreast.graph.constraint;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.constraint.Rule.Home;
-import dev.abreast.graph.index.EdgesToFile;
+import dev.abreast.graph.index.ElementWalk;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.TreeNode;
-import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Constraint;
 import java.util.ArrayList;
@@ -27,17 +25,15 @@ public final class ConstraintScan {
 
   private final Graph graph;
   private final Rule rule;
-  private final EdgesToFile edges;
-  private final TreeWalk members = new TreeWalk();
+  private final List<ElementWalk> walks;
   private final List<String> offences = new ArrayList<>();
   private int nextHome;
-  private long nextMember;
 
   /** The graph must have reached the start of the trial. */
   public ConstraintScan(Graph graph, Constraint constraint) {
     this.graph = graph;
     rule = new Rule(constraint, graph.pinNewest().otherLabelsInUse());
-    edges = new EdgesToFile(rule.homes.getFirst().name());
+    walks = rule.homes.stream().map(rule::walk).toList();
   }
 
   /**
@@ -66,33 +62,10 @@ public final class ConstraintScan {
     int[] budget = {ELEMENTS_IN_SLICE};
     BooleanSupplier mayGoOn = () -> budget[0]-- > 0 && offences.size() <= MOST_NAMED;
     LongConsumer check = checkIn(data, home, new KeyHolders(data, indexes::contains));
-    if (rule.constraint.isOfEdges()
-        ? edges.proceed(data, mayGoOn, check)
-        : visitMembers(data, home, mayGoOn, check)) {
+    if (walks.get(nextHome).proceed(data, mayGoOn, check)) {
       nextHome++;
-      nextMember = 0;
     }
     return nextHome == rule.homes.size() || offences.size() > MOST_NAMED;
-  }
-
-  private boolean visitMembers(
-      StoreSnapshot data, Home home, BooleanSupplier mayGoOn, LongConsumer visitor) {
-    Names.Entry label = data.store.labels.find(home.name());
-    if (label == null) {
-      return true;
-    }
-    members.open(data.store.parts, label.members, data.position, nextMember, TreeWalk.END);
-    for (int fetched = 0; mayGoOn.getAsBoolean(); nextMember = members.key() + 1) {
-      if (!members.next()) {
-        return true;
-      }
-      if (fetched-- == 0) {
-        fetched = members.keysAhead();
-        data.prefetchVertices(members, Integer.SIZE);
-      }
-      visitor.accept(TreeNode.high(members.key()));
-    }
-    return false;
   }
 
   private LongConsumer checkIn(StoreSnapshot data, Home home, KeyHolders holders) {

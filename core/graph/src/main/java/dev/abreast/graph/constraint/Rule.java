@@ -7,6 +7,8 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.index.ElementWalk;
+import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Constraint.FewEdges;
@@ -73,6 +75,16 @@ public final class Rule {
     return new IndexDefinition(home, List.copyOf(fields), constraint.isOfEdges());
   }
 
+  /** Goes through all that is stored in a home, with or without its mark. */
+  ElementWalk walk(Home home) {
+    return new ElementWalk(home.name, constraint.isOfEdges());
+  }
+
+  /** Whether its elements have keys to compare. Under one first label, ids differ anyway. */
+  boolean hasKeys() {
+    return isUnique() && (idAt < 0 || homes.size() > 1);
+  }
+
   private boolean isUnique() {
     return constraint.demand() instanceof Unique;
   }
@@ -117,7 +129,7 @@ public final class Rule {
       case Unique unique -> unique.isKey() ? missingIn(element) : null;
       case Typed(String name, var type) -> {
         Object value = value(element, 0, !type.lists().isEmpty());
-        yield value == null || type.allows(value)
+        yield value == null || type.allows(LongValue.sampleOf(value))
             ? null
             : "has %s = %s, which is not %s".formatted(name, shown(value(element, 0, true)), type);
       }
@@ -143,8 +155,7 @@ public final class Rule {
 
   /** The values that no other element may have, or null if none can. */
   public @Nullable List<Object> keyOf(Element element) {
-    // Under one first label, ids differ anyway.
-    if (!isUnique() || (idAt >= 0 && homes.size() == 1)) {
+    if (!hasKeys()) {
       return null;
     }
     List<Object> key = new ArrayList<>(properties.size());
@@ -173,6 +184,9 @@ public final class Rule {
   }
 
   private static String shown(@Nullable Object value) {
+    if (value instanceof LongValue known) {
+      return known.shown(Rule::shown);
+    }
     String json = new String(ValueJson.encode(value), UTF_8);
     return json.codePointCount(0, json.length()) <= SHOWN_CHARS
         ? json

@@ -1,7 +1,6 @@
 package dev.abreast.graph.constraint;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.constraint.Triggers.Trigger;
@@ -10,13 +9,13 @@ import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.model.Constraint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>For each, it blames the last touch that concerns the constraint and is of an offender. Every
  * voter finds the same, since no handle or hash enters that: only edges that are removed together
- * are touched in an order of the node's own, and one that exists has been touched again since.
+ * are touched in an order of the node's own, and one that exists has been touched again since. Nor
+ * does it matter which indexes a voter has memory for, since it scans in place of the others.
  */
 public final class StepCheck {
   /** It remembers this many checked elements at a time, so that a large step takes little heap. */
@@ -38,6 +38,13 @@ public final class StepCheck {
   private static final int FEW_TOUCHES = Scale.of(16, 2);
 
   private static final int KEPT_ROOM = 256;
+
+  /** A step with more keys than this compares them a few constraints at a time. */
+  private static final long MOST_CLAIMS =
+      Scale.ofHeap(16, 4 * Claims.BYTES_EACH) / Claims.BYTES_EACH;
+
+  /** Outcomes depend on this, so it is one of the log's rules. */
+  private static final int TOUCHES_COUNTED_AT_ONCE = 1024;
 
   /**
    * How a constraint is broken.
@@ -66,8 +73,25 @@ public final class StepCheck {
   /** For each change, how many touches the step had made by its end. */
   private final IntArrayList changeEnds = new IntArrayList();
 
-  /** The hash of each key that a touched element has, over the touch. */
-  private final LongArrayList claims = new LongArrayList();
+  private final Claims claims = new Claims();
+
+  /** How many claims the step has for each constraint, and in all. */
+  private final int[] claimCounts;
+
+  private long claimCount;
+
+  private final Set<IndexDefinition> needed;
+
+  /** Those of them that are asked. */
+  private final Set<IndexDefinition> proved = new HashSet<>();
+
+  private long keptLosses;
+  private int countedTouches;
+  private long countedKeys;
+  private long keysToFile;
+
+  /** Whether the step's {@link EdgeDuplicates} are overlooked, once it has had one. */
+  private @Nullable Boolean overlooks;
 
   private final SortedMap<Integer, Offence> offences = new TreeMap<>();
 
@@ -83,17 +107,65 @@ public final class StepCheck {
     touches = store.touches;
     data = StoreSnapshot.ofWriter(store);
     element = new StoredElement(data);
-    holders = new KeyHolders(data, indexes::contains);
+    needed = indexes;
+    claimCounts = new int[constraints.size()];
+    holders = new KeyHolders(data, proved::contains);
     triggers = new Triggers(store, constraints);
   }
 
+  /** Notes which of the indexes the node has now. */
+  public void findIndexes() {
+    keptLosses = store.indexes.keptLosses();
+    proved.clear();
+    needed.stream().filter(store.indexes::isProved).forEach(proved::add);
+  }
+
   public void beginStep() {
+    countedTouches = 0;
+    countedKeys = 0;
+    keysToFile = 0;
     changeEnds.clear();
     changeEnds.trim(KEPT_ROOM);
   }
 
   public void endChange() {
     changeEnds.add(touches.countInStep());
+  }
+
+  /** How many unique keys the step may have set, but for those of its last few touches. */
+  public long countKeys() {
+    int count = touches.countInStep();
+    if (count - countedTouches >= TOUCHES_COUNTED_AT_ONCE) {
+      renewTriggers();
+      for (; countedTouches < count; countedTouches++) {
+        countKeysOf(touches.subjectInStep(countedTouches), touches.maskInStep(countedTouches));
+      }
+    }
+    return countedKeys;
+  }
+
+  private void countKeysOf(long subject, long mask) {
+    List<Trigger> due = triggersOf(subject);
+    if (due == null || !(subject < 0 ? data.hasVertex((int) subject) : data.hasEdge(subject))) {
+      return;
+    }
+    for (Trigger trigger : due) {
+      if ((trigger.mask() & mask & Keys.ALL_PROPERTIES) != 0 && trigger.rule().hasKeys()) {
+        countedKeys++;
+        keysToFile += trigger.home().index() == null ? 0 : 1;
+      }
+    }
+  }
+
+  /** How many of the {@linkplain #countKeys counted} keys have an index. */
+  public long keysToFile() {
+    return keysToFile;
+  }
+
+  private void renewTriggers() {
+    if (!triggers.isCurrent()) {
+      triggers = new Triggers(store, constraints);
+    }
   }
 
   /** The index of the change that made a touch. */
@@ -107,22 +179,30 @@ public final class StepCheck {
 
   /** The offences by the place of their constraint. The next call reuses the map. */
   public SortedMap<Integer, Offence> run() {
-    if (!triggers.isCurrent()) {
-      triggers = new Triggers(store, constraints);
+    renewTriggers();
+    if (keptLosses != store.indexes.keptLosses()) {
+      findIndexes();
     }
     offences.clear();
+    overlooks = null;
     element.forget();
+    visitAll(0, constraints.size(), checker);
+    if (claimCount > MOST_CLAIMS) {
+      compareClaimsInPasses();
+    } else if (claimCount > 0) {
+      compareClaims(0, constraints.size());
+    }
+    claimCount = 0;
+    return offences;
+  }
+
+  /** Visits the step's touches from the last, for the constraints in {@code [first, end)}. */
+  private void visitAll(int first, int end, Visitor visitor) {
     int count = touches.countInStep();
     Long2LongOpenHashMap checked = count > FEW_TOUCHES ? new Long2LongOpenHashMap() : null;
     for (int touch = count - 1; touch >= 0; touch--) {
-      visit(touch, checked, checker);
+      visit(touch, first, end, checked, visitor);
     }
-    if (claims.size() > 1) {
-      compareClaims();
-    }
-    claims.clear();
-    claims.trim(KEPT_ROOM);
-    return offences;
   }
 
   /**
@@ -130,7 +210,8 @@ public final class StepCheck {
    *
    * @param checked the aspects of each subject that need no second visit
    */
-  private void visit(int touch, @Nullable Long2LongOpenHashMap checked, Visitor visitor) {
+  private void visit(
+      int touch, int first, int end, @Nullable Long2LongOpenHashMap checked, Visitor visitor) {
     long subject = touches.subjectInStep(touch);
     List<Trigger> due = triggersOf(subject);
     if (due == null) {
@@ -147,7 +228,8 @@ public final class StepCheck {
     }
     for (int i = 0; i < due.size(); i++) {
       Trigger trigger = due.get(i);
-      if ((trigger.mask() & mask) != 0 && (trigger.mask() & done) == 0) {
+      boolean isInRange = first <= trigger.number() && trigger.number() < end;
+      if (isInRange && (trigger.mask() & mask) != 0 && (trigger.mask() & done) == 0) {
         long handle = subject < 0 ? (int) subject : concernedBy(subject, trigger);
         if (handle >= 0 && element.moveTo(trigger.rule(), trigger.home(), handle)) {
           visitor.visit(trigger, handle, touch);
@@ -176,35 +258,66 @@ public final class StepCheck {
     Rule rule = trigger.rule();
     List<Object> key = rule.keyOf(element);
     if (key != null) {
-      claims.add(TreeNode.key(hashOf(trigger, key), touch));
+      claimCounts[trigger.number()]++;
+      if (++claimCount <= MOST_CLAIMS) {
+        claims.add(Claims.hashOf(trigger.number(), key), touch);
+      }
     }
     if (offences.isEmpty() || !offences.containsKey(trigger.number())) {
       String offence = holders.offenceOf(rule, element, key);
-      if (offence != null) {
+      if (offence != null && !(key != null && overlooksDuplicate(rule))) {
         offences.put(trigger.number(), new Offence(touch, offence));
       }
     }
   }
 
-  private static int hashOf(Trigger trigger, List<Object> key) {
-    return ((int) Keys.hashOfGroup(key) + trigger.number()) & Integer.MAX_VALUE;
+  private boolean overlooksDuplicate(Rule rule) {
+    if (store.level != FeatureLevel.EIGHT || !EdgeDuplicates.concern(rule.constraint)) {
+      return false;
+    }
+    if (overlooks == null) {
+      overlooks = store.edgeDuplicates.overlooksNext();
+    }
+    return overlooks;
+  }
+
+  /** One constraint has at most one claim for each change, so no pass outgrows the commit. */
+  private void compareClaimsInPasses() {
+    claims.clear();
+    for (int first = 0, end = 0; first < claimCounts.length; first = end) {
+      long count = 0;
+      while (end < claimCounts.length && (count == 0 || count + claimCounts[end] <= MOST_CLAIMS)) {
+        count += claimCounts[end++];
+      }
+      visitAll(
+          first,
+          end,
+          (trigger, _, touch) -> {
+            List<Object> key = trigger.rule().keyOf(element);
+            if (key != null) {
+              claims.add(Claims.hashOf(trigger.number(), key), touch);
+            }
+          });
+      compareClaims(first, end);
+    }
   }
 
   /** No index has the step's own keys yet, so they are compared with each other. */
-  private void compareClaims() {
-    claims.unstableSort(null);
+  private void compareClaims(int first, int end) {
+    claims.sort();
     List<Claim> alike = new ArrayList<>();
     for (int i = claims.size() - 1; i >= 0; i--) {
-      int hash = TreeNode.high(claims.getLong(i));
-      boolean hasMore = i > 0 && TreeNode.high(claims.getLong(i - 1)) == hash;
+      int hash = claims.hashAt(i);
+      boolean hasMore = claims.hashAt(i - 1) == hash;
       if (hasMore || !alike.isEmpty()) {
         visit(
-            (int) claims.getLong(i),
+            claims.touchAt(i),
+            first,
+            end,
             null,
             (trigger, handle, touch) -> {
               List<Object> key = trigger.rule().keyOf(element);
-
-              if (key != null && hashOf(trigger, key) == hash) {
+              if (key != null && Claims.hashOf(trigger.number(), key) == hash) {
                 compare(new Claim(trigger.number(), handle, key, touch), trigger, alike);
               }
             });
@@ -213,13 +326,60 @@ public final class StepCheck {
         alike.clear();
       }
     }
+    for (int number = first; number < end && proved.size() < needed.size(); number++) {
+      if (claimCounts[number] > 0) {
+        scanHomesWithoutIndex(number);
+      }
+    }
+    claims.clear();
+    Arrays.fill(claimCounts, first, end, 0);
+  }
+
+  private void scanHomesWithoutIndex(int number) {
+    Rule rule = new Rule(constraints.get(number), store.otherLabels);
+    StoredElement holder = new StoredElement(data);
+    for (Rule.Home home : rule.homes) {
+      if (needed.contains(home.index()) && !proved.contains(home.index())) {
+        rule.walk(home)
+            .proceed(
+                data,
+                () -> true,
+                handle -> {
+                  List<Object> key = holder.moveTo(rule, home, handle) ? rule.keyOf(holder) : null;
+                  if (key != null) {
+                    blameOtherClaimants(number, handle, key);
+                  }
+                });
+      }
+    }
+  }
+
+  /** Blames the last touch of any other element that has a holder's key. */
+  private void blameOtherClaimants(int number, long holder, List<Object> held) {
+    int hash = Claims.hashOf(number, held);
+    for (int i = claims.lastUpTo(hash);
+        claims.hashAt(i) == hash && isToBlame(number, claims.touchAt(i));
+        i--) {
+      visit(
+          claims.touchAt(i),
+          number,
+          number + 1,
+          null,
+          (trigger, handle, touch) -> {
+            List<Object> key = handle == holder ? null : trigger.rule().keyOf(element);
+            if (key != null && Values.equal(key, held) && !overlooksDuplicate(trigger.rule())) {
+              offences.put(
+                  number, new Offence(touch, element + " " + trigger.rule().duplicate(key)));
+            }
+          });
+    }
   }
 
   /** Compares a claim with the latest of each key, of which it may become one. */
   private void compare(Claim claim, Trigger trigger, List<Claim> latest) {
     for (Claim later : latest) {
       if (later.number == claim.number && Values.equal(later.key, claim.key)) {
-        if (later.handle != claim.handle && isToBlame(later)) {
+        if (later.handle != claim.handle && isToBlame(later.number, later.touch)) {
           var _ = element.moveTo(trigger.rule(), trigger.home(), later.handle);
           String text = element + " " + trigger.rule().duplicate(later.key);
           offences.put(later.number, new Offence(later.touch, text));
@@ -230,8 +390,8 @@ public final class StepCheck {
     latest.add(claim);
   }
 
-  private boolean isToBlame(Claim claim) {
-    return !offences.containsKey(claim.number)
-        || requireNonNull(offences.get(claim.number)).touch < claim.touch;
+  private boolean isToBlame(int number, int touch) {
+    Offence known = offences.get(number);
+    return known == null || known.touch < touch;
   }
 }

@@ -56,11 +56,12 @@ final class StoredElement implements Element {
 
   @Override
   public @Nullable Object property(Name name, boolean isWhole) {
-    if (isEdge) {
-      return isWhole ? data.edgeProperty(handle, name) : data.edgeOutline(handle, name);
-    }
     int number = data.numberOf(name);
-    return number < 0 ? null : isWhole ? properties.get(number) : properties.outline(number);
+    if (number < 0) {
+      return null;
+    }
+    Properties stored = isEdge ? data.propertiesOfEdge(handle) : properties;
+    return isWhole ? data.brief(stored, number) : stored.outline(number);
   }
 
   @Override

@@ -4,16 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
-import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Terms;
 import dev.abreast.graph.layout.Names;
-import dev.abreast.graph.layout.Properties;
-import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
-import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
@@ -22,15 +18,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A graph's property indexes. They change only when a commit is kept, so never need undoing. Any
- * thread may find one, and the rest is for the writer.
- */
+/** A graph's property indexes. Any thread may find one, and the rest is for the writer. */
 public final class Indexes {
   /** Each costs memory, and time on every commit that writes its property. */
   public static final int MAX_COUNT = 256;
@@ -44,18 +37,12 @@ public final class Indexes {
   /** About what an index of numbers or of hashes takes for each vertex. */
   public static final int BYTES_PER_VERTEX = 12;
 
-  /** Indexes may take this share of the graph's memory even on a node that is too small for it. */
-  private static final int LEAST_SHARE = 8;
+  private static final int STEPS_IN_AUDIT = Scale.of(256, 3);
 
   private static final int PAGES_FREED_IN_SLICE = Scale.of(2048, 2);
 
   /** A box index is checked for wear each time that one in this many of its vertices has moved. */
   private static final int MOVES_A_CHECK = 8;
-
-  // A move is the index's position over the vertex, then these flags and a key's length, and that
-  // key.
-  private static final long HAD_ENTRY = 1L << 32;
-  private static final long COMES_OR_GOES = 1L << 33;
 
   /**
    * How many entries a vertex is taken to have in an index of {@link Terms}, before it is built.
@@ -74,11 +61,11 @@ public final class Indexes {
   private final Map<IndexDefinition, Boolean> missed = new ConcurrentHashMap<>();
 
   private final List<PropertyIndex> all = new ArrayList<>();
-  private final List<PropertyIndex> ofEdges = new ArrayList<>();
-  private final PagedLog moves;
-  private final IndexEntry from = new IndexEntry();
-  private final IndexEntry to = new IndexEntry();
-  private long stepStart;
+  private final IndexRoom room;
+  private long bytesLastChecked;
+  private long keptLosses;
+  private int lastAudited;
+  private boolean isShortOfMemory;
   private long nowMillis;
 
   /** The roots of what is left of dropped trees. */
@@ -89,7 +76,7 @@ public final class Indexes {
     newest = StoreSnapshot.ofWriter(store);
     cells = store.newCells(Cells.INDEX);
     editor = new PageEditor(cells);
-    moves = new PagedLog(store.memory);
+    room = new IndexRoom(store, all);
   }
 
   public int count() {
@@ -117,17 +104,105 @@ public final class Indexes {
     return null;
   }
 
-  /** An index that commits' own queries use. It is never dropped or refused. */
-  public PropertyIndex keep(IndexDefinition definition) {
+  /**
+   * Keeps an index that the log counts on, however idle it is, and works on {@linkplain
+   * PropertyIndex proving} it. No step may be open.
+   *
+   * @param revision the writer's newest, which it may not have published yet
+   * @return how many of the slices are left
+   */
+  public int keep(IndexDefinition definition, int slices, long revision) {
+    for (int left = slices; ; left--) {
+      PropertyIndex index = current(definition);
+      index = index == null ? start(definition, filingOf(definition), 0) : index;
+      index.isKept = true;
+      if (left > 0 && !index.isProved) {
+        index.sweepSlice(revision, slice -> slice.visits() <= PropertyIndex.VERTICES_IN_SLICE);
+      }
+      if (index.hasGap) {
+        drop(index);
+      } else if (left == 0 || index.isProved) {
+        return left;
+      }
+    }
+  }
+
+  /** As {@link #keep}, but it gives up an index that the node has no memory for. */
+  public int tryToKeep(IndexDefinition definition, int slices, long revision) {
+    if (isShortOfMemory && current(definition) == null) {
+      // It waits for ample room, or every commit would pay for another attempt.
+      isShortOfMemory =
+          !room.hasRoomToKeep(2 * definition.sizeIn(newest.estimates()) * BYTES_PER_VERTEX);
+      if (isShortOfMemory) {
+        return slices;
+      }
+    }
+    for (int left = slices; left > 0; left--) {
+      keep(definition, 1, revision);
+      PropertyIndex index = requireNonNull(current(definition));
+      if (index.isProved) {
+        return left;
+      }
+      if (!index.isBuilt() && !room.hasRoomToKeep(0) && !(freeAll() && room.hasRoomToKeep(0))) {
+        isShortOfMemory = true;
+        drop(index);
+        return left;
+      }
+      stayWithinMemory();
+      if (index.isDropped()) {
+        return left;
+      }
+    }
+    return 0;
+  }
+
+  /** Whether an outcome may rest on an index. */
+  public boolean isProved(IndexDefinition definition) {
     PropertyIndex index = current(definition);
-    index = index == null ? start(definition, filingOf(definition)) : index;
-    index.isKept = true;
-    return index;
+    return index != null && index.isKept && index.isProved;
+  }
+
+  /** How many indexes have been dropped although they were kept. */
+  public long keptLosses() {
+    return keptLosses;
   }
 
   /** Makes an index that was {@linkplain #keep kept} one like any other. */
   public void release(IndexDefinition definition) {
-    keep(definition).isKept = false;
+    PropertyIndex index = current(definition);
+    if (index != null) {
+      index.isKept = false;
+    }
+  }
+
+  /** As {@link dev.abreast.graph.Graph#auditIndexes}. */
+  public Optional<IndexDefinition> audit(long revision) {
+    for (int tried = 0; tried < all.size(); tried++) {
+      lastAudited = (lastAudited + 1) % all.size();
+      PropertyIndex index = all.get(lastAudited);
+      if (index.isKept && index.isProved && (index.isInSweep() || index.movesSinceCheck > 0)) {
+        index.movesSinceCheck = index.isInSweep() ? index.movesSinceCheck : 0;
+        index.sweepSlice(revision, slice -> slice.steps() <= STEPS_IN_AUDIT);
+        if (!index.hasGap) {
+          break;
+        }
+        drop(index);
+        return Optional.of(index.definition);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Drops indexes while the node has no memory for them. A step may be open. */
+  void stayWithinMemory() {
+    if (store.memory.bytesInUse() != bytesLastChecked && room.isOverrun()) {
+      store.history.trimWithinStep();
+      for (PropertyIndex next; room.isOverrun() && (next = room.nextToGo()) != null; ) {
+        drop(next);
+        freeAll();
+      }
+    }
+    bytesLastChecked = store.memory.bytesInUse();
   }
 
   /** For any thread: how an index files or is to file. A new box index takes a sample for that. */
@@ -162,9 +237,8 @@ public final class Indexes {
    */
   public @Nullable PropertyIndex findOrStart(IndexDefinition definition, IndexKeyLayout keyLayout) {
     PropertyIndex index = current(definition);
-    if (index != null && !index.isKept && !index.isBuilt() && !hasRoom(0)) {
-      index.drop();
-      forget(index);
+    if (index != null && !index.isKept && !index.isBuilt() && !room.hasRoomForReaders(0)) {
+      drop(index);
       throw noRoom();
     }
     if (index != null || !hasNamesOf(definition)) {
@@ -174,7 +248,8 @@ public final class Indexes {
         definition.terms() == Terms.ELEMENTS || definition.terms().areStarts()
             ? TERMS_PER_VERTEX
             : 1;
-    if (!hasRoom(definition.sizeIn(newest.estimates()) * entries * BYTES_PER_VERTEX)) {
+    if (!room.hasRoomForReaders(
+        definition.sizeIn(newest.estimates()) * entries * BYTES_PER_VERTEX)) {
       throw noRoom();
     }
     if (count() >= MAX_COUNT
@@ -184,13 +259,7 @@ public final class Indexes {
       throw new AbreastException(
           ErrorCode.TOO_EXPENSIVE, "a node keeps at most " + MAX_COUNT + " property indexes");
     }
-    return start(definition, keyLayout);
-  }
-
-  private boolean hasRoom(long moreBytes) {
-    long most = store.options.memoryBytes();
-    return store.memory.bytesInUse() - store.history.bytes() + moreBytes <= most
-        || cells.valueBytes() + moreBytes <= most / LEAST_SHARE;
+    return start(definition, keyLayout, room.heapForBuild());
   }
 
   private static AbreastException noRoom() {
@@ -226,6 +295,15 @@ public final class Indexes {
     return !unfreed.isEmpty();
   }
 
+  /** Frees all pages of dropped indexes, and returns whether there were any. */
+  private boolean freeAll() {
+    boolean hadAny = hasPagesToFree();
+    while (hasPagesToFree()) {
+      freeSlice();
+    }
+    return hadAny;
+  }
+
   /** Frees some pages of dropped indexes. */
   public void freeSlice() {
     Page page = new Page();
@@ -242,138 +320,6 @@ public final class Indexes {
     cells.keepHistory(true);
   }
 
-  /**
-   * Notes that the aspects in {@code mask} of a vertex are about to change. The two sets of
-   * properties need hold only those that do.
-   */
-  public void changed(Name label, int vertex, long mask, Properties before, Properties after) {
-    List<PropertyIndex> indexes = of(label);
-    for (int i = 0; i < indexes.size(); i++) {
-      PropertyIndex index = indexes.get(i);
-      if (index.definition.isOfGroups() || index.definition.isOfTuples()) {
-        changedInAnyField(index, vertex, mask, before, after);
-        continue;
-      }
-      List<Field> fields = index.definition.fields();
-      Names.Entry first = nameOf(fields.getFirst());
-      Names.Entry second = index.definition.isOfBoxes() ? nameOf(fields.getLast()) : null;
-      boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
-      if (index.definition.isOfEdges()
-          || (!comesOrGoes && ((bitOf(first) | bitOf(second)) & mask) == 0)) {
-        continue;
-      }
-      Object old = oldValue(first, vertex, before, after);
-      Terms terms = index.definition.terms();
-      if (terms == Terms.VALUE) {
-        boolean had =
-            index.keyLayout.file(old, oldValue(second, vertex, before, after), vertex, from);
-        note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
-        continue;
-      }
-      Set<Object> staying = terms.keysOf(after.get(requireNonNull(first).number));
-      for (Object term : terms.keysOf(old)) {
-        if (!staying.contains(term) && index.keyLayout.file(term, null, vertex, from)) {
-          note(index, vertex, HAD_ENTRY);
-        }
-      }
-      note(index, vertex, 0);
-    }
-  }
-
-  private void changedInAnyField(
-      PropertyIndex index, int vertex, long mask, Properties before, Properties after) {
-    long filed = Keys.EXISTENCE;
-    for (Field field : index.definition.fields()) {
-      filed |= bitOf(nameOf(field));
-    }
-    if ((mask & filed) == 0) {
-      return;
-    }
-    boolean comesOrGoes = (mask & Keys.EXISTENCE) != 0 && index.definition.isOfOrder();
-    if (comesOrGoes && !newest.hasVertex(vertex)) {
-      note(index, vertex, COMES_OR_GOES);
-      return;
-    }
-    boolean had =
-        index.fileByAll(
-            field ->
-                field.property() == null
-                    ? newest.id(vertex)
-                    : oldValue(nameOf(field), vertex, before, after),
-            vertex,
-            from);
-    note(index, vertex, (had ? HAD_ENTRY : 0) | (comesOrGoes ? COMES_OR_GOES : 0));
-  }
-
-  /** As {@link #changed}, for an edge whose type has this number. */
-  public void edgeChanged(int type, long edge, Properties before, Properties after) {
-    for (int i = 0; i < ofEdges.size(); i++) {
-      PropertyIndex index = ofEdges.get(i);
-      Names.Entry property = nameOf(index.definition.fields().getFirst());
-      if (property != null && index.definition.label().equals(store.types.get(type).name)) {
-        Object old = before.get(property.number);
-        if (old != null || after.get(property.number) != null) {
-          note(index, 0, index.fileEdge(edge, old, from) ? HAD_ENTRY : 0);
-        }
-      }
-    }
-  }
-
-  /** Notes a move from the key in {@link #from}. */
-  private void note(PropertyIndex index, int vertex, long flags) {
-    moves.append(TreeNode.key(index.position, vertex));
-    moves.append(flags | from.key.length);
-    moves.append(from.key.data, 0, from.key.length);
-  }
-
-  public void endStep(boolean kept) {
-    if (stepStart == moves.head()) {
-      return;
-    }
-    for (long at = stepStart; kept && at < moves.head(); ) {
-      long subject = moves.get(at);
-      long details = moves.get(at + Long.BYTES);
-      at += 2 * Long.BYTES;
-      moves.read(at, (int) details, from.key.clear());
-      at += PagedLog.padded((int) details);
-      from.vertex = (int) subject;
-      move(all.get(TreeNode.high(subject)), from.vertex, details);
-    }
-    stepStart = moves.head();
-    moves.dropBefore(stepStart);
-  }
-
-  /**
-   * Files a vertex as the step has left it, and takes out an entry that it had on the way. An index
-   * of {@link Terms} does those in separate moves, and files last.
-   */
-  private void move(PropertyIndex index, int vertex, long details) {
-    boolean had = (details & HAD_ENTRY) != 0;
-    boolean comesOrGoes = (details & COMES_OR_GOES) != 0;
-    if (index.definition.isOfEdges()) {
-      long edge = from.edge();
-      boolean isFiled =
-          newest.hasEdge(edge) && index.fileEdge(edge, index.valueOf(edge, newest), to);
-      index.move(edge, had ? from : null, isFiled ? to : null);
-      return;
-    }
-    if (index.definition.terms() != Terms.VALUE) {
-      index.move(vertex, had ? from : null, null);
-      if (!had) {
-        index.fileAll(newest, vertex, to, () -> index.move(vertex, null, to));
-      }
-      return;
-    }
-    boolean has = index.file(newest, vertex, to);
-    if (comesOrGoes && index.definition.fields().getFirst().property() == null) {
-      from.set(to);
-    }
-    has = has && (!(index.keyLayout instanceof IndexKeyLayout.InOrder) || newest.hasVertex(vertex));
-    if (comesOrGoes || had != has || (has && from.compareTo(to) != 0)) {
-      index.move(vertex, had ? from : null, has ? to : null);
-    }
-  }
-
   private @Nullable PropertyIndex current(IndexDefinition definition) {
     return of(definition.label()).stream()
         .filter(index -> index.definition.equals(definition) && !index.isWorn && index.use())
@@ -387,34 +333,33 @@ public final class Indexes {
             .allMatch(field -> field.property() == null || nameOf(field) != null);
   }
 
-  private PropertyIndex start(IndexDefinition definition, IndexKeyLayout keyLayout) {
-    var index = new PropertyIndex(store, definition, keyLayout, cells, editor);
+  private PropertyIndex start(
+      IndexDefinition definition, IndexKeyLayout keyLayout, long heapBytes) {
+    var index = new PropertyIndex(store, definition, keyLayout, cells, editor, heapBytes);
     Name label = definition.label();
     byLabel.put(label, Stream.concat(Stream.of(index), of(label).stream()).toList());
     index.position = all.size();
     all.add(index);
-    if (definition.isOfEdges()) {
-      ofEdges.add(index);
-    }
     return index;
   }
 
   private boolean dropIfIdle(PropertyIndex index, long idleMillis) {
     boolean isDropped = index.dropIfIdle(nowMillis, idleMillis);
     if (isDropped) {
-      forget(index);
+      drop(index);
     }
     return isDropped;
   }
 
-  private void forget(PropertyIndex index) {
+  void drop(PropertyIndex index) {
+    index.drop();
+    keptLosses += index.isKept ? 1 : 0;
     Name label = index.definition.label();
     List<PropertyIndex> rest = of(label).stream().filter(each -> !each.equals(index)).toList();
     byLabel.compute(label, (_, _) -> rest.isEmpty() ? null : rest);
     all.getLast().position = index.position;
     all.set(index.position, all.getLast());
     all.removeLast();
-    ofEdges.remove(index);
     unfreed.add(index.root);
   }
 
@@ -422,22 +367,8 @@ public final class Indexes {
     return field.property() == null ? null : store.propertyNames.find(field.property());
   }
 
-  private static long bitOf(Names.@Nullable Entry property) {
-    return property == null ? 0 : property.bit;
-  }
-
-  private @Nullable Object oldValue(
-      Names.@Nullable Entry property, int vertex, Properties before, Properties after) {
-    if (property == null) {
-      return null;
-    }
-    Object old = before.get(property.number);
-    return old != null || after.get(property.number) != null
-        ? old
-        : newest.vertexProperty(vertex, property.name);
-  }
-
-  private List<PropertyIndex> of(Name label) {
+  /** Those of a label, and of a type with the same name. The list never changes. */
+  List<PropertyIndex> of(Name label) {
     return byLabel.getOrDefault(label, List.of());
   }
 }

@@ -63,6 +63,12 @@ final class PageEditor {
     }
   }
 
+  boolean has(PropertyIndex tree, IndexEntry entry) {
+    Page leaf = seek(tree, entry);
+    int index = leaf.countUpTo(entry) - 1;
+    return index >= 0 && leaf.compare(entry, index) == 0;
+  }
+
   /** Stores what has been changed. */
   void flush() {
     save(false);

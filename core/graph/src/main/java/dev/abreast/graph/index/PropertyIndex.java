@@ -1,11 +1,11 @@
 package dev.abreast.graph.index;
 
-import static java.util.Objects.requireNonNull;
+import static dev.abreast.graph.layout.LongValue.sampleOf;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.Terms;
+import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * with keys that its {@link IndexKeyLayout} makes. It belongs to this node alone, and no checkpoint
  * holds it.
  *
- * <p>Commits keep it up to date from the start, while a {@link IndexBuild} adds the vertices that
- * were there before. Nobody reads it until that ends, so until then it keeps no history.
+ * <p>Commits keep it up to date from the start, while the vertices that were there before are
+ * added. Nobody reads it until that ends, so until then it keeps no history. An {@link IndexBuild}
+ * adds them if it can. If there is none, or it is spoiled, the writer sweeps the data from their
+ * start, which nothing can interrupt. An index is <b>proved</b> once the writer has made or found
+ * each of its entries in such a sweep, and only then may an outcome rest on it.
  */
 public final class PropertyIndex {
   /** How many vertices the writer adds in one slice. */
@@ -40,12 +44,17 @@ public final class PropertyIndex {
   final IndexDefinition definition;
   final IndexKeyLayout keyLayout;
   final int root;
+  final Moves moves;
 
   // For the writer.
   int position;
   long usedMillis;
   long movesSinceCheck;
   boolean isKept;
+  boolean isProved;
+
+  /** Whether a sweep has found that it lacks an entry. */
+  boolean hasGap;
 
   /** Whether a fresh one is to take its place. */
   volatile boolean isWorn;
@@ -56,20 +65,24 @@ public final class PropertyIndex {
   private final AtomicReference<Use> use = new AtomicReference<>(Use.USED);
   private volatile @Nullable IndexBuild build;
   private volatile long builtAtRevision = Long.MAX_VALUE;
+  private @Nullable EntrySweep sweep;
+  private long pageBytes;
 
   PropertyIndex(
       Store store,
       IndexDefinition definition,
       IndexKeyLayout keyLayout,
       Cells cells,
-      PageEditor editor) {
+      PageEditor editor,
+      long heapBytes) {
     this.store = store;
     this.definition = definition;
     this.keyLayout = keyLayout;
     this.cells = cells;
     this.editor = editor;
-    build = new IndexBuild(this);
-    cells.keepHistory(false);
+    moves = new Moves(store.memory);
+    build = heapBytes > 0 ? new IndexBuild(this, heapBytes) : null;
+    beginEdit();
     root = editor.plant();
     endEdit();
   }
@@ -78,42 +91,80 @@ public final class PropertyIndex {
     return revision >= builtAtRevision;
   }
 
+  /** For any thread: gets more vertices ready for {@link #addSlice}. */
+  public void readSlice() {
+    IndexBuild own = build;
+    try {
+      if (own != null) {
+        own.read(store.history, 2 * VERTICES_IN_SLICE);
+      }
+    } catch (AbreastException interrupted) {
+      // The build is spoiled, and the next slice starts over.
+      if (interrupted.failure().code() != ErrorCode.COMPACTED) {
+        throw interrupted;
+      }
+    }
+  }
+
   /**
-   * For the writer, between two steps: reads and adds some more vertices, and returns whether the
-   * index is complete.
+   * For the writer, between two steps: adds some vertices, and returns whether the index is built.
    *
    * @param revision the writer's newest, which it may not have published yet
    */
-  public boolean buildSlice(long revision) {
-    IndexBuild own = build;
-    if (own != null) {
-      own.read(StoreSnapshot.ofWriter(store), VERTICES_IN_SLICE, true);
-    }
-    return addSlice(revision);
-  }
-
-  /** For any thread: gets more vertices ready, from a revision that is no older than the index. */
-  public void readSlice(StoreSnapshot graph) {
-    IndexBuild own = build;
-    if (own != null) {
-      own.read(graph, 2 * VERTICES_IN_SLICE, false);
-    }
-  }
-
-  /** As {@link #buildSlice}, but only with vertices that are ready. */
   public boolean addSlice(long revision) {
     IndexBuild own = build;
-    if (own == null) {
-      return true;
+    if (own != null) {
+      beginEdit();
+      IndexBuild.State state = own.add(editor, VERTICES_IN_SLICE);
+      endEdit();
+      build = state == IndexBuild.State.UNFINISHED ? own : null;
+      builtAtRevision = state == IndexBuild.State.FINISHED ? revision : Long.MAX_VALUE;
+    } else if (!isBuilt()) {
+      sweepSlice(revision, slice -> slice.steps() <= VERTICES_IN_SLICE);
     }
-    cells.keepHistory(false);
-    boolean isComplete = own.add(editor, VERTICES_IN_SLICE);
+    return isBuilt();
+  }
+
+  /**
+   * For the writer, between two steps: goes on with its sweep, or begins one. That adds the entries
+   * until the index is built, and looks for them afterwards.
+   */
+  void sweepSlice(long revision, Predicate<EntrySweep> mayGoOn) {
+    build = null;
+    EntrySweep own = sweep == null ? new EntrySweep(this) : sweep;
+    IndexRun run = new IndexRun();
+    boolean hasEnded =
+        own.proceed(StoreSnapshot.ofWriter(store), () -> mayGoOn.test(own), run::take);
+    run.sort();
+    beginEdit();
+    run.drain(Integer.MAX_VALUE, isBuilt() ? this::lookFor : entry -> editor.add(this, entry));
     endEdit();
-    if (isComplete) {
-      build = null;
-      builtAtRevision = revision;
+    sweep = hasEnded ? null : own;
+    if (hasEnded) {
+      isProved = true;
+      if (!isBuilt()) {
+        builtAtRevision = revision;
+      }
     }
-    return isComplete;
+  }
+
+  private void lookFor(IndexEntry entry) {
+    hasGap |= !editor.has(this, entry);
+  }
+
+  boolean isInSweep() {
+    return sweep != null;
+  }
+
+  /** What it takes outside the heap, without its history. */
+  long bytes() {
+    return pageBytes + moves.bytes();
+  }
+
+  /** How much of the heap its build has been given. */
+  long heapBytes() {
+    IndexBuild own = build;
+    return own == null ? 0 : own.heapBytes;
   }
 
   /** Notes a use, unless it has been dropped. */
@@ -122,12 +173,18 @@ public final class PropertyIndex {
   }
 
   boolean isBuilt() {
-    return build == null;
+    return builtAtRevision != Long.MAX_VALUE;
   }
 
-  /** Only for one that is not built, and so has no reader. */
+  boolean isDropped() {
+    return use.get() == Use.DROPPED;
+  }
+
+  /** Ends its walks, and lets go of all but its pages. */
   void drop() {
     use.set(Use.DROPPED);
+    build = null;
+    moves.discard();
   }
 
   /** Drops it if nobody has used it for so long, and returns whether it did. */
@@ -139,7 +196,7 @@ public final class PropertyIndex {
     return nowMillis - usedMillis >= idleMillis && use.compareAndSet(Use.IDLE, Use.DROPPED);
   }
 
-  /** The pages of a dropped index are reused, so a walk that was put aside for that long ends. */
+  /** The pages of a dropped index are reused, so a walk of it ends. */
   void read(int cell, StoreSnapshot snapshot, Page out) {
     out.read(cells, cell, snapshot.position);
     if (!use()) {
@@ -148,51 +205,63 @@ public final class PropertyIndex {
     }
   }
 
-  /** Fills in the entry of a vertex that exists, or returns false if it has none. */
-  boolean file(Snapshot graph, int vertex, IndexEntry out) {
-    Field last = definition.fields().getLast();
-    if (definition.isOfGroups() || definition.isOfTuples()) {
-      return fileByAll(field -> field.read(graph, vertex), vertex, out);
+  /**
+   * A field of a vertex or an edge. A value that is filed whole may come as a {@link LongValue}.
+   */
+  @Nullable Object read(Field field, StoreSnapshot data, long subject) {
+    if (field.property() == null || field.terms() != Terms.VALUE) {
+      return field.read(data, (int) subject);
     }
-    Object second = definition.isOfBoxes() ? last.read(graph, vertex) : null;
-    return keyLayout.file(definition.fields().getFirst().read(graph, vertex), second, vertex, out);
+    int number = data.numberOf(field.property());
+    if (number < 0) {
+      return null;
+    }
+    return data.brief(
+        definition.isOfEdges()
+            ? data.propertiesOfEdge(subject)
+            : data.propertiesOfVertex((int) subject),
+        number);
   }
 
-  /** The same in an index of groups or tuples, for a vertex with these values. */
-  boolean fileByAll(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
+  /** Fills in the one entry of an element with these values, or returns false if it has none. */
+  boolean file(Function<Field, @Nullable Object> valueOf, long subject, IndexEntry out) {
+    List<Field> fields = definition.fields();
+    if (definition.isOfGroups() || definition.isOfTuples()) {
+      return fileByAll(valueOf, (int) subject, out);
+    }
+    Object first = valueOf.apply(fields.getFirst());
+    if (definition.isOfEdges()) {
+      boolean has = keyLayout.file(first, null, 0, out);
+      out.ofEdge(subject);
+      return has;
+    }
+    Object second = definition.isOfBoxes() ? sampleOf(valueOf.apply(fields.getLast())) : null;
+    return keyLayout.file(
+        definition.isOfValues() ? first : sampleOf(first), second, (int) subject, out);
+  }
+
+  private boolean fileByAll(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
     List<@Nullable Object> values = new ArrayList<>();
     definition.fields().forEach(field -> values.add(valueOf.apply(field)));
     if (definition.isOfTuples()) {
       return keyLayout.file(values.contains(null) ? null : values, null, vertex, out);
     }
-    keyLayout.file(values.removeLast(), null, vertex, out);
+    keyLayout.file(sampleOf(values.removeLast()), null, vertex, out);
     IndexKeyLayout.InOrder.group(values, out);
     return true;
   }
 
-  /** Fills in the entry of an edge with a value, or returns false if it has none. */
-  boolean fileEdge(long edge, @Nullable Object value, IndexEntry out) {
-    boolean has = keyLayout.file(value, null, 0, out);
-    out.ofEdge(edge);
-    return has;
-  }
-
-  /** The value by which an index of edges files one. */
-  @Nullable Object valueOf(long edge, Snapshot graph) {
-    return graph.edgeProperty(edge, requireNonNull(definition.fields().getFirst().property()));
-  }
-
-  /** Fills in each entry that a vertex has in turn, and has a taker take it. */
-  void fileAll(Snapshot graph, int vertex, IndexEntry out, Runnable taker) {
+  /** Fills in each entry of an element with these values in turn, and has a taker take it. */
+  void fileAll(
+      Function<Field, @Nullable Object> valueOf, long subject, IndexEntry out, Runnable taker) {
     if (definition.terms() == Terms.VALUE) {
-      if (file(graph, vertex, out)) {
+      if (file(valueOf, subject, out)) {
         taker.run();
       }
       return;
     }
-    for (Object term :
-        definition.terms().keysOf(definition.fields().getFirst().read(graph, vertex))) {
-      if (keyLayout.file(term, null, vertex, out)) {
+    for (Object term : definition.terms().keysOf(valueOf.apply(definition.fields().getFirst()))) {
+      if (keyLayout.file(term, null, (int) subject, out)) {
         taker.run();
       }
     }
@@ -201,10 +270,10 @@ public final class PropertyIndex {
   /** Replaces the entry of a vertex or an edge. The old one need not be there. */
   void move(long subject, @Nullable IndexEntry from, @Nullable IndexEntry to) {
     IndexBuild own = build;
-    if (own != null) {
-      own.noteMoved(subject);
+    if (own != null && !own.noteMoved(subject)) {
+      build = null;
     }
-    cells.keepHistory(own == null);
+    beginEdit();
     if (from != null) {
       editor.remove(this, from);
     }
@@ -215,8 +284,14 @@ public final class PropertyIndex {
     movesSinceCheck++;
   }
 
+  private void beginEdit() {
+    cells.keepHistory(isBuilt());
+    pageBytes -= cells.valueBytes();
+  }
+
   private void endEdit() {
     editor.flush();
+    pageBytes += cells.valueBytes();
     cells.endStep(true);
     cells.keepHistory(true);
   }

@@ -202,6 +202,20 @@ public final class Properties {
     };
   }
 
+  /** For the writer: as {@link #get}, but a long value comes as a {@link LongValue}. */
+  public @Nullable Object brief(int number, LongValues known) {
+    if (root == 0) {
+      return get(number);
+    }
+    PropertyTree found = inTree(number, number);
+    if (!found.next()) {
+      return null;
+    }
+    return found.length() < LongValues.LEAST_BYTES
+        ? found.read().get(number)
+        : known.in(found.cell());
+  }
+
   /** As {@link #get}, into a slot. */
   public void read(int number, ValueSink sink, int slot) {
     if (root != 0) {

@@ -43,6 +43,11 @@ final class PropertyTree {
     return Properties.lengthOfField(walk.field(), parts);
   }
 
+  /** The cell that holds the current property, or 0 if it is short. */
+  int cell() {
+    return Properties.cellOfField(walk.field());
+  }
+
   /** Reads the current property, of which no more than this many bytes are then of use. */
   Properties readStart(int maxBytes) {
     return one.open(walk.field(), parts, position, maxBytes);

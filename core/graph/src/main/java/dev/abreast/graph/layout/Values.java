@@ -125,12 +125,15 @@ public final class Values {
 
   /** Equality as in Cypher, where 5 equals 5.0 and NaN equals nothing. */
   public static boolean equal(Object stored, @Nullable Object other) {
+    if (other instanceof LongValue known) {
+      return known.isEqualTo(stored);
+    }
     return switch (stored) {
       case Long integer when other instanceof Double real -> equal(integer, real.doubleValue());
       case Double real when other instanceof Long integer -> equal(integer, real.doubleValue());
       case Double real -> other instanceof Double second && real.doubleValue() == second;
       case List<?> list -> other instanceof List<?> second && equal(list, second);
-      default -> stored.equals(other);
+      default -> stored instanceof LongValue known ? known.isEqualTo(other) : stored.equals(other);
     };
   }
 

@@ -116,6 +116,12 @@ public final class PagedLog {
     }
   }
 
+  /** Frees the last page too. What is appended later begins a new one. */
+  public void dropAll() {
+    head = endPage << PAGE_BITS;
+    dropBefore(head);
+  }
+
   /** Needs the writer's lock, as does {@link Hold#release}. */
   public Hold hold(long position) {
     Hold hold = new Hold(position);

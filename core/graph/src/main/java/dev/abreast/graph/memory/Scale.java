@@ -7,12 +7,17 @@ package dev.abreast.graph.memory;
  * measured. See journal/switches.md.
  */
 public final class Scale {
-  private static final boolean IS_SHRUNK = Boolean.getBoolean("abreast.shrunk");
+  public static final boolean IS_SHRUNK = Boolean.getBoolean("abreast.shrunk");
 
   private Scale() {}
 
   public static int of(int normal, int shrunk) {
     return IS_SHRUNK ? shrunk : normal;
+  }
+
+  /** One in so many bytes of this process's heap, or when shrunk a few bytes. */
+  public static long ofHeap(int share, int shrunkBytes) {
+    return IS_SHRUNK ? shrunkBytes : Runtime.getRuntime().maxMemory() / share;
   }
 
   /** The hash itself, or when shrunk one of 2<sup>shrunkBits</sup> well-mixed values. */

@@ -5,11 +5,14 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OtherLabels;
+import dev.abreast.graph.constraint.EdgeDuplicates;
 import dev.abreast.graph.index.EdgesByKey;
+import dev.abreast.graph.index.IndexUpkeep;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entities;
 import dev.abreast.graph.layout.ListOwners;
+import dev.abreast.graph.layout.LongValues;
 import dev.abreast.graph.layout.NameRoom;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
@@ -48,6 +51,8 @@ public final class Store {
   /** Nodes of edge lists and of labels' trees, and large {@link Properties}. */
   public final Cells parts = newCells(Cells.PARTS);
 
+  final LongValues longValues = new LongValues(parts);
+
   /** As the dictionary has them now, and so the same on every voter. Only the writer may ask. */
   public final OtherLabels otherLabels = new OtherLabels();
 
@@ -62,6 +67,7 @@ public final class Store {
   public final LogicalSize size = new LogicalSize();
   public final ChangeLog touches = new ChangeLog(this);
   public final Indexes indexes = new Indexes(this);
+  public final IndexUpkeep indexUpkeep = new IndexUpkeep(this, indexes);
   public final EdgesByKey edgesByKey = new EdgesByKey(this);
   public final ListOwners owners = new ListOwners();
   public final PropertyTypes propertyTypes = new PropertyTypes();
@@ -71,6 +77,9 @@ public final class Store {
 
   /** The rules in force. The writer raises it between log entries, and any thread may read it. */
   public volatile FeatureLevel level;
+
+  /** Those of a log that release 0.9.0 may have applied. */
+  public EdgeDuplicates edgeDuplicates = new EdgeDuplicates(_ -> false);
 
   /** The checkpoint that an increment would add to, or null. */
   public volatile Checkpoint.@Nullable Parent parent;
@@ -142,7 +151,7 @@ public final class Store {
     propertyNames.endStep(kept);
     nameRoom.endStep();
     size.endStep(kept);
-    indexes.endStep(kept);
+    indexUpkeep.endStep(kept);
     edgesByKey.endStep(kept);
   }
 }

@@ -7,6 +7,7 @@ import dev.abreast.graph.Interval;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.index.IndexWalk;
 import dev.abreast.graph.index.PropertyIndex;
+import dev.abreast.graph.layout.LongValue;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.List;
@@ -30,7 +31,7 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
     if (hasNoValues(index)) {
       return cursor.openNothing();
     }
-    Object checked = index.isOfTuples() ? null : value;
+    Object checked = index.isOfTuples() || value instanceof LongValue ? null : value;
     cursor.openIndex(at, index.fields().getFirst(), checked).openValue(required(index), value);
     return cursor;
   }

@@ -343,6 +343,11 @@ public final class StoreSnapshot implements Snapshot {
     return numberOf(store.propertyNames, property, property.asProperty);
   }
 
+  /** One of these properties, which the writer gets {@linkplain Properties#brief in brief}. */
+  public @Nullable Object brief(Properties stored, int number) {
+    return position == Cells.NEWEST ? stored.brief(number, store.longValues) : stored.get(number);
+  }
+
   /** How many bytes are copied to read a vertex. It has a few for each type of its edges. */
   public int recordBytes(int vertex) {
     return load(vertex, Scratch.ofThread()).record.bytes.length;

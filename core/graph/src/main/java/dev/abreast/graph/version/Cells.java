@@ -7,6 +7,7 @@ import dev.abreast.graph.memory.Memory;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
  * Numbered byte strings that can be read as of any position in history. This is the only place
@@ -60,6 +61,8 @@ public final class Cells {
     int limit = 1;
     long valueBytes;
     boolean keepsHistory = true;
+    int watchedLength = Integer.MAX_VALUE;
+    IntConsumer watcher = _ -> {};
   }
 
   public Cells(Memory memory, Allocator allocator, UndoLog undo, Horizon horizon, int table) {
@@ -162,6 +165,9 @@ public final class Cells {
       memory.setRelease(slot, undo.save(table, cell, newestEntry, address(old), length(old)));
       VarHandle.storeStoreFence();
     }
+    if (length(old) >= space.watchedLength) {
+      space.watcher.accept(cell);
+    }
     space.valueBytes += length - length(old);
     long address = address(old);
     int oldSize = Allocator.sizeFor(length(old));
@@ -174,6 +180,14 @@ public final class Cells {
     }
     memory.write(address, source, from, length);
     memory.setRelease(slot + VALUE_AT, value(address, length));
+  }
+
+  /**
+   * Has one watcher hear of each cell that is overwritten or freed while it is at least so long.
+   */
+  public void onOverwriting(int leastLength, IntConsumer watcher) {
+    space.watchedLength = leastLength;
+    space.watcher = watcher;
   }
 
   /** Starts a pass, in which {@link #compact} may be called once for each cell. */

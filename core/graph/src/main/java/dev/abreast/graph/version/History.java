@@ -137,6 +137,18 @@ public final class History {
     }
   }
 
+  /** Forgets now the revisions that the open step has left no room for. */
+  public void trimWithinStep() {
+    long uncounted = bytesSince(store.horizon.revision(), store.horizon.position()) - bytes;
+    trim(maxBytesInBlock, Long.MIN_VALUE);
+    bytes -= uncounted;
+  }
+
+  /** How much history may hold while a block is applied, unless one step has more. */
+  public long mostBytesInBlock() {
+    return maxBytesInBlock;
+  }
+
   /** Forgets the revisions before this one, but never the last. A step may be in progress. */
   public void forgetBefore(long revision) {
     long oldest = Math.min(revision, lastRevision);

@@ -1,5 +1,6 @@
 package dev.abreast.graph.version;
 
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.lang.invoke.VarHandle;
@@ -9,6 +10,12 @@ import java.lang.invoke.VarHandle;
  * after reading: if it has not passed the reader, then nothing that was read had been reused.
  */
 public final class Horizon {
+  /**
+   * When {@linkplain Scale shrunk}, it runs at each check of a reader on this thread. A test throws
+   * from it, and so interrupts a read at any point with no race.
+   */
+  public static final ThreadLocal<Runnable> TEST_HOOK = ThreadLocal.withInitial(() -> () -> {});
+
   private volatile long revision;
   private volatile long position;
 
@@ -28,16 +35,23 @@ public final class Horizon {
   }
 
   public void checkRevision(long read) {
-    VarHandle.acquireFence();
+    endRead(read);
     if (read < revision) {
       throw compacted("revision " + read);
     }
   }
 
   public void checkPosition(long read) {
-    VarHandle.acquireFence();
+    endRead(read);
     if (read < position) {
       throw compacted("the revision being read");
+    }
+  }
+
+  private static void endRead(long read) {
+    VarHandle.acquireFence();
+    if (Scale.IS_SHRUNK && read != Cells.NEWEST) {
+      TEST_HOOK.get().run();
     }
   }
 

@@ -159,6 +159,9 @@ public final class Founding {
     if (checked) {
       disk.requireReleasedLog(machine);
     }
+    if (disk.witness().entry().index() < setAsideIndex(disk.folder())) {
+      WitnessedLog.show(disk, machine);
+    }
     long marked = setAsideIndex(disk.folder());
     LogPosition end = disk.checkpointPosition();
     long committed = Math.max(end.index(), disk.witness().entry().index());

@@ -90,6 +90,14 @@ final class RaftDisk implements Closeable {
     }
   }
 
+  /** Loads the checkpoint that it began with, if it had one. */
+  void loadCheckpointAgain(StateMachine machine) throws IOException {
+    String found = loadCheckpoint(machine);
+    if (found != null) {
+      throw new IOException(found);
+    }
+  }
+
   static Path filesOf(DataFolder folder) {
     return folder.path().resolve("raft");
   }

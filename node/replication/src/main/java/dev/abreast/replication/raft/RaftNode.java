@@ -265,6 +265,7 @@ public final class RaftNode implements AutoCloseable {
     }
     try (RaftDisk opened = new RaftDisk(config.folder(), machine, this::fail)) {
       opened.requireReleasedLog(machine);
+      WitnessedLog.show(opened, machine);
       disk = opened;
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());

@@ -14,6 +14,11 @@ public interface StateMachine {
   /** Replaces the state with a checkpoint's. */
   void load(Checkpoint checkpoint) throws IOException;
 
+  /**
+   * Gets ready to apply these again. It is not yet published, and ends in the state that it has.
+   */
+  default void prepareReplay(WitnessedLog log) throws IOException {}
+
   /** The state, empty or just loaded, is this cluster's history and may be served. */
   void publish();
 

@@ -76,6 +76,12 @@ final class Witness implements Closeable {
     return last.revision();
   }
 
+  /** Whether it led to this head. */
+  boolean saw(Head head) {
+    Sighting seen = last;
+    return seen.revision() == head.revision() && seen.digest() == head.digest();
+  }
+
   /** Notes what an entry led to, unless it is being replayed. For the apply thread. */
   void note(LogPosition entry, Head head) {
     MappedByteBuffer slots = mapped;
@@ -89,8 +95,7 @@ final class Witness implements Closeable {
   /** Throws if this entry led to another state when it was first applied. */
   void check(LogPosition entry, Head head) throws ReplayDiffersException {
     Sighting seen = last;
-    if (seen.entry().equals(entry)
-        && !seen.equals(new Sighting(entry, head.revision(), head.digest()))) {
+    if (seen.entry().equals(entry) && !saw(head)) {
       throw new ReplayDiffersException(entry.index(), seen.revision(), head.revision());
     }
   }

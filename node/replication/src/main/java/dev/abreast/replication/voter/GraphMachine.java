@@ -11,6 +11,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
+import dev.abreast.replication.raft.WitnessedLog;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.StoredGraph;
@@ -100,6 +101,17 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public void prepareReplay(WitnessedLog log) throws IOException {
+    OverlookedDuplicates.prepare(this, log);
+  }
+
+  /** Puts an empty graph in place of one that has not been published. */
+  void clear() {
+    graph().close();
+    stored = empty(options);
+  }
+
+  @Override
   public void publish() {
     deepStack.start();
     Graph old = published;
@@ -136,10 +148,7 @@ final class GraphMachine implements StateMachine {
 
   private Applied apply(Entry entry, Runnable beforeShowing, Runnable beforeAnswering) {
     FeatureLevel level = graph().level();
-    Supplier<Applied> work =
-        () -> graph().apply(entry.stamp(), entry.turn(), entry.commits(), beforeShowing);
-    boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::isUndecided);
-    Applied applied = hasQueries ? deepStack.get(work) : work.get();
+    Applied applied = applyUnheard(entry, beforeShowing);
     beforeAnswering.run();
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());
@@ -149,6 +158,14 @@ final class GraphMachine implements StateMachine {
       revision = applied.block().lastRevision();
     }
     return applied;
+  }
+
+  /** Applies an entry, and tells nobody. */
+  Applied applyUnheard(Entry entry, Runnable beforeShowing) {
+    Supplier<Applied> work =
+        () -> graph().apply(entry.stamp(), entry.turn(), entry.commits(), beforeShowing);
+    boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::isUndecided);
+    return hasQueries ? deepStack.get(work) : work.get();
   }
 
   @Override

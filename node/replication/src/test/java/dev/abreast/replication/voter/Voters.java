@@ -83,19 +83,21 @@ final class Voters implements AutoCloseable {
     Node start(List<Node> voters) throws IOException {
       folder = DataFolder.open(path);
       fatal = null;
-      RaftConfig config =
-          new RaftConfig(
-              address,
-              address,
-              voters.stream().map(node -> node.address).toList(),
-              List.of(),
-              folder,
-              PeerSecurity.none(),
-              () -> System.currentTimeMillis() + clockOffsetMillis,
-              checkpointLogBytes,
-              room);
-      voter = Voter.start(config, options, this);
+      voter = Voter.start(config(voters, folder), options, this);
       return this;
+    }
+
+    RaftConfig config(List<Node> voters, DataFolder opened) {
+      return new RaftConfig(
+          address,
+          address,
+          voters.stream().map(node -> node.address).toList(),
+          List.of(),
+          opened,
+          PeerSecurity.none(),
+          () -> System.currentTimeMillis() + clockOffsetMillis,
+          checkpointLogBytes,
+          room);
     }
 
     /** Holds the apply thread at its next block, as a long replay would. */

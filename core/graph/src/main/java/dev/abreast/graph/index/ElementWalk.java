@@ -14,11 +14,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
- * Goes through the edges of one type, a slice at a time. Each slice may be of a newer revision, so
- * it keeps its place by keys. It comes to every edge that is there all along.
+ * Goes through the vertices of one label or the edges of one type, a slice at a time. Each slice
+ * may be of a newer revision, so it keeps its place by keys. It comes to every element that is
+ * there all along, and moves past one only after its visit.
  */
-public final class EdgesToFile {
-  private final Name type;
+public final class ElementWalk {
+  private final Name name;
+  private final boolean isOfEdges;
   private final TreeWalk members = new TreeWalk();
   private final Cursor edges = new Cursor();
   private int nextLabel;
@@ -26,13 +28,37 @@ public final class EdgesToFile {
   private long nextEdge;
   private int edgesOf = Snapshot.NONE;
 
-  public EdgesToFile(Name type) {
-    this.type = type;
+  public ElementWalk(Name name, boolean isOfEdges) {
+    this.name = name;
+    this.isOfEdges = isOfEdges;
   }
 
   /** Goes on while it may, which it asks at each vertex and edge, and says if it has ended. */
   public boolean proceed(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
-    Names.Entry known = graph.store.types.find(type);
+    return isOfEdges ? visitType(graph, mayGoOn, visitor) : visitLabel(graph, mayGoOn, visitor);
+  }
+
+  private boolean visitLabel(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
+    Names.Entry label = graph.store.labels.find(name);
+    if (label == null) {
+      return true;
+    }
+    members.open(graph.store.parts, label.members, graph.position, nextMember, TreeWalk.END);
+    for (int fetched = 0; mayGoOn.getAsBoolean(); nextMember = members.key() + 1) {
+      if (!members.next()) {
+        return true;
+      }
+      if (fetched-- == 0) {
+        fetched = members.keysAhead();
+        graph.prefetchVertices(members, Integer.SIZE);
+      }
+      visitor.accept(TreeNode.high(members.key()));
+    }
+    return false;
+  }
+
+  private boolean visitType(StoreSnapshot graph, BooleanSupplier mayGoOn, LongConsumer visitor) {
+    Names.Entry known = graph.store.types.find(name);
     for (; known != null && nextLabel < graph.store.labels.acceptedSize(); nextLabel++) {
       Names.Entry label = graph.store.labels.get(nextLabel);
       members.open(graph.store.parts, label.members, graph.position, nextMember, TreeWalk.END);
@@ -61,8 +87,8 @@ public final class EdgesToFile {
       if (!edges.next()) {
         return true;
       }
-      nextEdge = TreeNode.key(edges.vertex(), Edges.cell(edges.edge())) + 1;
       visitor.accept(edges.edge());
+      nextEdge = TreeNode.key(edges.vertex(), Edges.cell(edges.edge())) + 1;
     }
     return false;
   }

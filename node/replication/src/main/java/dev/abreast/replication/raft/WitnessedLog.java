@@ -1,0 +1,55 @@
+package dev.abreast.replication.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.abreast.graph.Head;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The entries after a voter's checkpoint that it has applied before, up to its {@link Witness}. */
+public final class WitnessedLog {
+  private final RaftDisk disk;
+
+  private WitnessedLog(RaftDisk disk) {
+    this.disk = disk;
+  }
+
+  /** Shows them to a machine that holds the disk's checkpoint, if the disk has them all. */
+  static void show(RaftDisk disk, StateMachine machine) throws IOException {
+    long last = disk.witness().entry().index();
+    if (disk.checkpointPosition().index() < last && last <= disk.position().index()) {
+      machine.prepareReplay(new WitnessedLog(disk));
+    }
+  }
+
+  /** Those that are for the state machine. */
+  public Stream<ByteBuffer> entries() {
+    return LongStream.rangeClosed(
+            disk.checkpointPosition().index() + 1, disk.witness().entry().index())
+        .mapToObj(this::read)
+        .filter(entry -> !LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData()))
+        .map(entry -> entry.getData().slice());
+  }
+
+  private LogEntry read(long index) {
+    try {
+      return requireNonNull(disk.log().read(index));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether they led here when they were first applied. */
+  public boolean ledTo(Head head) {
+    return disk.witness().saw(head);
+  }
+
+  /** Loads the checkpoint that they follow into an empty machine, if there is one. */
+  public void loadStart(StateMachine machine) throws IOException {
+    disk.loadCheckpointAgain(machine);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.abreast.replication.voter;
+
+import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.constraint.EdgeDuplicates;
+import dev.abreast.replication.raft.WitnessedLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out which {@link EdgeDuplicates} this voter accepted under release 0.9.0, so that its
+ * replay keeps those commits. The log doesn't say, but the witness knows where it led. So this
+ * replays the log with one guess after another, from the fewest duplicates up.
+ */
+final class OverlookedDuplicates {
+  private static final Logger LOG = LoggerFactory.getLogger(OverlookedDuplicates.class);
+  private static final Duration LONGEST_SEARCH = Duration.ofMinutes(10);
+
+  /** A wrong guess, and how many commits had a duplicate under it. */
+  private record Miss(List<Long> overlooked, long count) {}
+
+  private final GraphMachine machine;
+  private final WitnessedLog log;
+  private long count;
+
+  private OverlookedDuplicates(GraphMachine machine, WitnessedLog log) {
+    this.machine = machine;
+    this.log = log;
+  }
+
+  /** Leaves the machine at the log's start. If no guess fits, its replay will differ. */
+  static void prepare(GraphMachine machine, WitnessedLog log) throws IOException {
+    var search = new OverlookedDuplicates(machine, log);
+    if (search.mayHaveAny()) {
+      LongPredicate found = search.find();
+      machine.graph().expect(new EdgeDuplicates(found));
+    }
+  }
+
+  private boolean mayHaveAny() {
+    boolean checksAlready = machine.graph().checksKeysOfEdges();
+    return log.entries()
+        .map(Entry::decode)
+        .takeWhile(entry -> !entry.stamp().level().atLeast(FeatureLevel.NINE))
+        .filter(entry -> entry.stamp().level() == FeatureLevel.EIGHT)
+        .anyMatch(entry -> checksAlready || EdgeDuplicates.areCheckedAfter(entry.commits()));
+  }
+
+  private LongPredicate find() throws IOException {
+    if (fits(_ -> false) || count == 0) {
+      return _ -> false;
+    }
+    LOG.warn("Looking for commits in which release 0.9.0 overlooked a duplicate key of an edge.");
+    Queue<Miss> misses = new ArrayDeque<>(List.of(new Miss(List.of(), count)));
+    if (fits(_ -> true)) {
+      return reported(_ -> true);
+    }
+    long endNanos = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    for (Miss miss; (miss = misses.poll()) != null; ) {
+      long next = miss.overlooked.isEmpty() ? 0 : miss.overlooked.getLast() + 1;
+      for (; next < miss.count && System.nanoTime() - endNanos < 0; next++) {
+        List<Long> guess = Stream.concat(miss.overlooked.stream(), Stream.of(next)).toList();
+        if (fits(guess::contains)) {
+          return reported(guess::contains);
+        }
+        misses.add(new Miss(guess, count));
+      }
+    }
+    return _ -> false;
+  }
+
+  private static LongPredicate reported(LongPredicate guess) {
+    LOG.warn("Those commits are kept, so some edges may share a key despite a unique constraint.");
+    return guess;
+  }
+
+  private boolean fits(LongPredicate guess) throws IOException {
+    var duplicates = new EdgeDuplicates(guess);
+    machine.graph().expect(duplicates);
+    log.entries().forEach(entry -> machine.applyUnheard(Entry.decode(entry), () -> {}));
+    count = duplicates.count();
+    boolean fits = log.ledTo(machine.head());
+    machine.clear();
+    log.loadStart(machine);
+    return fits;
+  }
+}
