@@ -5,6 +5,12 @@ import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.value.Types;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Entity;
+import dev.abreast.graph.layout.Values;
+import dev.abreast.graph.store.Store;
+import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.Commit;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
@@ -14,6 +20,27 @@ import org.junit.jupiter.api.Test;
 class ListOwnersTest {
   private static final VertexId LOAD = new VertexId("Load", 1);
   private static final Name ON = Name.of("ON");
+
+  @Test
+  void nothingThatWasLearnedDuringARefusedCommitOutlastsIt() {
+    try (Graph graph = new Graph()) {
+      graph.apply(0, Commit.of(put(LOAD)));
+      StoreSnapshot at = (StoreSnapshot) graph.pinNewest();
+      Store store = at.store;
+      store.beginStep();
+      int code = EdgeLists.code(store.types.add("ON").number, Direction.OUT);
+      store.owners.note(code, at.read(Graphs.find(at, LOAD), new Entity()));
+      store.propertyTypes.note(store.propertyNames.add("late").number, Values.TRUE);
+      long version = at.schemaVersion();
+      assertThat(at.leadsOnlyTo(ON, Direction.IN, Name.of("Load"))).isTrue();
+      boolean knewTheType = at.holdsOnly(Name.of("late"), Types.BOOLEAN);
+
+      store.undoStep();
+
+      assertThat(at.schemaVersion()).isGreaterThan(version);
+      assertThat(knewTheType).isFalse();
+    }
+  }
 
   @Test
   void aGraphAndItsCheckpointKnowWhichEndsOfATypeHaveOneLabel() throws IOException {

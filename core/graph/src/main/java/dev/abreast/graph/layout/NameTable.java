@@ -20,7 +20,7 @@ final class NameTable {
   /** Counts the slots of removed entries too, which stay marked until the next rebuild. */
   private int used;
 
-  int removals;
+  volatile int removals;
 
   /** For the writer: entries that it found lately, by their plain hash, which is cheaper. */
   private final @Nullable Entry[] recent = new Entry[Scale.of(256, 2)];
@@ -73,6 +73,7 @@ final class NameTable {
     entry.isCurrent = true;
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the writer changes it.
   void remove(Entry entry) {
     entry.isCurrent = false;
     @Nullable Entry[] table = slots;

@@ -163,7 +163,7 @@ public final class Names {
     return totalCount;
   }
 
-  /** Changes whenever a number stops standing for its name. */
+  /** Rises after a number has stopped standing for its name. Any thread may ask. */
   public int epoch() {
     return table.removals;
   }

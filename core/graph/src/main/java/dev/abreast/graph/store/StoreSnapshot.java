@@ -476,12 +476,19 @@ public final class StoreSnapshot implements Snapshot {
 
   @Override
   public long schemaVersion() {
-    return otherLabelsInUse().version() + store.owners.mixedKinds() + store.propertyTypes.spoiled();
+    // The owners go by numbers, which a refusal may take back, and a new name may take over.
+    return otherLabelsInUse().version()
+        + store.owners.mixedKinds()
+        + store.types.epoch()
+        + store.labels.epoch()
+        + store.propertyTypes.spoiled();
   }
 
   @Override
   public boolean holdsOnly(Name property, Types types) {
-    return store.propertyTypes.of(numberOf(property)).isAmong(types);
+    int accepted = store.propertyNames.acceptedSize();
+    int number = numberOf(property);
+    return number < accepted && store.propertyTypes.of(number).isAmong(types);
   }
 
   @Override
