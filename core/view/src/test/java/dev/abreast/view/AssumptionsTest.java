@@ -6,15 +6,20 @@ import static dev.abreast.view.Warehouse.item;
 import static dev.abreast.view.Warehouse.link;
 import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,13 +36,14 @@ final class AssumptionsTest {
   @ParameterizedTest
   @ValueSource(strings = {"h.rank = $r", "h.rank IN [$r, 1000]", "(h.rank = $r OR h.rank = 1000)"})
   void anEdgeThatIsSoughtBehindAPermissionComesAndGoes(String seek) {
+    IntStream.range(0, 400).forEach(i -> rank(i, i));
     Watched view =
         watch(
-            "MATCH (:Site)-[h:HAS]->(i:Item) WHERE "
+            "MATCH (i:Item)-[h:IN]->(:Bin) WHERE "
                 + seek
                 + " AND i.kind IN $auth.kinds RETURN i.id",
             Map.of("r", 7L, "auth.kinds", List.of("k1")));
-    assertThat(planOf(view)).contains("seek -[h:HAS]-> by rank");
+    assertThat(planOf(view)).contains("seek -[h:IN]-> by rank");
 
     rank(1, 7);
     assertRows(view, "[[1], [7]]");
@@ -149,6 +155,25 @@ final class AssumptionsTest {
     assertRows(view, descends ? "[[0], [1]]" : "[[398], [397]]");
   }
 
+  /** Another plan of the same query might not build it, and would give rows. */
+  @Test
+  void aValueThatIsTooLargeIsNoResult() {
+    String query =
+        "MATCH (i:Item) RETURN max(size(%s))".formatted(Collections.nCopies(40, "i.text"));
+    Watched view = watch(query, Map.of());
+
+    warehouse.commit(put(item(1), Map.of("text", "x".repeat(500_000))));
+
+    for (ThrowingCallable way :
+        List.<ThrowingCallable>of(view::catchUp, () -> warehouse.read(query))) {
+      assertThatThrownBy(way)
+          .hasMessageContaining("a value is too large")
+          .isInstanceOfSatisfying(
+              AbreastException.class,
+              refusal -> assertThat(refusal.failure().code()).isEqualTo(ErrorCode.TOO_EXPENSIVE));
+    }
+  }
+
   private Watched watch(String query, Map<String, Object> arguments) {
     var view =
         new Watched(
@@ -166,7 +191,7 @@ final class AssumptionsTest {
 
   private void rank(int item, long rank) {
     warehouse.commit(
-        new Change.Link(new EdgeId(SITE, "HAS", item(item)), Update.setting(Map.of("rank", rank))));
+        new Change.Link(new EdgeId(item(item), "IN", bin(item / 4)), Update.setting(Map.of("rank", rank))));
   }
 
   /** Checks both the live view and a fresh read. */

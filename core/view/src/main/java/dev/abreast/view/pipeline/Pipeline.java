@@ -298,8 +298,8 @@ public final class Pipeline extends ViewState {
 
   @Override
   public void fail(Run current, QueryError error, long weight) {
-    // Which rows beyond the ranking come this far depends on the view's past, so it is no result.
-    if (weight > 0 && plan.screen != null && plan.screen.skipsSome && Bounds.isTooLarge(error)) {
+    // Whether such a value is built depends on the plan and the view's past, so it is no result.
+    if (weight > 0 && Bounds.isTooLarge(error)) {
       throw new AbreastException(ErrorCode.TOO_EXPENSIVE, requireNonNull(error.getMessage()));
     }
     super.fail(current, error, weight);

@@ -45,9 +45,6 @@ public final class Screen {
   public final LookupStep lookup;
   final SortStep sort;
 
-  /** Whether a row that it drops might have had a value that is too large. */
-  public final boolean skipsSome;
-
   /** The slots that {@link #rank} reads, and whether the lookup's own tests write one. */
   final BitSet reads;
 
@@ -79,14 +76,8 @@ public final class Screen {
   public int origin;
 
   private Screen(
-      LookupStep lookup,
-      SortStep sort,
-      int key,
-      List<Assignment> known,
-      List<SortKey> slopes,
-      boolean skipsSome) {
+      LookupStep lookup, SortStep sort, int key, List<Assignment> known, List<SortKey> slopes) {
     this.lookup = lookup;
-    this.skipsSome = skipsSome;
     this.sort = sort;
     this.key = key;
     descends = sort.order.descends();
@@ -150,7 +141,6 @@ public final class Screen {
     Map<Integer, Integer> exactKeys = new HashMap<>();
     int depth = 0;
     boolean isGrouped = false;
-    boolean skipsSome = false;
     ReduceStep.Lead lead = null;
     for (Step step : later) {
       depth += step instanceof ForkStep ? 1 : step instanceof JoinStep ? -1 : 0;
@@ -167,7 +157,7 @@ public final class Screen {
                 : sort.layout[0];
         key = exactKeys.getOrDefault(key, key);
         return (available.get(key) || exactKeys.containsValue(key))
-            ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()), skipsSome)
+            ? new Screen(lookup, sort, key, known, slopes.getOrDefault(key, List.of()))
             : null;
       }
       if (step instanceof CoarseKeyStep coarse
@@ -182,7 +172,6 @@ public final class Screen {
         if (reduce.canFail()) {
           return null;
         }
-        skipsSome |= reduce.collects();
         lead = (depth == 0 && !isGrouped) ? reduce.lead : lead;
         isGrouped |= depth == 0;
       }
@@ -193,7 +182,6 @@ public final class Screen {
         if (each.isRisky() && !isKnown) {
           return null;
         }
-        skipsSome |= value.canFail() && each.isSkippable();
         if (isKnown) {
           known.add(each);
           available.set(each.slot(), depth == 0 && !branching.get(each.slot()));

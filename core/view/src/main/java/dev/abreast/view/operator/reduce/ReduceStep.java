@@ -130,10 +130,6 @@ public final class ReduceStep extends StatefulStep {
     return new Reduce(this, run);
   }
 
-  public boolean collects() {
-    return Arrays.stream(aggregators).anyMatch(each -> each.kind() == Aggregation.Kind.COLLECT);
-  }
-
   /** Whether an aggregate can fail on some values, other than by the size of a list. */
   public boolean canFail() {
     return Arrays.stream(aggregators).anyMatch(each -> !SAFE.contains(each.kind()));
