@@ -98,6 +98,7 @@ and [the manual](../README.md#manual) describes today's.
 - [Leaving oneself out](leaving-oneself-out.md): sharing the totals and rankings of one's teammates.
 - [Starting over](rerun-or-delta.md): when a fresh evaluation beats a delta.
 - [Shortcuts](shortcuts.md): what each one has to be sure of.
+- [Assumptions](assumptions.md): where each shortcut is checked, and the test that crosses them.
 
 ## From a commit to its consoles
 

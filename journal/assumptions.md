@@ -1,0 +1,62 @@
+# What each shortcut assumes
+
+Several wrong pushes of 0.9.0 had one form: a pass of the planner broke what another had assumed. A barrier moved the test that a sieve or a gate relied on,
+and a part gained expressions after it had been checked. So we listed the assumptions, and where each is made sure of. [Shortcuts](shortcuts.md) tells of an earlier such search.
+
+An assumption is safest when there is nothing left to break, as when a part's limit has an argument of its own. Next best is a check of the finished plan or of the running view.
+The rest follow from the tree that is planned, which no later pass changes.
+
+## Plans and views
+
+| Shortcut | It assumes that | Made sure of by |
+| --- | --- | --- |
+| Sieve | a change matters only if it alters a test of the lookup, or what later steps read | `Sifter`, which is made from the finished step |
+| | an element's source stays the same | a key for each value of a vertex. For edges, `soughtSlots` (new) |
+| Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
+| Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
+| Seek by an element id | the element is a vertex | `Starts.addAnchor` (new) |
+| Screen | all rows pass the lookup, no part comes before the ranking, and each error can be foreseen | `Screen.of`, on the finished steps |
+| | the index's order never goes against the ranks | an origin with no NUL (new) |
+| Gate | a rejected row leaves no state and no error, and a passing value is not kept unless it is read | `Gate.holdsIn`, on the finished plan (new). Otherwise the view shares nothing |
+| | the comparison may see hidden rows | its rank in the barrier (new) |
+| | all plans of a shape have the same part and gate | `Shape.cut` |
+| Leeway | the rest of the query gives the same rows within the ranges | a trial of the final clauses, which tests every condition whatever its order |
+| | only numbers have moved | `Move.between`, at each change. It now compares copies of rows with no columns too |
+| | the clauses say all that the rows depend on | giving no leeway to a gate or a common ranking |
+| Coarse key | the query only sorts by it, and one clause binds it | `HiddenKeys`, on the final tree |
+| Ordering column | a view takes one part, and only sorts by it | `Sharing.ordering`, after `PartValues` |
+| Shared part | it reads only the graph, its arguments and its vertex, and never the clock | `partStandsAlone`, on the final part (new). Otherwise the view shares nothing |
+| | the query's arguments mean the same in it | `partArguments`, which overwrites none (new) |
+| | the head has one row, or one for each group | `PartJoin.fits`, after each advance. The estimate only decides whether to try |
+| | the view's tests leave enough of its rows, and could not have rejected a row that fails | `PartEnd`, after each advance |
+| Hoisted subquery | it can't fail, or is surely computed and is the only one that can | `Hoisting.comesTo`, which no longer counts an `ELSE` |
+| Value moved into a part | its error is the view's too | `PartValues`, which otherwise hands the operands on |
+
+## Rewrites
+
+| Rules | They assume that | Made sure of by |
+| --- | --- | --- |
+| all that ask about arguments | other arguments of the shape give the same answers | a shape for each set of answers |
+| all that move or drop a clause | it can't fail, and passes no barrier | `Facts.canFail` and `Trees.isGuarded`, worked out anew after each change |
+| `Flags`, `Leaves`, and ids that decide a vertex | a property's types or a label's carriers stay | `Planning.isRightFor`, before each advance |
+| `EarlyRanking`, `LateKeys`, `LateTotals`, `SeparateCounts` | an aggregation keeps having keys, or keeps having none | a test in `EarlyRanking` (new) and `SeparateCounts`. `LateKeys` only replaces keys, and `LateTotals` adds a constant one |
+| `Rankings`, `Pages`, `Joining`, `Calls` | some keys decide a row | `Dependence`, which uses no guess |
+| all that spare a list | building it changes no result | a value that is too large being no result (new) |
+
+We read the uses of estimates in the rules that tune, and found only those two in which one decided an answer: the total with no keys, and the list that is too large.
+
+## Three faults of the unreleased 0.10.0
+
+| Fault | In 0.9.0 |
+| --- | --- |
+| Leeway missed more copies of a row in a part with no columns. | It has the same loop, which is now mended. We know no query that reaches it, so `MoveTest` calls it directly. |
+| A cut kept a view whose part had yet to learn of a nearer deadline. | No, since no part reads the clock. |
+| A rule told rows apart after a `LIMIT` by variables that the sort had not kept apart. | Not by our reading. No rule or split reads a variable after a slice that the query did not read there. |
+
+## The test
+
+`CrossingsTest` draws from the generators of reading queries and two grammars. It adds permissions, policies, the clock and a reused parameter, and nests some queries in others.
+Its design and most of its grammar come from the rig of the tester, a model, that found the gate's fault. The sections for the other faults were written once those were known.
+On 0.9.0's views it fails for 29 of its first 200 seeds, mostly by the total with no keys.
+
+Its first three failures on the mended code were its own. In a console's own text a claim makes no permission, so a condition on one may fail the query.
