@@ -42,8 +42,11 @@ final class CrossingsTest {
   private static final int QUERIES = 20;
   private static final int ADVANCES = 30;
 
+  /** Each of these seeds shows another bug that a release has had. */
+  private static final long[] FINDERS = {101, 106, 152, 160, 263};
+
   static LongStream seeds() {
-    return Seeds.of(60);
+    return LongStream.concat(Seeds.of(40), LongStream.of(FINDERS));
   }
 
   @ParameterizedTest(name = "seed {0}")
