@@ -44,6 +44,7 @@ The rest follow from the tree that is planned, which no later pass changes.
 | all that spare a list | building it changes no result | a value that is too large being no result (new) |
 
 We read the uses of estimates in the rules that tune, and found only those two in which one decided an answer: the total with no keys, and the list that is too large.
+We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules and parts were random numbers, and no answer changed.
 
 ## Three faults of the unreleased 0.10.0
 

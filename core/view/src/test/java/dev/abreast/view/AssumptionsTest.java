@@ -191,7 +191,8 @@ final class AssumptionsTest {
 
   private void rank(int item, long rank) {
     warehouse.commit(
-        new Change.Link(new EdgeId(item(item), "IN", bin(item / 4)), Update.setting(Map.of("rank", rank))));
+        new Change.Link(
+            new EdgeId(item(item), "IN", bin(item / 4)), Update.setting(Map.of("rank", rank))));
   }
 
   /** Checks both the live view and a fresh read. */
