@@ -8,6 +8,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** A graph at its limit, as clients and operators see it. */
@@ -63,10 +64,12 @@ class FullGraphTest extends InShell {
     shell.abreast("import", url, "old.jsonl").result();
     assertThat(put(0, 500_000).statusCode()).isEqualTo(200);
 
-    String bookmark = "{\"do\":[{\"put\":[\"_Import\",%d],\"set\":{\"text\":\"%s\"}}]}";
+    IntFunction<String> bookmark =
+        id ->
+            "{\"do\":[{\"put\":[\"_Import\",%d],\"set\":{\"text\":\"%s\"}}]}"
+                .formatted(id, "x".repeat(50_000));
     int taken = 0;
-    while (http(port, "/v1/commit", bookmark.formatted(taken, "x".repeat(50_000))).statusCode()
-        == 200) {
+    while (http(port, "/v1/commit", bookmark.apply(taken)).statusCode() == 200) {
       assertThat(++taken).as("the room past the limit is small").isLessThan(10);
     }
   }
