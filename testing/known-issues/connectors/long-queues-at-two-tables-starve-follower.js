@@ -2,12 +2,13 @@
 // for at most half of deadlock_timeout, so it leaves the other queue before its turn comes. It never makes its first copy, and says nothing.
 // Good: it copies. The control holds each lock for 50 ms.
 // Depends on timing.
-const { run, setUp, follow, log, now, E, CONTROL } = require("../lib/postgres");
+const { CONTROL, follow, log, nodeAndPostgres, now, run, setting } = require("../lib");
+
 run(async () => {
-  const { pg } = await setUp(
+  const { pg } = await nodeAndPostgres(
     "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)",
   );
-  const seconds = E("HOLD", CONTROL ? 0.05 : 0.3);
+  const seconds = setting("HOLD", CONTROL ? 0.05 : 0.3);
   for (const table of "aaaabbbb")
     (async () => {
       const worker = await pg.session();

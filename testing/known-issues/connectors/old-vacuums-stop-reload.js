@@ -2,10 +2,11 @@
 // transactions. The slot still keeps the records of the two rewrites, so the follower takes the TRUNCATE for an unlogged spell, and stops for good.
 // Good: it follows the reload, since a TRUNCATE raises no doubt. The control leaves out the CLUSTER.
 // Depends on timing.
-const { run, setUp, follow, log, sleep, E, CONTROL } = require("../lib/postgres");
+const { CONTROL, follow, log, nodeAndPostgres, run, setting, sleep } = require("../lib");
+
 run(async () => {
   const { pg, c, drain } =
-    await setUp(`CREATE TABLE trips (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+    await nodeAndPostgres(`CREATE TABLE trips (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
     CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (0)`);
   process.env.ABREAST_JAVA_OPTS = "-Xmx192m"; // So that the backlog can be small.
   let f = await follow(pg.url).ready();
@@ -13,7 +14,7 @@ run(async () => {
   await drain(f);
   if (!CONTROL) await pg.sql("CLUSTER rest USING rest_pkey");
   await drain(f);
-  await sleep(E("IDLE", 0));
+  await sleep(setting("IDLE", 0));
   await f.stop();
   await pg.sql("TRUNCATE trips");
   for (let i = 0; i < 80; i++)

@@ -2,10 +2,11 @@
 // so the follower holds that table's lock as it waits, for half of deadlock_timeout, and its turn never comes. It applies nothing more, of any table, and says nothing.
 // Good: it gets its turn. The control holds each lock for 15 ms.
 // Depends on timing.
-const { run, setUp, follow, log, sleep, E, CONTROL } = require("../lib/postgres");
+const { CONTROL, follow, log, nodeAndPostgres, run, setting, sleep } = require("../lib");
+
 run(async () => {
   const { pg, drain } =
-    await setUp(`CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
+    await nodeAndPostgres(`CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY RANGE (id);
     CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1);
     CREATE ROLE app LOGIN REPLICATION; GRANT CREATE ON DATABASE postgres TO app;
     ALTER TABLE trips OWNER TO app; ALTER TABLE mark OWNER TO app`);
@@ -13,7 +14,7 @@ run(async () => {
   for (let i = 0; i < 4; i++)
     (async () => {
       const worker = await pg.session();
-      const seconds = E("HOLD", CONTROL ? 0.015 : 0.3);
+      const seconds = setting("HOLD", CONTROL ? 0.015 : 0.3);
       for (;;) await worker.query(`BEGIN; LOCK rest; SELECT pg_sleep(${seconds}); COMMIT`);
     })().catch(() => {});
   await sleep(1000);

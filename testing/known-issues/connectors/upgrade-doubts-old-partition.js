@@ -1,18 +1,18 @@
 // A partition is dropped before an earlier release makes its copy, and another slot keeps the record of that. The follower is upgraded with a large backlog
 // of small transactions. Its old bookmark accounts for no departure, so it says that a partition has come and gone, and stops for good.
 // Good: it goes on, as the earlier release does. The control has no other slot.
-// Not in CI: it needs RELEASED_LAUNCHER, of 0.3.0 to 0.5.0.
-const { run, setUp, follow, log, E, CONTROL } = require("../lib/postgres");
+// Depends on timing.
+const { CONTROL, follow, log, nodeAndPostgres, release, run } = require("../lib");
+
 run(async () => {
-  if (!E("RELEASED_LAUNCHER")) throw Error("set RELEASED_LAUNCHER");
   const { pg, c, drain } =
-    await setUp(`CREATE TABLE trips (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+    await nodeAndPostgres(`CREATE TABLE trips (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
     CREATE TABLE gone PARTITION OF trips FOR VALUES FROM (-9) TO (0);
     CREATE TABLE rest PARTITION OF trips DEFAULT`);
   if (!CONTROL) await pg.sql("SELECT pg_create_logical_replication_slot('other', 'pgoutput')");
   await pg.sql("DROP TABLE gone");
   process.env.ABREAST_JAVA_OPTS = "-Xmx192m"; // So that the backlog can be small.
-  const old = await follow(pg.url, [], E("RELEASED_LAUNCHER")).ready();
+  const old = await follow(pg.url, [], release("0.3.0")).ready();
   await drain(old);
   await old.stop();
   for (let i = 0; i < 80; i++)

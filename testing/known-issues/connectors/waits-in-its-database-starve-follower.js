@@ -2,9 +2,10 @@
 // The follower counts those as about to look for a deadlock, so it never waits for its second lock at all. It never copies, and says nothing.
 // Good: it copies, since each queue takes under a tenth of a second. The control has no advisory lock.
 // Depends on timing.
-const { run, setUp, follow, log, now, sleep, CONTROL } = require("../lib/postgres");
+const { CONTROL, follow, log, nodeAndPostgres, now, run, sleep } = require("../lib");
+
 run(async () => {
-  const { pg } = await setUp(
+  const { pg } = await nodeAndPostgres(
     "CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)",
   );
   const repeat = (sql) =>

@@ -1,88 +1,96 @@
-// Loads the shipped clients for a case: JavaScript from its folder (after `npm ci` there), and Java from the launcher's lib folder.
-const { sleep, now, cleanups, LAUNCHER, fs, os, path, cp } = require("./harness");
+// The shipped clients and the node's page, and groups that show how long a console is stale.
+const cp = require("node:child_process");
+const path = require("node:path");
+const readline = require("node:readline");
 const { pathToFileURL } = require("node:url");
-const net = require("node:net");
-const home = () => {
-  if (!process.argv[4]) throw Error("usage: node SCRIPT LAUNCHER PORT JS_CLIENT_FOLDER");
-  return path.resolve(process.argv[4]);
-};
-const js = () => import(pathToFileURL(path.join(home(), "src/node.js")));
-// Runs one source file with the Java client. next() gives its next line of output.
-function java(program, args = [], options = ["-Xmx1g"]) {
-  const dir = fs.mkdtempSync(path.join(os.tmpdir(), "abreast-java-"));
-  const file = `${dir}/Main.java`;
-  fs.writeFileSync(file, program);
-  const lib =
-    process.env.ABREAST_LIB ?? path.join(path.dirname(fs.realpathSync(LAUNCHER)), "../lib");
-  const err = fs.openSync(`${dir}/err`, "a");
-  const p = cp.spawn(
-    process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : "java",
-    [
-      ...options,
-      "-XX:ActiveProcessorCount=3",
-      "-Dstdout.encoding=UTF-8",
-      "-cp",
-      `${lib}/*`,
-      file,
-      ...args,
-    ],
-    { stdio: ["pipe", "pipe", err] },
-  );
-  const lines = require("node:readline")
-    .createInterface({ input: p.stdout })
-    [Symbol.asyncIterator]();
-  const said = () => fs.readFileSync(`${dir}/err`, "utf8");
-  cleanups.push(() => {
-    p.kill("SIGKILL");
-    fs.rmSync(dir, { recursive: true, force: true });
+const { ROOT, LAUNCHER, sleep, now, until, list, writeFile, cleanups } = require("./harness");
+
+const jsModule = (file) => import(pathToFileURL(`${ROOT}/clients/js/${file}`));
+const jsClient = () => jsModule("src/node.js");
+
+/** The texts of the cells that a node's page shows for a query, in Chromium. */
+async function cellsOnPage(n, query) {
+  const { withPage } = await jsModule("browser/page.js");
+  let texts;
+  await withPage(n.url, async (page) => {
+    await page.fill("#script", query);
+    await page.click("#editor .primary");
+    const cells = page.locator("#results tbody td");
+    await cells.first().waitFor();
+    texts = await cells.allTextContents();
   });
+  return texts;
+}
+
+/** Runs one source file with the Java client. `say` sends it a line, and `next` gives its next line of output. */
+function javaProgram(source, args) {
+  const jars = path.join(LAUNCHER, "../../lib/*");
+  const child = cp.spawn(
+    process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : "java",
+    ["-Xmx1g", "-cp", jars, writeFile("Main.java", source), ...args],
+    { stdio: ["pipe", "pipe", "inherit"] },
+  );
+  cleanups.push(() => child.kill("SIGKILL"));
+  const lines = readline.createInterface({ input: child.stdout })[Symbol.asyncIterator]();
   return {
-    p,
-    said,
-    say: (line = "") => p.stdin.write(`${line}\n`),
-    next: async () => {
-      const l = await lines.next();
-      if (l.done) throw Error(`the Java program ended: ${said()}`);
-      return l.value;
+    say: (line = "") => child.stdin.write(`${line}\n`),
+    async next() {
+      const line = await lines.next();
+      if (line.done) throw Error("the Java program ended");
+      return line.value;
     },
   };
 }
-async function until(test, ms) {
-  for (const end = now() + ms; now() < end; await sleep(20)) if (await test()) return true;
-  return false;
+
+/** Calls `open` with one key for `near` after another, until the client that it makes settles at this address. */
+async function clientAt(url, open) {
+  for (let near = 0; near < 100; near++) {
+    const client = open(`${near}`);
+    if ((await until(() => client.node, 5000)) === url) return client;
+    client.close();
+    await sleep(100);
+  }
+  throw Error(`no client settles at ${url}`);
 }
-// A TCP proxy on loopback. `to` is its target, mute drops what the node sends, and cut() ends its connections.
-function proxy(port, to) {
-  const x = {
-    url: `http://127.0.0.1:${port}`,
-    to,
-    mute: false,
-    open: new Set(),
-    made: 0,
-    cut: () => {
-      for (const s of x.open) s.destroy();
+
+/** Members that no node has evaluated yet, which take at least so long, and how long as many others took at best. */
+async function slowMembers(client, leastMs) {
+  await client.commit({ do: list(2000, (i) => ({ put: ["Truck", i], set: { x: i } })) });
+  const query =
+    "MATCH (t:Truck) RETURN sum(reduce(s = $salt, i IN range(1, 1000) | s + sin(i * t.x)))";
+  let salt = 0.5;
+  const members = (count) =>
+    Object.fromEntries(list(count, (i) => [`panel ${i}`, { query, params: { salt: ++salt } }]));
+  async function time(count) {
+    const began = now();
+    const group = client.watch(
+      members(count),
+      () => {},
+      () => {},
+    );
+    await group.sync();
+    group.close();
+    return now() - began;
+  }
+  for (let count = 2; count <= 1000; count = Math.ceil(count * 1.5)) {
+    let ms = await time(count);
+    if (ms >= leastMs) ms = Math.min(ms, await time(count));
+    if (ms >= leastMs) return { members: members(count), ms };
+  }
+  throw Error("no group was slow enough");
+}
+
+/** Its `onState` is a group's listener, and its `ms` adds up how long that group has been stale. */
+function staleClock() {
+  let since;
+  const clock = {
+    ms: 0,
+    onState({ live }) {
+      if (live && since) clock.ms += now() - since;
+      since = live ? undefined : (since ?? now());
     },
   };
-  const server = net
-    .createServer((a) => {
-      if (!x.to) return a.destroy();
-      const b = net.connect(x.to, "127.0.0.1");
-      x.made++;
-      for (const s of [a, b]) {
-        x.open.add(s);
-        s.setNoDelay();
-        s.on("error", () => {});
-        s.on("close", () => {
-          x.open.delete(s);
-          a.destroy();
-          b.destroy();
-        });
-      }
-      a.pipe(b);
-      b.on("data", (d) => x.mute || a.write(d));
-    })
-    .listen(port, "127.0.0.1");
-  cleanups.push(() => server.close());
-  return x;
+  return clock;
 }
-module.exports = { js, java, until, proxy };
+
+module.exports = { jsClient, cellsOnPage, javaProgram, clientAt, slowMembers, staleClock };

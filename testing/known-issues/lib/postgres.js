@@ -1,33 +1,32 @@
 // What the follower's cases share: a PostgreSQL server of their own, and the follower as a process.
-const h = require("./harness");
+const cp = require("node:child_process");
+const fs = require("node:fs");
+const os = require("node:os");
+const path = require("node:path");
 const { Client } = require("pg");
-const { fs, os, path, cp, sleep, now, cleanups, LAUNCHER, PORT } = h;
-const CONTROL = !!h.E("CONTROL", 0);
+const { LAUNCHER, PORT, now, until, startedNodes, cleanups } = require("./harness");
+const { jvm, withJavaOptions, cluster } = require("./nodes");
+const { connect } = require("./requests");
+
 const root = process.getuid() === 0;
-const BIN =
-  process.env.PG_BIN ??
-  fs
-    .readdirSync("/usr/lib/postgresql")
-    .sort((a, b) => b - a)
-    .map((v) => `/usr/lib/postgresql/${v}/bin`)[0];
+const newestVersion = () => Math.max(...fs.readdirSync("/usr/lib/postgresql"));
+const program = (name) =>
+  `${process.env.PG_BIN ?? `/usr/lib/postgresql/${newestVersion()}/bin`}/${name}`;
 const asOwner = (c) => (root ? ["runuser", ["-u", "postgres", "--", ...c]] : [c[0], c.slice(1)]);
 const sh = (...c) => cp.execFileSync(...asOwner(c), { cwd: os.tmpdir(), stdio: "pipe" }).toString();
 const shAsync = (...c) =>
   new Promise((r) => cp.execFile(...asOwner(c), { cwd: os.tmpdir() }, (e) => r(!e)));
-async function until(f, ms = 20000, step = 100) {
-  for (const end = now() + ms; ; await sleep(step)) {
-    const v = await f();
-    if (v || now() > end) return v;
-  }
-}
-async function postgres(settings = {}, port = PORT + 20) {
+
+/** Starts a server. With `original`, it is a standby on a copy of that stopped server's folder. */
+async function postgres(settings = {}, port = PORT + 20, original = undefined) {
   const top = sh("mktemp", "-d", path.join(os.tmpdir(), "abreast-pg-XXXXXX")).trim();
   const dir = `${top}/data`;
   const pg = { top, dir, port, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
-  pg.ctl = (...a) => shAsync(`${BIN}/pg_ctl`, "-D", dir, "-l", `${top}/log`, ...a);
+  pg.ctl = (...a) => shAsync(program("pg_ctl"), "-D", dir, "-l", `${top}/log`, ...a);
   pg.start = async () => {
     if (!(await pg.ctl("-w", "start"))) throw Error(`PostgreSQL did not start: ${pg.log()}`);
   };
+  pg.stop = () => pg.ctl("-w", "-m", "fast", "stop");
   pg.log = () => fs.readFileSync(`${top}/log`, "utf8").slice(-3000);
   pg.session = async (database = "postgres") => {
     const c = new Client({ host: "127.0.0.1", port, user: "postgres", database });
@@ -48,23 +47,27 @@ async function postgres(settings = {}, port = PORT + 20) {
   };
   cleanups.push(() => {
     try {
-      sh(`${BIN}/pg_ctl`, "-D", dir, "-m", "immediate", "-w", "stop");
+      sh(program("pg_ctl"), "-D", dir, "-m", "immediate", "-w", "stop");
     } catch {}
     fs.rmSync(top, { recursive: true, force: true });
   });
-  await shAsync(
-    `${BIN}/initdb`,
-    "-D",
-    dir,
-    "-U",
-    "postgres",
-    "-A",
-    "trust",
-    "-E",
-    "UTF8",
-    "--locale=C",
-    "--no-sync",
-  );
+  if (original) {
+    sh("cp", "-a", original.dir, dir);
+    sh("touch", `${dir}/standby.signal`);
+  } else
+    await shAsync(
+      program("initdb"),
+      "-D",
+      dir,
+      "-U",
+      "postgres",
+      "-A",
+      "trust",
+      "-E",
+      "UTF8",
+      "--locale=C",
+      "--no-sync",
+    );
   const all = {
     port,
     listen_addresses: "127.0.0.1",
@@ -82,16 +85,18 @@ async function postgres(settings = {}, port = PORT + 20) {
   await pg.start();
   return pg;
 }
+
 function follow(url, args = [], launcher = LAUNCHER) {
   const f = { out: "", up: true };
   const t0 = now();
-  f.p = cp.spawn(launcher, ["follow", url, "--url", h.nodes.map((n) => n.url).join(), ...args], {
-    stdio: ["ignore", "pipe", "pipe"],
-    env: {
-      ...process.env,
-      ABREAST_JAVA_OPTS: `-Xmx1g -XX:ActiveProcessorCount=4 ${process.env.ABREAST_JAVA_OPTS ?? ""}`,
+  f.p = cp.spawn(
+    launcher,
+    ["follow", url, "--url", startedNodes.map((n) => n.url).join(), ...args],
+    {
+      stdio: ["ignore", "pipe", "pipe"],
+      env: withJavaOptions(jvm("1g")),
     },
-  });
+  );
   for (const s of [f.p.stdout, f.p.stderr])
     s.on("data", (b) => {
       f.out += b;
@@ -123,16 +128,17 @@ function follow(url, args = [], launcher = LAUNCHER) {
   cleanups.unshift(() => f.up && f.p.kill("SIGKILL"));
   return f;
 }
+
 // A node, a server with this schema and a table `mark`, and a client. After `drain`, the follower has stopped or applied all.
-async function setUp(schema, { settings, node = {} } = {}) {
+async function nodeAndPostgres(schema, { settings, node = {} } = {}) {
   const [nodes, pg] = await Promise.all([
-    h.cluster({ java: "-Xmx1g -XX:ActiveProcessorCount=4", ...node }),
+    cluster({ java: jvm("1g"), ...node }),
     postgres(settings),
   ]);
   await pg.sql(
     `CREATE TABLE mark (id int PRIMARY KEY, n int); INSERT INTO mark VALUES (1, 0);${schema}`,
   );
-  const c = await h.connect();
+  const c = await connect();
   const drain = async (f, ms = 30000) => {
     const [[n]] = await pg.sql("UPDATE mark SET n = n + 1 RETURNING n");
     if (
@@ -145,4 +151,5 @@ async function setUp(schema, { settings, node = {} } = {}) {
   };
   return { nodes, pg, c, drain };
 }
-module.exports = { ...h, CONTROL, until, follow, setUp };
+
+module.exports = { postgres, follow, nodeAndPostgres };

@@ -1,89 +1,54 @@
-// What these scripts share: small nodes, and a way to tell whether one has died.
-const H = require("./harness");
-const list = (n, f) => Array.from({ length: n }, (_, i) => f(i));
-const members = (n, f) => Object.fromEntries(list(n, (i) => [`m${i}`, f(i)]));
-const codeOf = (r) => r.error?.code ?? r.code ?? (typeof r === "string" ? r : "ok");
-const tally = (all) =>
-  all.reduce((o, r) => {
-    o[codeOf(r)] = (o[codeOf(r)] ?? 0) + 1;
-    return o;
-  }, {});
-const within = (seconds, p) => Promise.race([p, H.sleep(seconds * 1000).then(() => "no answer")]);
-// HEAP and CORES change the size of the nodes.
-const java = (heap) => `-Xmx${H.E("HEAP", heap)} -XX:ActiveProcessorCount=${H.E("CORES", 4)}`;
-const start = (heap, more = {}) =>
-  H.cluster({ java: java(heap), args: ["--graph-mib", "4000"], ...more });
-const fate = (n) => (n.up ? "runs" : `exited with ${n.exit}: ${n.tail(1)}`);
-async function define(n, definitions, headers) {
-  const r = await fetch(`${n.url}/v1/definitions`, {
-    method: "POST",
-    body: JSON.stringify(definitions),
-    headers,
-  });
-  if (!r.ok) throw Error(await r.text());
-}
-// A replica of a lone voter, on the i-th ports after it.
-async function replica(i, { java, shell = "", args = [] }) {
-  const port = H.PORT + 3 * i;
-  const data = `${H.folder()}/replica-${i}`;
-  const log = `${data}.log`;
-  const out = H.fs.openSync(log, "a");
-  const command = [
-    H.LAUNCHER,
-    "node",
-    "--data",
-    data,
-    "--listen",
-    `127.0.0.1:${port}`,
-    "--voters",
-    `127.0.0.1:${H.PORT}`,
-    ...args,
-  ];
-  const p = H.cp.spawn("bash", ["-c", `${shell}\nexec "$@"`, "-", ...command], {
-    cwd: H.folder(),
-    stdio: ["ignore", out, out],
-    env: { ...process.env, ABREAST_JAVA_OPTS: java },
-  });
-  const n = {
-    p,
-    port,
-    log,
-    url: `http://127.0.0.1:${port}`,
-    up: true,
-    stop: () => {
-      if (n.up) p.kill("SIGKILL");
-      return n.gone;
-    },
-  };
-  n.gone = new Promise((r) =>
-    p.on("exit", (code, signal) => {
-      n.up = false;
-      n.exit = code ?? signal;
-      r();
-    }),
-  );
-  n.tail = (k = 5) =>
-    H.fs
-      .readFileSync(log, "utf8")
-      .trim()
-      .split("\n")
-      .slice(-k)
-      .map((l) => l.slice(0, 220))
-      .join("\n");
-  H.nodes.push(n);
-  if (!(await H.ready(n))) throw Error(`the replica did not start: ${n.tail()}`);
+// Small nodes, and ways to tell whether one has died or stalled.
+const { sleep, list } = require("./harness");
+const { cluster, jvm } = require("./nodes");
+const { connect, commit, read } = require("./requests");
+const { securedCluster, signIn } = require("./tenants");
+
+/** An only voter with this heap, once it is ready. */
+async function loneVoter(heap, { cores, ...settings } = {}) {
+  const [n] = await cluster({ java: jvm(heap, cores), args: ["--graph-mib", "4000"], ...settings });
   return n;
 }
-module.exports = {
-  ...H,
-  replica,
-  list,
-  members,
-  codeOf,
-  tally,
-  within,
-  java,
-  start,
-  fate,
-  define,
-};
+
+function fate(n) {
+  if (n.up) return "runs";
+  const cause = n.linesWith(/OutOf\w*MemoryError/).at(-1) ?? n.tail(1);
+  return `exited with ${n.exit}: ${cause.slice(0, 200)}`;
+}
+
+/** Whether the node answers a new client's read and commit. */
+const serves = async (n) =>
+  n.up && !(await read(n, "RETURN 1")).code && !(await commit(n, [{ put: ["Probe", 0] }])).code;
+
+/**
+ * Writers that overwrite three long texts, so the graph stays small. Each has one commit open at a time, and sends it until it applies.
+ * They rest `restMs` after a commit, and a quarter of that after a refusal.
+ */
+function largeWriters(n, { count, bytes, restMs }) {
+  const writers = { on: true, answers: [] };
+  const text = "x".repeat(bytes);
+  list(count, async (k) => {
+    let c;
+    for (let seq = 1; writers.on && n.up; ) {
+      if (!c || c.closed) c = await connect(n.port).catch(() => null);
+      const change = { put: ["Document", k % 3], set: { text: seq + text } };
+      const answer = (await c?.commit([change], { writer: `writer-${k}`, seq })) ?? {
+        code: "no connection",
+      };
+      writers.answers.push(answer);
+      if (!answer.code) seq++;
+      await sleep(answer.code ? restMs / 4 : restMs);
+    }
+  });
+  return writers;
+}
+
+/** A voter with tokens and so many shifts. With thousands, a guard that scans them is a long one. */
+async function voterWithShifts(count) {
+  const [node] = await securedCluster();
+  const writer = await signIn(node, "write");
+  await writer.load(count, (i) => ({ put: ["Shift", i], set: { start: i, hours: 1 } }));
+  return { node, writer };
+}
+
+module.exports = { loneVoter, fate, serves, largeWriters, voterWithShifts };

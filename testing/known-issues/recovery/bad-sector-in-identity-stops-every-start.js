@@ -2,8 +2,9 @@
 // so it names the file and exits at every start, though the other voters could make up for it.
 // Needs gcc, for a preloaded library that fails reads of that page, and writes of a part of it. A whole page mends it, as on a real disk.
 // Good: it replaces the file and gets ready. CONTROL=1 overwrites the sector with zeros instead.
-const { run, log, E, ready, connect, fs, cp } = require("../lib/harness");
-const { dir, node } = require("../lib/operator");
+const fs = require("node:fs");
+const { connect, CONTROL, dir, log, mustBeReady, ready, run, shim, startNode } = require("../lib");
+
 const SHIM = `#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -26,21 +27,18 @@ ssize_t pwrite64(int fd, const void *from, size_t count, off64_t at) {
   if (isBad(fd, at, at == 0 && count >= 4096)) return errno = EIO, -1;
   return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, count, at);
 }`;
+
 run(async () => {
-  const shim = `${dir()}/shim.so`;
-  cp.execFileSync("gcc", ["-shared", "-fPIC", `-DDIR="${dir()}"`, "-o", shim, "-xc", "-"], {
-    input: SHIM,
-  });
-  process.env.LD_PRELOAD = shim;
-  const all = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
-  for (const n of all) if (!(await ready(n))) throw Error(n.tail());
+  const env = shim(SHIM);
+  const all = [0, 1, 2].map((i) => startNode(i, [0, 1, 2], { env }));
+  await mustBeReady(all);
   const [victim] = all;
   await (await connect(victim.port)).must([{ put: ["Truck", 1] }]);
   await victim.stop("SIGTERM");
   const file = `${victim.data}/identity`;
   const { ino, size } = fs.statSync(file);
   // The link keeps a new file from getting the same inode.
-  if (E("CONTROL", 0)) fs.writeSync(fs.openSync(file, "r+"), Buffer.alloc(Math.min(512, size)));
+  if (CONTROL) fs.writeSync(fs.openSync(file, "r+"), Buffer.alloc(Math.min(512, size)));
   else fs.linkSync(file, `${dir()}/bad-${ino}`);
   let isBack = false;
   for (let start = 1; start <= 3 && !isBack; start++) {

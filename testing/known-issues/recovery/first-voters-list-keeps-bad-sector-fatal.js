@@ -1,8 +1,21 @@
 // Two of a cluster's three voters have been replaced, and the third keeps the --voters that it began with, since the log says who votes.
 // It can't read raft/vote. It asks only those on its list, so it exits at every start, though both others are well.
 // Needs gcc, for a preloaded library that fails reads. Good: it gets ready. CONTROL=1 starts it with the present three on its list.
-const { run, log, E, ready, connect, fs, cp } = require("../lib/harness");
-const { dir, node, cli } = require("../lib/operator");
+const fs = require("node:fs");
+const {
+  addVoter,
+  connect,
+  CONTROL,
+  dir,
+  log,
+  mustBeReady,
+  ready,
+  removeVoter,
+  run,
+  shim,
+  startNode,
+} = require("../lib");
+
 const SHIM = `#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -24,26 +37,17 @@ function spoil(file) {
   fs.linkSync(file, mark);
   return () => fs.unlinkSync(mark);
 }
+
 run(async () => {
-  const shim = `${dir()}/shim.so`;
-  cp.execFileSync("gcc", ["-shared", "-fPIC", `-DDIR="${dir()}"`, "-o", shim, "-xc", "-"], {
-    input: SHIM,
-  });
-  process.env.LD_PRELOAD = shim;
-  const first = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
-  for (const n of first) if (!(await ready(n))) throw Error(n.tail());
+  const env = shim(SHIM);
+  const first = [0, 1, 2].map((i) => startNode(i, [0, 1, 2], { env }));
+  await mustBeReady(first);
   const [victim] = first;
-  const change = async (verb, n) => {
-    let done;
-    for (let k = 0; k < 10 && done?.rc !== 0; k++)
-      done = await cli("voters", verb, n.at, "--url", victim.url);
-    if (done.rc) throw Error(done.text);
-  };
   for (const i of [1, 2]) {
-    const successor = node(i + 2, [0, i + 1, i + 2]);
-    await change("add", successor);
-    if (!(await ready(successor))) throw Error(successor.tail());
-    await change("remove", first[i]);
+    const successor = startNode(i + 2, [0, i + 1, i + 2]);
+    await addVoter(successor, victim);
+    await mustBeReady(successor);
+    await removeVoter(first[i], victim);
     await first[i].stop();
   }
   await (await connect(victim.port)).must([{ put: ["Truck", 1] }]);
@@ -51,7 +55,7 @@ run(async () => {
   spoil(`${victim.data}/raft/vote`);
   let isBack = false;
   for (let start = 1; start <= 2 && !isBack; start++) {
-    isBack = await ready(victim.start(E("CONTROL", 0) ? [0, 3, 4] : victim.voters), 30000);
+    isBack = await ready(victim.start(CONTROL ? [0, 3, 4] : victim.voters), 30000);
     log(`start ${start}: ${isBack ? "ready" : `exit ${victim.exit}`}\n${victim.tail(1)}`);
     await victim.stop();
   }

@@ -3,18 +3,30 @@
 // under a revision that is taken. When the others reach it, that commit is set aside. docs/guarantees.md admits this.
 // Good: it acknowledges nothing, and answers no fresh read. CONTROL=1: it has the right --voters.
 // Depends on timing.
-// Not in CI: GROWING_LAUNCHER must be the launcher of release 0.7.0.
-const { run, log, E, sleep, fs } = require("../lib/harness");
-const { until, allReady, mustBeReady, cli, commit, read } = require("../lib/nodes");
+const fs = require("node:fs");
+const {
+  allReady,
+  cli,
+  commit,
+  CONTROL,
+  grownFromOne,
+  log,
+  mustBeReady,
+  read,
+  run,
+  sleep,
+  until,
+} = require("../lib");
+
 run(async () => {
-  const { net, a, b, c, last, putBack } = await require("../lib/grown")();
-  const links = [...net.into(a.i), ...net.out(a.i)];
+  const { net, a, b, c, last, putBack } = await grownFromOne();
+  const links = net.linksOf(a);
   await a.stop();
   putBack();
   await sleep(2000);
   await mustBeReady([b, c]);
   net.set(links, { hold: true });
-  a.start(E("CONTROL", 0) ? [0, 1, 2] : [0]);
+  a.start(CONTROL ? [0, 1, 2] : [0]);
   await allReady([a], 15000);
   const seen = await read(a, "MATCH (p:Payment) RETURN count(p)");
   const wrote = await commit(a, [{ put: ["Payment", "after"] }]);

@@ -2,12 +2,18 @@
 // result of over 1/1024 of the limit may advance on a worker. So another client's cheap group stands still for seconds.
 // Good: that group gets each push within a second. CONTROL=1 leaves the node half empty.
 // Depends on timing.
-const { run, log, E, cluster, connect, sleep, now, dist } = require("../lib/harness");
+const { cluster, connect, CONTROL, log, now, percentile, run, setting, sleep } = require("../lib");
+
+const spread = (delays) => ({ median: percentile(delays, 0.5), longest: percentile(delays, 1) });
+
 run(async () => {
   const [node] = await cluster({ java: "-Xmx512m -XX:ActiveProcessorCount=4" });
   const w = await connect();
   const text = (i, n) => `${i}`.padEnd(n, "x");
-  await w.load(3000, (i) => ({ put: ["Load", i], set: { note: text(i, E("NOTE", 400)), n: 0 } }));
+  await w.load(3000, (i) => ({
+    put: ["Load", i],
+    set: { note: text(i, setting("NOTE", 400)), n: 0 },
+  }));
   await w.load(5000, (i) => ({ put: ["Doc", i], set: { text: text(i, 1000) } }), 1000);
   await w.load(100, (i) => ({ put: ["Other", i], set: { text: text(i, 10000) } }));
   await w.must([{ put: ["Rate", 1], set: { n: 1 } }]);
@@ -18,8 +24,8 @@ run(async () => {
     for (const [n, t] of sent) if (n <= g.rows.m[0][2] && sent.delete(n)) delays.push(now() - t);
   });
   const costly = [];
-  for (let k = 0; k < E("COSTLY", 6); k++) {
-    const sum = `reduce(s = d.id, x IN range(1, ${E("LOOP", 600)}) | s + x * r.n)`;
+  for (let k = 0; k < setting("COSTLY", 6); k++) {
+    const sum = `reduce(s = d.id, x IN range(1, ${setting("LOOP", 600)}) | s + x * r.n)`;
     costly.push(
       await open(
         `MATCH (r:Rate {id: 1}), (d:Doc) RETURN d.text, ${sum} + $k`,
@@ -30,16 +36,18 @@ run(async () => {
   }
   const failed = [cheap, ...costly].find((g) => g.error);
   if (failed) throw Error(JSON.stringify(failed.error));
-  for (let k = 1; k < (E("CONTROL", 0) ? 1 : 1000); k++)
+  for (let k = 1; k < (CONTROL ? 1 : 1000); k++)
     if ((await open("MATCH (o:Other) WHERE o.id <> $k RETURN o.text", { k: -k })).error) break;
   log(`views take ${(await node.metrics()).view_bytes >> 20} MiB`);
   let n = 0;
   const timer = setInterval(() => {
     sent.set(++n, now());
-    w.commit(Array.from({ length: E("ROWS", 1000) }, (_, i) => ({ put: ["Load", i], set: { n } })));
+    w.commit(
+      Array.from({ length: setting("ROWS", 1000) }, (_, i) => ({ put: ["Load", i], set: { n } })),
+    );
   }, 50);
   await sleep(2000);
-  log("quiet", dist(delays.splice(0)));
+  log("quiet", spread(delays.splice(0)));
   for (let rate = 2; rate < 5; rate++) {
     const start = now();
     const { revision } = await w.must([{ put: ["Rate", 1], set: { n: rate } }]);
@@ -56,7 +64,7 @@ run(async () => {
   await sleep(1000);
   log(
     "the cheap group's delays",
-    dist(delays),
+    spread(delays),
     "ended:",
     [cheap, ...costly].filter((g) => g.error).length,
   );

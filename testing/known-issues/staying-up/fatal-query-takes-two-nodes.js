@@ -2,23 +2,22 @@
 // whose failover must not wait, so it takes the query to a second node at once, and holds it back only after that one has died too.
 // Good: no second node dies within 9 s of the first. CONTROL=1 lets each node live for a second, with the query unanswered.
 // Depends on timing.
-const { E, sleep, log, ready, run, now, WebSocket } = require("../lib/harness");
-const { node } = require("../lib/operator");
-const { js } = require("../lib/clients");
+const WebSocket = require("ws");
+const { CONTROL, jsClient, log, mustBeReady, now, run, sleep, startNode } = require("../lib");
 
 run(async () => {
-  const { connect } = await js();
-  const all = [0, 1, 2].map((i) => node(i, [0]));
-  for (const n of all) if (!(await ready(n))) throw Error(n.tail());
+  const { connect } = await jsClient();
+  const all = [0, 1, 2].map((i) => startNode(i, [0]));
+  await mustBeReady(all);
   const deaths = [];
   const openSocket = (url) => {
     const socket = new WebSocket(url);
     const send = socket.send.bind(socket);
     socket.send = async (text) => {
       if (!text.includes("fatal")) return send(text);
-      if (E("CONTROL")) await sleep(1000);
+      if (CONTROL) await sleep(1000);
       deaths.push(Math.round(now()));
-      all.find((n) => n.port === +new URL(url).port).p.kill("SIGKILL");
+      all.find((n) => n.port === +new URL(url).port).signal("SIGKILL");
     };
     return socket;
   };

@@ -3,7 +3,8 @@
 // Good: every upload is committed. CONTROL=1 has 300 uploads.
 // Depends on timing.
 const net = require("node:net");
-const S = require("../lib/stress");
+const { CONTROL, fate, list, log, loneVoter, run, sleep, tally, within } = require("../lib");
+
 const BYTES_A_SECOND = 4000;
 async function upload(port, body) {
   const socket = net.connect(port, "127.0.0.1").on("error", () => {});
@@ -15,16 +16,17 @@ async function upload(port, body) {
   );
   for (let i = 0; i < body.length; i += BYTES_A_SECOND) {
     socket.write(body.slice(i, i + BYTES_A_SECOND));
-    await S.sleep(1000);
+    await sleep(1000);
   }
-  return S.within(60, status);
+  return within(60, status);
 }
-S.run(async () => {
-  const [n] = await S.start("256m");
+
+run(async () => {
+  const n = await loneVoter("256m");
   const body = JSON.stringify({ do: [{ put: ["Report", 1], set: { text: "y".repeat(100000) } }] });
-  const count = S.E("CONTROL", 0) ? 300 : 800;
-  const uploads = S.tally(await Promise.all(S.list(count, () => upload(n.port, body))));
-  S.log({ uploads, node: S.fate(n) });
+  const count = CONTROL ? 300 : 800;
+  const uploads = tally(await Promise.all(list(count, () => upload(n.port, body))));
+  log({ uploads, node: fate(n) });
   if (!uploads[200]) throw Error("no upload was committed");
   return uploads[200] === count;
 });

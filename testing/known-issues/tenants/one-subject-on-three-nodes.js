@@ -2,21 +2,22 @@
 // Good: others are served (docs/security.md, A subject's share). CONTROL=1 puts all tabs on one node.
 // Depends on timing.
 const {
-  run,
-  log,
-  E,
-  sleep,
-  now,
   cluster,
+  CONTROL,
   define,
-  connect,
-  token,
-  count,
-} = require("../lib/tenants");
+  log,
+  now,
+  run,
+  setting,
+  signIn,
+  sleep,
+  tally,
+} = require("../lib");
+
 run(async () => {
   const voters = await cluster({
-    voters: E("VOTERS", 3),
-    heap: E("HEAP", "640m"),
+    voters: setting("VOTERS", 3),
+    heap: setting("HEAP", "640m"),
     args: ["--graph-mib", "256", "--history-mib", "64"],
   });
   const [n] = voters;
@@ -27,19 +28,19 @@ run(async () => {
       do: [{ put: ["Doc", 1], set: { a: 1 } }],
     },
   });
-  const text = "x".repeat(E("KB", 7000) * 1000);
+  const text = "x".repeat(setting("KB", 7000) * 1000);
   const tabs = await Promise.all(
-    Array.from({ length: E("TABS", 6) }, (_, i) =>
-      connect(E("CONTROL", 0) ? n : voters[i % 3], token("console", "ann")),
+    Array.from({ length: setting("TABS", 6) }, (_, i) =>
+      signIn(CONTROL ? n : voters[i % 3], "console", "ann"),
     ),
   );
   const others = {
-    bob: await connect(n, token("console", "bob")),
-    writer: await connect(n, token("write")),
+    bob: await signIn(n, "console", "bob"),
+    writer: await signIn(n, "write"),
   };
   const seen = { ann: [], bob: [], writer: [] };
   const note = (who) => (r) => seen[who].push(r.code ? `${r.code}: ${r.message}` : "ok");
-  const end = now() + E("SECS", 10) * 1000;
+  const end = now() + setting("SECS", 10) * 1000;
   const upload = async (c) => {
     for (let i = 0; now() < end; i++) {
       const r = await c.call("save", { text: i + text });
@@ -57,7 +58,7 @@ run(async () => {
     );
   }
   await Promise.all(open);
-  for (const who in seen) log(who, count(seen[who]));
+  for (const who in seen) log(who, tally(seen[who]));
   await sleep(2000);
   for (const v of voters) if (!v.up) log(`${v.url} exited with ${v.exit}: ${v.tail(4)}`);
   if (!seen.ann.includes("ok")) throw Error("no upload applied");

@@ -1,12 +1,13 @@
 // A permission that no index serves is tested on every row of its label, and that work has a limit. So a console of bolt learns that acme's loads
 // have grown, and roughly to how many, from the number of rounds at which its write becomes too_expensive.
 // Good: the answers don't depend on acme's rows. CONTROL=1 adds none.
-const A = require("../lib/tenants");
-A.run(async () => {
-  const [node] = await A.cluster();
+const { CONTROL, define, log, run, securedCluster, settle, signIn } = require("../lib");
+
+run(async () => {
+  const [node] = await securedCluster();
   const cypher = `UNWIND range(1, $rounds) AS round MATCH (l:Load) WHERE $auth.carrier IN l.carriers SET l.round = round`;
-  await A.define(node, { mark: { console: true, do: [{ cypher }] } });
-  const backEnd = await A.connect(node, A.token("write"));
+  await define(node, { mark: { console: true, do: [{ cypher }] } });
+  const backEnd = await signIn(node, "write");
   const add = (carrier, count) =>
     backEnd.must(
       Array.from({ length: count }, (_, i) => ({
@@ -14,13 +15,11 @@ A.run(async () => {
         set: { carriers: [carrier] },
       })),
     );
-  const bolt = await A.connect(node, A.token("console", "ann", { carrier: "bolt" }));
+  const bolt = await signIn(node, "console", "ann", { carrier: "bolt" });
   async function answers() {
     const all = [];
     for (const rounds of [1, 200]) {
-      let r;
-      do r = await bolt.call("mark", { rounds });
-      while (r.code === "overloaded");
+      const r = await settle(() => bolt.call("mark", { rounds }));
       all.push(r.code ?? r.op);
     }
     return all;
@@ -28,8 +27,8 @@ A.run(async () => {
   await add("bolt", 10);
   const before = await answers();
   if (before.some((answer) => answer !== "committed")) throw Error(`${before}`);
-  await add("acme", A.CONTROL ? 0 : 30000);
+  await add("acme", CONTROL ? 0 : 30000);
   const after = await answers();
-  A.log({ before, after });
+  log({ before, after });
   return !after.includes("too_expensive");
 });

@@ -1,11 +1,11 @@
 // While a cluster is at feature level 2, its log takes `<` between two vertices to be null. If a guard's text doesn't show that they are vertices,
 // an upgraded node lets it through, and so a `none` guard holds though the same query gives a row on that node.
 // Good: the commit is refused. CONTROL=1 finishes the upgrade first.
-// Not in CI: RELEASED_LAUNCHER must be the launcher of release 0.3.0.
-const { E, log, connect, run } = require("../lib/harness");
-const { halfUpgraded } = require("../lib/operator");
+// Its scene depends on timing.
+const { connect, CONTROL, halfUpgraded, log, run } = require("../lib");
+
 run(async () => {
-  await halfUpgraded(E("CONTROL", 0) ? 3 : 1);
+  await halfUpgraded({ version: "0.3.0", level: 2, upgraded: CONTROL ? 3 : 1 });
   const c = await connect();
   await c.must([{ put: ["Shift", 1] }, { put: ["Shift", 2] }]);
   const query = `MATCH (a:Shift {id: 1}), (b:Shift {id: 2}) WITH [a, 0][0] AS x, [b, 0][0] AS y

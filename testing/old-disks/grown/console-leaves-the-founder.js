@@ -1,15 +1,25 @@
 // In a cluster that release 0.7.0 grew from one voter to three, the first is put back to when it was alone. It pushes a revision of its own to a
 // console and a change feed, which then resume on another node.
 // Good: the console gets the right rows, and the feed is right or ends.
-const { createServer, connect } = require("node:net");
-const { run, log, sleep, cleanups, PORT } = require("../../known-issues/lib/harness");
-const { until, mustBeReady, commit, read } = require("../../known-issues/lib/nodes");
-const { js } = require("../../known-issues/lib/clients");
-const grown = require("../../known-issues/lib/grown");
+// Depends on timing.
+const {
+  commit,
+  grownFromOne,
+  jsClient,
+  log,
+  mustBeReady,
+  proxy,
+  read,
+  run,
+  sleep,
+  until,
+} = require("../../known-issues/lib");
+
 const QUERIES = ["MATCH (l:Load) RETURN l.id", "MATCH (l:Load {id: 2}) RETURN l.id"];
+
 run(async () => {
-  const { net, a, b, c, putBack } = await grown();
-  const links = [...net.into(a.i), ...net.out(a.i)];
+  const { net, a, b, c, putBack } = await grownFromOne();
+  const links = net.linksOf(a);
   await a.stop();
   putBack();
   await sleep(2000);
@@ -17,22 +27,8 @@ run(async () => {
   net.set(links, { hold: true });
   await mustBeReady([a.start([0])]);
 
-  let target = a;
-  const sockets = [];
-  const balancer = createServer((near) => {
-    const far = connect(target.port, "127.0.0.1");
-    sockets.push(near);
-    for (const [from, to] of [
-      [near, far],
-      [far, near],
-    ])
-      from
-        .on("error", () => {})
-        .on("close", () => to.destroy())
-        .pipe(to);
-  }).listen(PORT + 30, "127.0.0.1");
-  cleanups.push(() => balancer.close());
-  const client = (await js()).connect(`http://127.0.0.1:${PORT + 30}`, { followHints: false });
+  const balancer = proxy(a.port);
+  const client = (await jsClient()).connect(balancer.url, { followHints: false });
   const seen = { fed: [] };
   const group = client.watch(
     { all: { query: QUERIES[0] }, second: { query: QUERIES[1] } },
@@ -46,13 +42,13 @@ run(async () => {
   );
   await sleep(1000);
 
-  target = b;
+  balancer.to = b.port;
   await commit(a, [{ put: ["Load", 2] }]);
   await until(() => seen.state.members.second.rows.length, 20000, "the wrong row");
   net.reset(links);
   net.heal();
   await sleep(3000);
-  for (const socket of sockets) socket.destroy();
+  balancer.cut();
   await sleep(2000);
   const last = await commit(b, [{ put: ["Note", 3] }]);
   group.sync(last.revision).catch(() => {});

@@ -1,13 +1,24 @@
 // In a cluster that release 0.7.0 grew from one voter to three, all lose power. The first comes back from a snapshot of when it was alone, and
 // leads in a new term before the others start. With CHECKPOINT=1 they have written a checkpoint.
 // Good: all three serve the cluster's 20 commits, and no revision repeats.
-const { run, log, E, sleep, connect } = require("../../known-issues/lib/harness");
-const { allReady, mustBeReady, commit, read } = require("../../known-issues/lib/nodes");
-const grown = require("../../known-issues/lib/grown");
+// Its scene depends on timing.
+const {
+  allReady,
+  commit,
+  connect,
+  grownFromOne,
+  log,
+  mustBeReady,
+  read,
+  run,
+  setting,
+  sleep,
+} = require("../../known-issues/lib");
+
 run(async () => {
-  const { a, b, c, voters, last, putBack } = await grown();
+  const { a, b, c, voters, last, putBack } = await grownFromOne();
   const w = await connect(b.port);
-  while (E("CHECKPOINT", 0) && ![b, c].every((n) => n.said(/Wrote a/).length))
+  while (setting("CHECKPOINT", 0) && ![b, c].every((n) => n.linesWith(/Wrote a/).length))
     await w.must([{ put: ["Note", 1], set: { text: `${Math.random()}`.padEnd(2e6, "a") } }]);
   await Promise.all(voters.map((n) => n.stop()));
   putBack();
@@ -17,7 +28,9 @@ run(async () => {
     await mustBeReady([a.start([0])]);
   }
   for (const n of [b, c]) n.start();
-  if (!(await allReady(voters))) return false;
+  const areReady = await allReady(voters);
+  if (voters.some((n) => !n.up)) return false;
+  if (!areReady) throw Error("the voters are not ready");
   await sleep(3000);
   await allReady(voters);
   const seen = await Promise.all(
@@ -25,5 +38,6 @@ run(async () => {
   );
   const next = await commit(a, [{ put: ["Payment", "later"] }]);
   log({ seen, next });
+  if ([...seen, next].some((answer) => answer.code)) throw Error("a voter did not answer");
   return seen.every((r) => r.rows?.[0][0] === 20) && next.revision > last.revision;
 });

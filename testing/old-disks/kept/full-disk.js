@@ -1,24 +1,23 @@
 // A replica's disk is full while it gets 50 commits, and its only voter is then put back. The operator frees the disk only after the replica
 // has noticed that it differs. Needs root.
 // Good: `recover` gets the 50 commits from `set-aside-1`.
+// Its scene depends on timing.
+const fs = require("node:fs");
 const {
-  run,
-  log,
-  sleep,
-  fs,
-  node,
-  until,
-  up,
-  write,
-  payments,
-  snapshot,
   keptIn,
-  recoverable,
+  log,
+  run,
+  sleep,
   smallDisk,
-} = require("../lib/steps");
+  snapshot,
+  startNode,
+  until,
+} = require("../../known-issues/lib");
+const { payments, recoverable, up, write } = require("../lib/steps");
+
 run(async () => {
   const disk = smallDisk(20);
-  const [voter, replica] = [node(0, [0]), node(1, [0], `${disk}/data`)];
+  const [voter, replica] = [startNode(0, [0]), startNode(1, [0], { data: `${disk}/data` })];
   await write(voter, "Early", 1);
   await up(replica);
   await voter.stop("SIGTERM");

@@ -1,22 +1,19 @@
 // A replica's disk is more than half full, and one fsync fails with EIO while it keeps its old files before a copy. Needs root and gcc.
 // Good: they are kept whole, at once or after a restart.
+// Its scene depends on timing.
+const fs = require("node:fs");
 const {
-  run,
+  dir,
+  keptIn,
   log,
   ready,
-  fs,
-  dir,
-  node,
-  up,
-  write,
-  writeBulk,
-  payments,
-  keptIn,
-  recoverable,
-  smallDisk,
+  run,
   shim,
-  withEnv,
-} = require("../lib/steps");
+  smallDisk,
+  startNode,
+} = require("../../known-issues/lib");
+const { payments, recoverable, up, write, writeBulk } = require("../lib/steps");
+
 const ONE_ERROR = `#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -30,16 +27,18 @@ int fsync(int fd) {
   if (strstr(b, "before-copy-draft") && !unlink(DIR "/fail")) return errno = EIO, -1;
   return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(fd);
 }`;
+
 run(async () => {
-  const voter = node(0, [0]);
+  const voter = startNode(0, [0]);
   await write(voter, "Payment", 50);
   await writeBulk(voter, 240, 60);
-  const replica = node(1, [0], `${smallDisk(300)}/data`);
+  const replica = startNode(1, [0], { data: `${smallDisk(300)}/data` });
   await payments(replica);
   await replica.stop("SIGTERM");
   await writeBulk(voter, 300, 60);
   fs.writeFileSync(`${dir()}/fail`, "");
-  if (!(await ready(withEnv(shim(ONE_ERROR), replica.start)))) await up(replica.start());
+  replica.env = shim(ONE_ERROR);
+  if (!(await ready(replica.start()))) await up(replica.start());
   if (fs.existsSync(`${dir()}/fail`)) throw Error("no fsync failed");
   log("the replica keeps", keptIn(replica));
   return (

@@ -1,22 +1,19 @@
 // An only voter is put back to a snapshot, so its stopped replica has the last copy of 50 acknowledged commits. Release 0.7.0 grows the voter
 // to three. All are upgraded, and the replica is added as a fourth. With PARTWAY=1 only the replica is upgraded, and the only voter adds it.
 // Good: once it has served as a voter and written a checkpoint, `recover` still gets the 50 commits from a kept folder, and does not pass over them.
+// Its scene depends on timing.
 const {
-  run,
-  log,
-  E,
-  node,
-  cli,
-  oldNode,
-  up,
-  write,
-  writeBulk,
-  payments,
   addVoter,
-  snapshot,
+  cli,
   keptIn,
-  recoverable,
-} = require("../lib/steps");
+  log,
+  run,
+  setting,
+  snapshot,
+  startNode,
+} = require("../../known-issues/lib");
+const { oldNode, payments, recoverable, up, write, writeBulk } = require("../lib/steps");
+
 run(async () => {
   let voters = [oldNode(0, [0])];
   let replica = oldNode(1, [0]);
@@ -35,7 +32,7 @@ run(async () => {
   await first.stop();
   putBack();
   await write(first.start(), "Later", 100);
-  if (!E("PARTWAY", 0)) {
+  if (!setting("PARTWAY", 0)) {
     const list = [0, 2, 3];
     voters.push(oldNode(2, list), oldNode(3, list));
     for (const n of voters.slice(1)) {
@@ -43,10 +40,10 @@ run(async () => {
       await up(n);
     }
     await Promise.all(voters.map((n) => n.stop("SIGTERM")));
-    voters = list.map((i) => node(i, list));
+    voters = list.map((i) => startNode(i, list));
     for (const n of voters) await up(n);
   }
-  replica = node(1, [1, ...voters.map((n) => n.i)]);
+  replica = startNode(1, [1, ...voters.map((n) => n.i)]);
   await addVoter(replica, voters[0]);
   await checkpoint();
   if ((await replica.status()).role === "replica") throw Error("it is no voter");

@@ -1,21 +1,10 @@
 // An only voter is put back to a snapshot together with its clock, so its stopped replica has the last copy of 50 acknowledged commits, and
 // nothing shows that. The replica takes a copy of the graph, on a disk that reports 100 MiB free. Needs gcc and faketime.
 // Good: `recover` gets the commits from `before-copy-1`.
-const {
-  run,
-  log,
-  sleep,
-  node,
-  up,
-  write,
-  writeBulk,
-  payments,
-  snapshot,
-  keptIn,
-  recoverable,
-  shim,
-  withEnv,
-} = require("../lib/steps");
+// Its scene depends on timing.
+const { keptIn, log, run, shim, sleep, snapshot, startNode } = require("../../known-issues/lib");
+const { payments, recoverable, up, write, writeBulk } = require("../lib/steps");
+
 const SHORT_DISK = `#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <sys/statvfs.h>
@@ -24,8 +13,9 @@ const SHORT_DISK = `#define _GNU_SOURCE
   if (!result) disk->f_bavail = (100 << 20) / disk->f_frsize; \\
   return result; }
 SHORT(statvfs) SHORT(statvfs64)`;
+
 run(async () => {
-  const [voter, replica] = [node(0, [0]), node(1, [0])];
+  const [voter, replica] = [startNode(0, [0]), startNode(1, [0])];
   await write(voter, "Early", 10);
   await voter.stop("SIGTERM");
   const putBack = snapshot(voter);
@@ -39,19 +29,20 @@ run(async () => {
   await voter.stop();
   putBack();
   const backMs = Date.now() - snapshotAt;
-  const clock = {
+  voter.env = {
     LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
     FAKETIME: `-${Math.round(backMs / 1000)}`,
     FAKETIME_DONT_FAKE_MONOTONIC: "1",
     FAKETIME_FORCE_MONOTONIC_FIX: "0",
   };
-  withEnv(clock, voter.start);
+  voter.start();
   const end = Date.now() + backMs;
   await write(voter, "Later", 100);
   const c = await up(voter);
   for (let i = 0; Date.now() < end; i++, await sleep(50)) await c.must([{ put: ["Later", i] }]);
   await writeBulk(voter, 150, 1);
-  withEnv(shim(SHORT_DISK), replica.start);
+  replica.env = shim(SHORT_DISK);
+  replica.start();
   await sleep(6000);
   await up(replica);
   const kept = keptIn(replica);

@@ -1,16 +1,19 @@
-// Steps that these scripts share, for the nodes of known-issues/lib/operator.js.
-const harness = require("../../known-issues/lib/harness");
-const operator = require("../../known-issues/lib/operator");
-const { until } = require("../../known-issues/lib/nodes");
-const { ready, connect, sleep, cleanups, fs, cp } = harness;
-const { dir, node, cli } = operator;
+// Steps that these scripts share.
+const fs = require("node:fs");
+const {
+  cli,
+  connect,
+  dir,
+  log,
+  ready,
+  release,
+  sleep,
+  startNode,
+  until,
+} = require("../../known-issues/lib");
 
-/** The launcher of release 0.7.0. */
-function growingLauncher() {
-  if (!process.env.GROWING_LAUNCHER) throw Error("set GROWING_LAUNCHER");
-  return process.env.GROWING_LAUNCHER;
-}
-const oldNode = (i, voters) => node(i, voters, undefined, [], growingLauncher());
+const oldNode = (i, voters, settings) =>
+  startNode(i, voters, { ...settings, launcher: release("0.7.0") });
 
 /** A connection to the node, once it is ready. */
 async function up(n) {
@@ -34,60 +37,17 @@ async function writeBulk(n, count, kept) {
 
 const payments = async (n) => (await (await up(n)).read("MATCH (p:Payment) RETURN count(p)"))[0][0];
 
-const addVoter = (n, via) =>
-  until(
-    async () => (await n.status()) && !(await cli("voters", "add", n.at, "--url", via.url)).rc,
-    120000,
-    "a new voter",
-  );
-
-/** Copies a stopped node's folder, and returns the function that puts the copy back. */
-function snapshot(n) {
-  const copy = `${dir()}/snapshot-${n.i}`;
-  fs.cpSync(n.data, copy, { recursive: true });
-  return () => {
-    fs.rmSync(n.data, { recursive: true });
-    fs.renameSync(copy, n.data);
-  };
-}
-
-const keptIn = (n) => fs.readdirSync(n.data).filter((name) => /^(set-aside|before)-/.test(name));
-
 /** How many payments a recovery of a copy of this folder serves. */
 async function recoverable(folder) {
   const copy = fs.mkdtempSync(`${dir()}/copy-`);
   fs.cpSync(folder, copy, { recursive: true });
-  if ((await cli("recover", "--data", copy)).rc) return 0;
-  const n = node(9, [9], copy);
+  const recovered = await cli("recover", "--data", copy);
+  log(recovered.text);
+  if (recovered.rc) return 0;
+  const n = startNode(9, [9], { data: copy });
   const found = await payments(n);
   await n.stop();
   return found;
-}
-
-/** Mounts a file system of this size, which needs root. */
-function smallDisk(mib) {
-  const disk = `${dir()}/small`;
-  fs.mkdirSync(disk);
-  cp.execFileSync("mount", ["-t", "tmpfs", "-o", `size=${mib}m`, "tmpfs", disk]);
-  cleanups.unshift(() => cp.execFileSync("umount", ["-l", disk]));
-  return disk;
-}
-
-/** Compiles a library, and returns the variables that preload it. DIR is the script's folder. */
-function shim(source) {
-  const file = `${dir()}/shim.so`;
-  const options = ["-w", "-shared", "-fPIC", `-DDIR="${dir()}"`, "-xc", "-", "-o", file];
-  cp.execFileSync("gcc", options, { input: source });
-  return { LD_PRELOAD: file };
-}
-
-function withEnv(variables, start) {
-  Object.assign(process.env, variables);
-  try {
-    return start();
-  } finally {
-    for (const name of Object.keys(variables)) delete process.env[name];
-  }
 }
 
 /** The revisions of up to three commits that a node acknowledges within 10 s of listening. */
@@ -101,37 +61,19 @@ async function tryToCommit(n) {
   return given;
 }
 
-/** Whether each node gets ready, and has so many payments and no commit of tryToCommit's. */
+/** Whether each node stays up, and has so many payments and no commit of tryToCommit's. */
 async function allAgree(ns, count) {
   const query = "MATCH (v) RETURN labels(v)[0] AS label, count(*) ORDER BY label";
   const answers = new Set();
   for (const n of ns) {
     const ask = async () => (await connect(n.port)).read(query);
     const rows = await until(async () => (await ready(n, 1000)) && ask().catch(() => null));
-    answers.add(JSON.stringify(rows ?? "not ready"));
+    if (n.up && !Array.isArray(rows)) throw Error(`no answer:\n${n.tail()}`);
+    answers.add(JSON.stringify(rows ?? "exited"));
   }
   const [answer] = answers;
-  harness.log("the voters hold", ...answers);
+  log("the voters hold", ...answers);
   return answers.size === 1 && answer.includes(`["Payment",${count}]`) && !/Phantom/.test(answer);
 }
 
-module.exports = {
-  ...harness,
-  ...operator,
-  until,
-  growingLauncher,
-  oldNode,
-  up,
-  write,
-  writeBulk,
-  payments,
-  addVoter,
-  snapshot,
-  keptIn,
-  recoverable,
-  smallDisk,
-  shim,
-  withEnv,
-  tryToCommit,
-  allAgree,
-};
+module.exports = { oldNode, up, write, writeBulk, payments, recoverable, tryToCommit, allAgree };

@@ -1,23 +1,21 @@
 // One replica's disk takes only small writes from revision 10 on. Another saves all 310 commits, and is stopped. Release 0.7.0 then grows the
 // cluster from one voter to two, and the first replica stores the new epoch. The voters' disks are lost. Needs gcc.
 // Good: `recover` chooses the folder with all commits. With OLD_REPLICAS=1 their folders are 0.7.0's, and it refuses until it is told which.
+// Its scene depends on timing.
+const fs = require("node:fs");
 const {
-  run,
-  log,
-  E,
-  sleep,
-  fs,
-  dir,
-  node,
-  cli,
-  oldNode,
-  up,
-  write,
-  payments,
   addVoter,
+  cli,
+  dir,
+  log,
+  run,
+  setting,
   shim,
-  withEnv,
-} = require("../lib/steps");
+  sleep,
+  startNode,
+} = require("../../known-issues/lib");
+const { oldNode, payments, up, write } = require("../lib/steps");
+
 const TIGHT_DISK = `#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -26,10 +24,11 @@ ssize_t pwrite64(int fd, const void *from, size_t count, off64_t at) {
   if (count > 4096 && !access(DIR "/tight", F_OK)) return errno = ENOSPC, -1;
   return ((ssize_t (*)(int, const void *, size_t, off64_t))dlsym(RTLD_NEXT, "pwrite64"))(fd, from, count, at);
 }`;
+
 run(async () => {
-  const replica = E("OLD_REPLICAS", 0) ? oldNode : node;
+  const replica = setting("OLD_REPLICAS", 0) ? oldNode : startNode;
   const [voter, best] = [oldNode(0, [0]), replica(4, [0])];
-  const behind = withEnv(shim(TIGHT_DISK), () => replica(3, [0]));
+  const behind = replica(3, [0], { env: shim(TIGHT_DISK) });
   for (const n of [behind, best]) await up(n);
   await write(voter, "Payment", 10);
   await sleep(1500);
@@ -55,5 +54,7 @@ run(async () => {
     if (r.rc !== 3 || !r.text.includes("can't be compared")) return false;
     r = await cli(...recover, "--choose", best.data);
   }
-  return r.text.startsWith(`${best.data} now starts`) && (await payments(node(4, [4]))) === 310;
+  return (
+    r.text.startsWith(`${best.data} now starts`) && (await payments(startNode(4, [4]))) === 310
+  );
 });

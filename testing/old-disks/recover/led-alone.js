@@ -1,23 +1,16 @@
 // Release 0.7.0 grows a cluster from one voter to three, which take 20 commits. The first is put back, and takes 30 alone.
 // Good: `recover` shows the fork, from folders and from a summary. It obeys --choose, and chooses by itself between the other two.
-const {
-  run,
-  log,
-  fs,
-  dir,
-  node,
-  cli,
-  oldNode,
-  write,
-  payments,
-  addVoter,
-  snapshot,
-} = require("../lib/steps");
+// Its scene depends on timing.
+const fs = require("node:fs");
+const { addVoter, cli, dir, log, run, snapshot, startNode } = require("../../known-issues/lib");
+const { oldNode, payments, write } = require("../lib/steps");
+
 async function recover(...args) {
   const r = await cli("recover", ...args);
   log(`exit ${r.rc}: ${r.text}`);
   return r;
 }
+
 run(async () => {
   const first = oldNode(0, [0]);
   await write(first, "Early", 1);
@@ -44,6 +37,6 @@ run(async () => {
     refusals.every((r) => r.rc === 3 && /fork after revision 1:/.test(r.text)) &&
     !picked.rc &&
     !unaided.rc &&
-    (await payments(node(1, [1]))) === 20
+    (await payments(startNode(1, [1]))) === 20
   );
 });

@@ -1,7 +1,11 @@
 // No disk is ever put back. A voter is removed and runs as a replica, and is later stopped. The cluster is recovered from another replica's folder,
 // runs on, and is recovered again. Every node writes checkpoints in between, so the old files have no digest in common with the new.
 // Good: `recover` chooses by itself both times, and every commit is served.
-const { run, log, fs, node, cli, up, write, writeBulk, payments, keptIn } = require("../lib/steps");
+// Its scene depends on timing.
+const fs = require("node:fs");
+const { cli, keptIn, log, run, startNode } = require("../../known-issues/lib");
+const { payments, up, write, writeBulk } = require("../lib/steps");
+
 async function untilCheckpoints(ns) {
   const written = (n) => n.said().split("Wrote a checkpoint").length;
   const before = ns.map(written);
@@ -13,9 +17,10 @@ async function recover(ns) {
   log("kept:", ns.flatMap(keptIn), `exit ${r.rc}: ${r.text}`);
   return r.rc === 0;
 }
+
 run(async () => {
-  const [a, b, removed] = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
-  const replica = node(3, [0, 1]);
+  const [a, b, removed] = [0, 1, 2].map((i) => startNode(i, [0, 1, 2]));
+  const replica = startNode(3, [0, 1]);
   await write(a, "Payment", 50);
   await untilCheckpoints([a, removed]);
   const removal = await cli("voters", "remove", removed.at, "--url", a.url);

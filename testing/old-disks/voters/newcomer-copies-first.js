@@ -1,37 +1,39 @@
 // Three voters start from a large backup, and take only ten commits, so the log is short. One is down, and a fourth is added, which every
 // commit then needs. It must not get its vote before it has copied the checkpoint.
 // Good: no commit is refused meanwhile, and none waits for 750 ms. A busy machine can spoil that.
+// Depends on timing.
+// Not in CI: it takes minutes, and needs a quiet machine.
 const {
-  run,
-  log,
-  E,
-  sleep,
-  now,
-  dir,
-  node,
   cli,
+  dir,
   leader,
+  log,
+  now,
+  run,
+  setting,
+  sleep,
+  startNode,
   until,
-  up,
-  write,
-} = require("../lib/steps");
+} = require("../../known-issues/lib");
+const { up, write } = require("../lib/steps");
+
 run(async () => {
-  const source = node(9, [9]);
+  const source = startNode(9, [9]);
   const truck = (i) => ({
     put: ["Truck", i],
     set: { name: `truck-number-${i}-with-a-long-name`, n: i % 977 },
   });
-  await (await up(source)).load(E("N", 6000000), truck);
+  await (await up(source)).load(setting("N", 6000000), truck);
   const backup = `${dir()}/backup`;
   await cli("backup", backup, "--url", source.url);
   await source.stop();
   const restored = await cli("restore", backup, "--data", `${dir()}/0`);
   if (restored.rc) throw Error(restored.text);
-  const voters = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
+  const voters = [0, 1, 2].map((i) => startNode(i, [0, 1, 2]));
   for (const n of voters) await up(n);
   const first = await leader(voters);
   await write(first, "Early", 10);
-  const newcomer = node(3, [0, 1, 2, 3]);
+  const newcomer = startNode(3, [0, 1, 2, 3]);
   await until(() => /not one of the voters/.test(newcomer.said()), 60000, "the newcomer");
   await voters.find((n) => n !== first).stop();
 

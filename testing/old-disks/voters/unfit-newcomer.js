@@ -1,51 +1,43 @@
 // A newcomer that is too small for the graph, or of release 0.7.0, stalls for about as long as the leader waits for its answer.
 // Good: it is never added. Without the stall it is refused for what it lacks, and a fit one is then added.
-const { createServer, connect } = require("node:net");
+// Depends on timing.
 const {
-  run,
-  log,
-  sleep,
-  cleanups,
-  PORT,
-  dir,
-  at,
-  node,
-  cli,
-  until,
-  growingLauncher,
-  up,
   addVoter,
-} = require("../lib/steps");
+  cli,
+  dir,
+  log,
+  proxy,
+  release,
+  run,
+  sleep,
+  startNode,
+  until,
+} = require("../../known-issues/lib");
+const { up } = require("../lib/steps");
+
 run(async () => {
-  const [first] = [0, 1, 2].map((i) => node(i, [0, 1, 2]));
+  const [first] = [0, 1, 2].map((i) => startNode(i, [0, 1, 2]));
   const c = await up(first);
   await c.load(10000, (i) => [{ put: ["Truck", i], set: { note: "x".repeat(200) } }]);
   // The command first asks --url for the status. This relay only tells when it does.
-  let onAsked;
-  const relay = createServer((near) => {
-    const far = connect(first.port, "127.0.0.1");
-    for (const socket of [near, far]) socket.on("error", () => {});
-    near.pipe(far).pipe(near);
-    far.once("data", () => onAsked());
-  }).listen(PORT + 30, "127.0.0.1");
-  cleanups.push(() => relay.close());
+  const relay = proxy(first.port);
 
   const list = [0, 1, 2, 3];
   const unfit = [
     ["is too small", ["--graph-mib", "1"], undefined],
-    ["older release", [], growingLauncher()],
+    ["older release", [], release("0.7.0")],
   ];
   for (const [reason, args, launcher] of unfit) {
-    const n = node(3, list, `${dir()}/${reason}`, args, launcher);
+    const n = startNode(3, list, { data: `${dir()}/${reason}`, args, launcher });
     await until(() => /not one of the voters/.test(n.said()), 60000, "the newcomer");
     for (const stallMs of [0, 2450, 2600, 2750, 2900, 3050, 3200, 3350, 3500]) {
-      n.p.kill("SIGSTOP");
+      n.signal("SIGSTOP");
       const resumed = new Promise((asked) => {
-        onAsked = asked;
+        relay.onAnswer = asked;
       })
         .then(() => sleep(stallMs))
-        .then(() => n.p.kill("SIGCONT"));
-      const r = await cli("voters", "add", at(3), "--url", `http://127.0.0.1:${PORT + 30}`);
+        .then(() => n.signal("SIGCONT"));
+      const r = await cli("voters", "add", n.at, "--url", relay.url);
       log(`after ${stallMs} ms, exit ${r.rc}: ${r.text}`);
       await resumed;
       await sleep(1000);
@@ -54,6 +46,6 @@ run(async () => {
     }
     await n.stop();
   }
-  await addVoter(node(3, list), first);
+  await addVoter(startNode(3, list), first);
   return true;
 });

@@ -1,0 +1,38 @@
+// Disks that are old, small or faulty.
+const cp = require("node:child_process");
+const fs = require("node:fs");
+const { dir, cleanups } = require("./harness");
+
+/** Copies a node's folder, with the node paused if it runs. Returns the function that puts the copy back. */
+function snapshot(n) {
+  const copy = `${dir()}/snapshot-${n.i}`;
+  n.signal("SIGSTOP");
+  fs.cpSync(n.data, copy, { recursive: true });
+  n.signal("SIGCONT");
+  return () => {
+    fs.rmSync(n.data, { recursive: true });
+    fs.renameSync(copy, n.data);
+  };
+}
+
+/** The folders in which a node keeps its earlier histories. */
+const keptIn = (n) => fs.readdirSync(n.data).filter((name) => /^(set-aside|before)-/.test(name));
+
+/** Mounts a file system of this size, which needs root. */
+function smallDisk(mib) {
+  const disk = `${dir()}/small`;
+  fs.mkdirSync(disk);
+  cp.execFileSync("mount", ["-t", "tmpfs", "-o", `size=${mib}m`, "tmpfs", disk]);
+  cleanups.push(() => cp.execFileSync("umount", ["-l", disk]));
+  return disk;
+}
+
+/** Compiles a library, and returns the variables that preload it. DIR is the script's folder. */
+function shim(source) {
+  const file = `${dir()}/shim.so`;
+  const options = ["-w", "-shared", "-fPIC", `-DDIR="${dir()}"`, "-xc", "-", "-o", file];
+  cp.execFileSync("gcc", options, { input: source });
+  return { LD_PRELOAD: file };
+}
+
+module.exports = { snapshot, keptIn, smallDisk, shim };

@@ -1,0 +1,14 @@
+// All helpers of the scripts here and in ../../old-disks.
+module.exports = {
+  ...require("./clients"),
+  ...require("./disks"),
+  ...require("./harness"),
+  ...require("./network"),
+  ...require("./nodes"),
+  ...require("./older-clusters"),
+  ...require("./postgres"),
+  ...require("./proxy"),
+  ...require("./requests"),
+  ...require("./stress"),
+  ...require("./tenants"),
+};
