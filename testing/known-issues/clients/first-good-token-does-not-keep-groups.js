@@ -17,6 +17,8 @@ const {
 
 run(async () => {
   const [node] = await securedCluster();
+  // The first token of a role takes long to make, which must not count against its six seconds.
+  token("read");
   const front = proxy(CONTROL ? node.port : undefined);
   let asked = 0;
   let isMended = false;

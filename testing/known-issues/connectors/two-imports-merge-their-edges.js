@@ -1,5 +1,5 @@
 // Two files each have one payment between the same two accounts, with no key. Imported together, they make two edges.
-// Imported one after the other, the second overwrites the first, and nothing says so.
+// Imported one after the other, the second overwrites the first, and only then warns.
 // Good: both payments are there, or the second import is refused. CONTROL=1 imports the files together.
 const { CONTROL, log, loneVoter, read, run, runAgainst, writeFile } = require("../lib");
 
