@@ -19,13 +19,19 @@ final class Notices {
    */
   static final long CLOSE_GAP_MILLIS = Host.TIMER_MILLIS;
 
+  /**
+   * A push that comes behind a notice leaves its group stale, so the next notice can wait for room
+   * until the lag is this. A sweep may come 0.7 s later, and the group must still hear within 3 s.
+   */
+  private static final long URGENT_AFTER_PUSH_MILLIS = 2250;
+
   private final Subscription group;
   private final Console console;
   private final Lane lane;
   private long toldMillis;
 
-  /** Whether the console has had a notice, and nothing since that could make the group live. */
-  private boolean knowsOfLag;
+  /** A notice of more lag than this goes however full the outlet is. */
+  private long urgentMillis = LAGGING_MILLIS;
 
   Notices(Subscription group, Lane lane) {
     this.group = group;
@@ -37,7 +43,7 @@ final class Notices {
   /** News goes however full the outlet is. Only a reminder needs room. */
   void tellIfDue(long lagMillis) {
     if (lane.nowMillis() - toldMillis >= USUAL_GAP_MILLIS
-        && (console.takeRoomForNotice(this) || !knowsOfLag)) {
+        && (console.takeRoomForNotice(this) || lagMillis > urgentMillis)) {
       tell(lagMillis);
     }
   }
@@ -51,14 +57,18 @@ final class Notices {
 
   void tell(long lagMillis) {
     toldMillis = lane.nowMillis();
-    knowsOfLag = true;
+    urgentMillis = Long.MAX_VALUE;
     console.onNotice();
     lane.services.context.counters.laggingNotices.increment();
     console.send(new Response.Lagging(group.id, lagMillis, group.slowMember()));
   }
 
-  /** The group has had a push or has caught up, so its console may take it for live. */
+  /** The group has caught up, so its console may take it for live. */
   void mayLookLive() {
-    knowsOfLag = false;
+    urgentMillis = LAGGING_MILLIS;
+  }
+
+  void onPush() {
+    urgentMillis = Math.min(urgentMillis, URGENT_AFTER_PUSH_MILLIS);
   }
 }

@@ -437,7 +437,7 @@ final class Subscription {
     context.counters.pushedBytes.add(length);
     pushedMillis = lane.nowMillis();
     if (notices != null) {
-      notices.mayLookLive();
+      notices.onPush();
     }
     console.sendPush(lane.writer.bytes(), length);
   }
