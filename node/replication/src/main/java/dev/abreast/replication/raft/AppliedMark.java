@@ -34,12 +34,16 @@ final class AppliedMark implements Closeable {
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int INDEX_AT = 512;
 
+  /** The index and its complement. Releases up to 0.9.0 neither read nor write the latter. */
+  private static final int MAPPED_BYTES = 2 * Long.BYTES;
+
   private final Path file;
   private final String boot;
   private long index;
+  private boolean isChecked = true;
   private boolean isSealed;
   private @Nullable FileChannel channel;
-  private ByteBuffer mapped = ByteBuffer.allocate(Long.BYTES);
+  private ByteBuffer mapped = ByteBuffer.allocate(MAPPED_BYTES);
 
   /** Only reads, until {@link #start}. */
   AppliedMark(Path folder) throws IOException {
@@ -53,7 +57,10 @@ final class AppliedMark implements Closeable {
       ByteBuffer fields = FORMAT.readHeader(file, saved, 0);
       index = fields.getLong();
       if (UTF_8.decode(fields).toString().equals(boot) && index == UNKNOWN) {
-        long raised = Disk.read(file, saved, ByteBuffer.allocate(Long.BYTES), INDEX_AT).getLong();
+        int length = saved.size() < INDEX_AT + MAPPED_BYTES ? Long.BYTES : MAPPED_BYTES;
+        ByteBuffer words = Disk.read(file, saved, ByteBuffer.allocate(length), INDEX_AT);
+        long raised = words.getLong();
+        isChecked = words.hasRemaining() && words.getLong() == ~raised;
         // Only an entry unseals the header, and the first has index 1.
         index = raised > 0 ? raised : UNKNOWN;
       }
@@ -64,6 +71,11 @@ final class AppliedMark implements Closeable {
 
   synchronized long index() {
     return index;
+  }
+
+  /** Whether the file itself showed, when it was opened, that its index is not damaged. */
+  synchronized boolean isChecked() {
+    return isChecked;
   }
 
   /** The file is out of date or damaged, so nothing is known. */
@@ -88,8 +100,8 @@ final class AppliedMark implements Closeable {
     FileChannel opened = FileChannel.open(file, CREATE, READ, WRITE);
     channel = opened;
     // A write reports a full disk, where a store to a hole in the mapping would crash.
-    Disk.write(opened, ByteBuffer.allocate(Long.BYTES).putLong(0, index), INDEX_AT);
-    mapped = opened.map(FileChannel.MapMode.READ_WRITE, INDEX_AT, Long.BYTES);
+    Disk.write(opened, putIndex(ByteBuffer.allocate(MAPPED_BYTES)), INDEX_AT);
+    mapped = opened.map(FileChannel.MapMode.READ_WRITE, INDEX_AT, MAPPED_BYTES);
     seal();
     Disk.syncFolder(file.resolveSibling("."));
   }
@@ -98,7 +110,7 @@ final class AppliedMark implements Closeable {
   synchronized void raise(long applied) {
     if (applied > index) {
       index = applied;
-      mapped.putLong(0, applied);
+      putIndex(mapped);
       try {
         writeHeader(false);
       } catch (IOException e) {
@@ -117,6 +129,10 @@ final class AppliedMark implements Closeable {
     try (FileChannel _ = channel) {
       seal();
     }
+  }
+
+  private ByteBuffer putIndex(ByteBuffer words) {
+    return words.putLong(0, index).putLong(Long.BYTES, ~index);
   }
 
   private void writeHeader(boolean sealed) throws IOException {

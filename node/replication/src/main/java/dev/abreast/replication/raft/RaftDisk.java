@@ -55,8 +55,10 @@ final class RaftDisk implements Closeable {
     vote = openVote(folder);
     appliedMark = new AppliedMark(files);
     witness = new Witness(files);
-    // The mark is raised first, but only the witness has a checksum.
-    if (scan.isPastEnd() || appliedMark.index() < witness.entry().index()) {
+    // The mark is raised first, so a whole witness shows one that has been lowered.
+    if (scan.isPastEnd()
+        || appliedMark.index() < witness.entry().index()
+        || !(appliedMark.isChecked() || witness.isWhole())) {
       appliedMark.distrust();
     }
     if (checkpointDamage != null && scan.damage() == null && !scan.kept().isEmpty()) {

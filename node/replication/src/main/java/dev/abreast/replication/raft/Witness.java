@@ -33,6 +33,7 @@ final class Witness implements Closeable {
   private volatile Sighting last = new Sighting(LogPosition.NONE, 0, 0);
   private volatile @Nullable MappedByteBuffer mapped;
   private int slot;
+  private boolean isWhole = true;
 
   private record Sighting(LogPosition entry, long revision, long digest) {
     ByteBuffer encode() {
@@ -47,10 +48,16 @@ final class Witness implements Closeable {
     file = folder.resolve("witness");
     for (int i = 0; i < SLOTS; i++) {
       Sighting found = read(i);
+      isWhole &= found != null;
       if (found != null && last.entry().isBelow(found.entry())) {
         last = found;
       }
     }
+  }
+
+  /** Whether both slots could be read, so that the last entry is the last that was noted. */
+  boolean isWhole() {
+    return isWhole;
   }
 
   /** Gets ready for entries to be applied. */

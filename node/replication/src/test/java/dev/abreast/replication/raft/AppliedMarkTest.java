@@ -28,6 +28,9 @@ class AppliedMarkTest {
       assertThat(seenIn("second")).isEqualTo(3);
       mark.raise(7);
       assertThat(seenIn("first")).isEqualTo(7);
+      try (AppliedMark seen = new AppliedMark(folder, "first")) {
+        assertThat(seen.isChecked()).isTrue();
+      }
       assertThat(seenIn("second")).isEqualTo(AppliedMark.UNKNOWN);
     }
     assertThat(seenIn("second")).isEqualTo(7);

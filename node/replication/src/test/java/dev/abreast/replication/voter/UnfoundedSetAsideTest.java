@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter's files call acknowledged entries unapplied, and an operator tries to set them aside. */
 class UnfoundedSetAsideTest extends VotersTestBase {
@@ -73,6 +77,21 @@ class UnfoundedSetAsideTest extends VotersTestBase {
     voters.commit(1, 10);
     node.stop();
     putBack("raft/applied");
+
+    assertThatIOException().isThrownBy(this::setAside).withMessageContaining("can't prove");
+  }
+
+  /** Earlier releases end the file after the index. */
+  @ParameterizedTest
+  @ValueSource(ints = {520, 528})
+  void aLoweredMarkIsNoProofThoughTheWitnessIsDamagedToo(int fileBytes) throws IOException {
+    node.start();
+    voters.commit(1, 10);
+    Path mark = node.path.resolve("raft/applied");
+    ByteBuffer asKilled = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(mark), fileBytes));
+    node.stop();
+    Files.write(mark, asKilled.putLong(512, asKilled.getLong(512) - 1).array());
+    Files.write(node.path.resolve("raft/witness"), new byte[1024]);
 
     assertThatIOException().isThrownBy(this::setAside).withMessageContaining("can't prove");
   }
