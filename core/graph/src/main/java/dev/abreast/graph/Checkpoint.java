@@ -64,7 +64,8 @@ public final class Checkpoint implements AutoCloseable {
   private @Nullable Parent parent;
 
   /** The caller holds {@code lock}, which is the writer's. */
-  Checkpoint(Store store, Writer writer, WriterLock lock, boolean withRetries) {
+  Checkpoint(
+      Store store, Writer writer, WriterLock lock, boolean withRetries, boolean withWriters) {
     this.store = store;
     this.lock = lock;
     RetryTable retries = writer.retries;
@@ -73,7 +74,7 @@ public final class Checkpoint implements AutoCloseable {
     registers = store.registers.encode();
     tables = List.of(store.entities.cells, store.parts, retries.writers.cells);
     limits = tables.stream().mapToInt(Cells::limit).toArray();
-    limits[Cells.WRITERS] = withRetries ? limits[Cells.WRITERS] : 1;
+    limits[Cells.WRITERS] = withWriters ? limits[Cells.WRITERS] : 1;
     position = store.undo.head();
     undoHold = store.undo.holdHead();
     undoRead = position;
@@ -89,7 +90,7 @@ public final class Checkpoint implements AutoCloseable {
 
     header.writeLong(head.revision()).writeLong(head.timeMillis()).writeLong(head.digest());
     header.writeLong(withRetries ? writer.clockMillis() : head.timeMillis());
-    header.writeLong(withRetries ? retries.ageMillis() : 0);
+    header.writeLong(withWriters ? retries.ageMillis() : 0);
     header.writeLong(withRetries ? retries.leaderTimeMillis() : 0);
     header.writeLong(writer.ownEmptyCommits.get());
     for (int limit : limits) {

@@ -345,14 +345,31 @@ public final class Graph implements AutoCloseable {
   /**
    * Marks the present state for a checkpoint, at once. Several may be open.
    *
-   * @param withRetries whether to include the retry table, which a voter needs, and a replica or a
-   *     backup does not
+   * @param withRetries whether to include the retry table, which a voter needs, and a backup does
+   *     not
    */
   public Checkpoint checkpoint(boolean withRetries) {
+    return mark(withRetries, withRetries);
+  }
+
+  /** The same without outcomes, but from feature level 9 with each writer's highest seq. */
+  public Checkpoint checkpointForReplica() {
+    return mark(false, level().atLeast(FeatureLevel.NINE));
+  }
+
+  /**
+   * Readies a replica's graph to be a voter's. A commit that is sent again then gets {@code
+   * outcome_forgotten}, where it would have applied twice.
+   */
+  public void forgetMissingOutcomes() {
+    lock.run(writer.retries::forgetMissingOutcomes);
+  }
+
+  private Checkpoint mark(boolean withRetries, boolean withWriters) {
     return lock.get(() -> {
       requireWholeRevision();
       writer.saveRegisters(withRetries);
-      return new Checkpoint(store, writer, lock, withRetries);
+      return new Checkpoint(store, writer, lock, withRetries, withWriters);
     });
   }
 

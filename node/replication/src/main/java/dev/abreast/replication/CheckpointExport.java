@@ -68,7 +68,7 @@ final class CheckpointExport implements FeedHost.Export, WritableByteChannel {
   }
 
   private boolean send(Graph graph) {
-    try (Checkpoint checkpoint = graph.checkpoint(false)) {
+    try (Checkpoint checkpoint = graph.checkpointForReplica()) {
       checkpoint.writeTo(this);
       return true;
     } catch (IOException | AbreastException e) {

@@ -28,7 +28,7 @@ final class Copy implements FeedHost.Export {
     this.process = process;
     this.chunks = chunks;
     this.ended = ended;
-    Checkpoint checkpoint = graph.checkpoint(false);
+    Checkpoint checkpoint = graph.checkpointForReplica();
     process.schedule(process.random().nextLong(10 * CHUNK_NANOS), () -> write(checkpoint));
   }
 

@@ -144,7 +144,7 @@ final class RecoverCommand implements Callable<Integer> {
       warn(
           ("this is a replica's data. If the replica was killed or lost power, or its disk refused"
                   + " writes, it may have served commits after revision %d that left no trace in"
-                  + " its files.")
+                  + " its files. It has no outcomes either, so a commit that is sent again gets outcome_forgotten, or applies again if it is from before the upgrade to release 0.9.1.")
               .formatted(cluster.revision()));
     }
     if (cluster.setAside() != 0) {

@@ -2,8 +2,10 @@ package dev.abreast.graph.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.graph.Block;
 import dev.abreast.graph.ClaimHashes;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Head;
 import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
@@ -44,6 +46,9 @@ public final class RetryTable {
 
   /** A longer step of the steady clock is a change of leader, each of which has its own. */
   private static final long MAX_STEADY_STEP_MILLIS = 30 * 24 * 3_600_000L;
+
+  /** An hour, so that no jump of the clock makes a replica forget a writer that was just active. */
+  private static final long MAX_REPLICA_STEP_MILLIS = 3_600_000;
 
   /** About 100 million outcomes. The index can tell apart positions in twice this. */
   private static final long MAX_BYTES = 1L << 32;
@@ -177,6 +182,35 @@ public final class RetryTable {
     names.age(ageMillis, commits);
     writers.endStep(true);
     return passed - aged;
+  }
+
+  /**
+   * On a replica, notes the highest seq of each writer in a block. It has no steady clock of the
+   * leader's, so names age by the time of the blocks.
+   */
+  void follow(Block block, Head before) {
+    if (!block.level().atLeast(FeatureLevel.NINE)) {
+      return;
+    }
+    ageMillis += Math.min(block.timeMillis() - before.timeMillis(), MAX_REPLICA_STEP_MILLIS);
+    undo.beginStep();
+    names.age(ageMillis, (int) (block.lastRevision() - before.revision()));
+    writers.endStep(true);
+    BlockKeys.forEach(
+        block,
+        key -> {
+          names.activate(key, true);
+          if (key.seq > names.decidedSeq()) {
+            names.setDecidedSeq(key.seq);
+          }
+        });
+  }
+
+  /** From now on, a seq up to its writer's highest is refused unless its outcome is here. */
+  public void forgetMissingOutcomes() {
+    undo.beginStep();
+    names.forgetAllDecided();
+    writers.endStep(true);
   }
 
   void warm(EncodedCommit commit, CacheWarmer pending) {

@@ -44,6 +44,7 @@ public final class Writer {
           ErrorCode.UNAVAILABLE, "a later commit reached the leader first; nothing was applied");
 
   public final RetryTable retries;
+  private final BlockKeys keys = new BlockKeys();
   public final GraphLimit limit;
   public final DefinitionHistory definitions;
   public final QueryIndexes indexes;
@@ -224,6 +225,7 @@ public final class Writer {
     }
     Head after = new Head(revision, clockMillis, digest);
     publish(after);
+    keys.moveTo(block, store.level);
     byte[] bytes = block.toArray();
     block.release();
     return new Applied(outcomes, Block.seal(bytes, store.level, before, after));
@@ -275,16 +277,16 @@ public final class Writer {
     constraints.stopChecking();
     clockMillis = next.timeMillis();
     byte[] bytes = next.bytes();
-    for (int offset = Block.HEADER_BYTES; offset < bytes.length; ) {
+    retries.follow(next, before);
+    int end = BlockKeys.startIn(next);
+    for (int offset = Block.HEADER_BYTES; offset < end; ) {
       if (StagedBody.startsAt(bytes, offset)) {
         StagedBody staged = StagedBody.at(bytes, offset);
         requireAccepted(change(staged, null), next);
         offset = staged.to();
       }
       int count = 0;
-      for (;
-          hasRoom(count) && offset < bytes.length && !StagedBody.startsAt(bytes, offset);
-          count++) {
+      for (; hasRoom(count) && offset < end && !StagedBody.startsAt(bytes, offset); count++) {
         window[count].openBody(bytes, offset);
         offset = window[count].guardsAt;
         rehearse(window[count]);
@@ -414,6 +416,9 @@ public final class Writer {
       outcome = decide(commit);
       if (!(outcome instanceof Failure failure && failure.code().isTransient())) {
         retries.remember(commit, outcome);
+      }
+      if (outcome instanceof Committed) {
+        keys.add(commit);
       }
     }
     return outcome;

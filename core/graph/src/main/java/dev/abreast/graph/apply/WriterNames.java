@@ -182,6 +182,15 @@ public final class WriterNames {
     }
   }
 
+  /** The same for every writer, up to its highest seq. */
+  void forgetAllDecided() {
+    for (int each = 1; each < entities.cells.limit(); each++) {
+      if (read(each).isAlive()) {
+        forget(each, decidedSeq());
+      }
+    }
+  }
+
   private Entity read(int writerCell) {
     found = 0;
     return entities.read(writerCell, Cells.NEWEST, record);

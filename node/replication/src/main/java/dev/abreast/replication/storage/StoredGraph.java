@@ -49,10 +49,10 @@ public final class StoredGraph {
   /**
    * Marks the present state, at once. Only one capture may be open at a time.
    *
-   * @param withRetries as for {@link Graph#checkpoint}
+   * @param isForVoter whether to include the outcomes of recent commits
    */
-  public Capture capture(boolean withRetries) {
-    var marked = graph.checkpoint(withRetries);
+  public Capture capture(boolean isForVoter) {
+    var marked = isForVoter ? graph.checkpoint(true) : graph.checkpointForReplica();
     return new Capture() {
       @Override
       public long wholeBytes() {

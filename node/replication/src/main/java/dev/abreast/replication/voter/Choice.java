@@ -23,14 +23,18 @@ public record Choice(History history, List<String> doubts, List<String> overrule
     }
   }
 
-  /** Takes the first history that holds all that any other may have acknowledged. */
+  /**
+   * Takes the first history that holds all that any other may have acknowledged. A voter's goes
+   * before a replica's, since it has the outcomes of recent commits.
+   */
   static Choice best(Survey survey) throws RefusedException {
     List<History> all = survey.histories();
     Coverage best =
         Collections.min(
             all.stream().map(history -> new Coverage(history, all)).toList(),
             comparingInt((Coverage coverage) -> coverage.uncovered().size())
-                .thenComparingLong(coverage -> -coverage.own().last()));
+                .thenComparingLong(coverage -> -coverage.own().last())
+                .thenComparing(coverage -> coverage.own().term() == 0));
     Choice choice = of(best, survey);
     if (!choice.doubts.isEmpty()) {
       throw new RefusedException(

@@ -74,6 +74,9 @@ public record NewCluster(
     if (replaces || !history.leftOut().isEmpty() || found.setAside() != 0) {
       folder.keepBeforeRecovery();
     }
+    if (found.endsAsReplica()) {
+      salvage.graph().forgetMissingOutcomes();
+    }
     saveDigests(history, folder.ancestry());
     Lineage.of(history).write(folder);
     return new NewCluster(
