@@ -272,6 +272,8 @@ public final class Indexes {
     nowMillis = millis;
     List<IndexDefinition> due = new ArrayList<>(missed.keySet());
     due.removeIf(definition -> !missed.remove(definition, true));
+    // The order of the map differs between processes.
+    due.sort(Comparator.comparing(IndexDefinition::toString));
     for (PropertyIndex index : List.copyOf(all)) {
       IndexDefinition definition = index.definition;
       boolean isUsed =
