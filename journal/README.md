@@ -148,6 +148,8 @@ and [the manual](../README.md#manual) describes today's.
 - [Testing the leader's decisions](testing-the-leaders-decisions.md): looking for missed conflicts.
 - [Testing the rewrites](testing-the-rewrites.md): checking code that reads and views share.
 - [Replaced tests](checking-the-replaced-tests.md): whether those of 0.8.0 are as strict.
+- [Three changed tests](checking-three-changed-tests.md): whether they are as strict.
+- [Two failures of 0.10.0](two-failures-of-0.10.0.md): why CI refused it, and why a seed did not replay.
 
 ## Measuring
 
