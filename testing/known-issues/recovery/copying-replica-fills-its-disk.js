@@ -7,6 +7,7 @@
 const fs = require("node:fs");
 const {
   CONTROL,
+  jvm,
   log,
   mustBeReady,
   mustCommit,
@@ -19,7 +20,8 @@ const {
 } = require("../lib");
 
 run(async () => {
-  const voters = [0, 1, 2].map((i) => startNode(i, [0, 1, 2]));
+  const settings = { java: jvm("512m", 2), args: ["--graph-mib", "512"] };
+  const voters = [0, 1, 2].map((i) => startNode(i, [0, 1, 2], settings));
   await mustBeReady(voters);
   const write = async () => {
     for (let i = 0; i < 80; i++)
@@ -28,7 +30,7 @@ run(async () => {
       ]);
   };
   await write();
-  const replica = startNode(3, [0, 1, 2], { data: smallDisk(300) });
+  const replica = startNode(3, [0, 1, 2], { ...settings, data: smallDisk(300) });
   const loads = () => replica.said().split("Loaded the graph").length;
   const kept = () =>
     fs
