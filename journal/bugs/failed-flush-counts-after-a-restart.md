@@ -20,12 +20,14 @@ Writing the records again in place was turned down without a trial: whether a fi
 
 `BlockLog` keeps the blocks that no flush has stored. After a failed flush, or at a start for those past its `reached` file, it writes them to a segment of their own before it writes anything else.
 
+A tester of this fix, a model, found two gaps. An idle replica never tried a failed flush again, and now does each second. And the copy kept a voter with a nearly full disk from starting, so the spare segment and the zeros now go first. Only that tester's script on a small volume shows the second.
+
 The vote, the log's end, the applied mark and the witness are written afresh at each start, and checkpoints and small files get their names only after a flush has succeeded.
 
 ## Test
 
-`SegmentLogTest.anEntryWhoseFlushFailedIsWrittenAgainBeforeItCounts` and `FailedFlushTest`.
+`SegmentLogTest.anEntryWhoseFlushFailedIsWrittenAgainBeforeItCounts`, `FailedFlushTest` and `ReplicaFilesTest.aFailedFlushIsTriedAgainWithNoFurtherCommit`.
 
 ## Cost
 
-A voter that was killed during a flush copies one segment at its next start, which is 16 MiB and its last batch at most, and needs that much free space. A replica keeps up to 256 KiB of blocks on its heap. Neither was timed.
+A voter that was killed during a flush copies one segment at its next start, which is 16 MiB and its last batch at most. A replica keeps up to 256 KiB of blocks on its heap. Neither was timed.

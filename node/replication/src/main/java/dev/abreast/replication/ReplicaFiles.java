@@ -256,7 +256,12 @@ final class ReplicaFiles implements AutoCloseable {
                 if (hasGap) {
                   applyThread.execute(this::checkpointIfDue);
                 }
-                log.flush(reached);
+                try {
+                  log.flush(reached);
+                } catch (IOException e) {
+                  flushSoon();
+                  throw e;
+                }
               }));
     }
   }

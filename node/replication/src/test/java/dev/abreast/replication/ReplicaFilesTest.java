@@ -128,6 +128,29 @@ class ReplicaFilesTest {
     }
   }
 
+  @Test
+  @Timeout(60)
+  void aFailedFlushIsTriedAgainWithNoFurtherCommit() throws Exception {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph();
+        var files = open(folder);
+        Graph graph = files.load(_ -> {})) {
+      Path obstacle = Files.createDirectory(path.resolve("reached.draft"));
+      Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block();
+      graph.replay(block);
+      files.record(block, 0);
+      files.endBatch();
+      Thread.sleep(2_500);
+      assertThat(path.resolve("reached")).doesNotExist();
+
+      Files.delete(obstacle);
+
+      while (!Files.exists(path.resolve("reached"))) {
+        Thread.sleep(100);
+      }
+    }
+  }
+
   private static ReplicaFiles open(DataFolder folder) throws IOException {
     return new ReplicaFiles(folder, GraphOptions.DEFAULT, 1 << 20, _ -> {});
   }

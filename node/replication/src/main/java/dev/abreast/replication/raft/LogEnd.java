@@ -30,7 +30,7 @@ final class LogEnd implements Closeable {
   /** Durably records that the log goes up to this index, which it does not include. */
   LogEnd(Path folder, long flushedBelow) throws IOException {
     channel = FileChannel.open(folder.resolve(NAME), CREATE, WRITE);
-    lower(flushedBelow);
+    set(flushedBelow);
     Disk.syncFolder(folder);
   }
 
@@ -63,8 +63,8 @@ final class LogEnd implements Closeable {
     isKeptFlushed = false;
   }
 
-  /** To be called before the entries from this index on are dropped. */
-  void lower(long flushedBelow) throws IOException {
+  /** Records it durably, as must be done before the entries from this index on are dropped. */
+  void set(long flushedBelow) throws IOException {
     raise(flushedBelow);
     channel.force(false);
   }

@@ -53,7 +53,10 @@ record LogScan(
                 .formatted(folder, next, flushedBelow - 1);
     // After a power cut the recorded end may be old, so it doesn't prove that nothing is there.
     int last = kept.isEmpty() ? 0 : all.indexOf(kept.getLast());
-    if (damage == null && all.stream().skip(last).anyMatch(Segment::mayHideEntries)) {
+    boolean mayHideEntries =
+        all.stream().skip(last).anyMatch(Segment::mayHideEntries)
+            || (kept.isEmpty() && all.stream().anyMatch(each -> each.mayHaveSkipped(next)));
+    if (damage == null && mayHideEntries) {
       damage =
           "the log in %s is damaged: what follows entry %d can't be read"
               .formatted(folder, next - 1);

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,11 @@ final class Segment implements Closeable {
   private final IntArrayList offsets = IntArrayList.of(START);
 
   private final List<LogEntry> configurationsFound = new ArrayList<>();
+
+  /** The indexes of the entries that it had past a bad record, when opened. */
+  private final LongSummaryStatistics strays = new LongSummaryStatistics();
+
+  private long badIndex;
   private long firstIndex;
   private long flushedBelow;
   private int unreadableUpTo;
@@ -114,6 +120,11 @@ final class Segment implements Closeable {
   /** Whether, when it was opened, a page that could not be read may have held later entries. */
   boolean mayHideEntries() {
     return unreadableUpTo > bytes();
+  }
+
+  /** Whether, when it was opened, this entry may have lain past a bad record. */
+  boolean mayHaveSkipped(long index) {
+    return index != badIndex && strays.getMin() <= index && index <= strays.getMax();
   }
 
   /** The configuration entries that it had when opened. */
@@ -222,6 +233,8 @@ final class Segment implements Closeable {
         throw new DamagedFileException(file, "entry " + (firstIndex + i) + " fails its checksum");
       }
     }
+    // The disk may need the room of the zeros for the copy.
+    channel.truncate(bytes());
     Disk.replace(file, content);
     try (FileChannel _ = channel) {
       channel = FileChannel.open(file, READ, WRITE);
@@ -282,8 +295,11 @@ final class Segment implements Closeable {
         if (record.holdsConfiguration()) {
           configurationsFound.add(record.entry());
         }
+      } else if (!record.isSeal()) {
+        strays.accept(record.index());
       }
       at += record.length();
     }
+    badIndex = LogRecord.uncheckedIndex(content, bytes());
   }
 }

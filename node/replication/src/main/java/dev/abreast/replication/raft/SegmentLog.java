@@ -84,14 +84,18 @@ final class SegmentLog implements LogStorage {
 
   /** Makes what the scan kept durable, removes all that it left out, and gets ready for appends. */
   void repair() throws IOException {
-    if (!segments.isEmpty()) {
-      segments.lastEntry().getValue().secure();
-    }
-    end = new LogEnd(folder, last().index() + 1);
+    long next = last().index() + 1;
+    LogEnd opened = new LogEnd(folder, Math.min(LogEnd.read(folder), next));
+    end = opened;
     delete(dropped);
     dropped.clear();
-    if (!segments.isEmpty()) {
-      segments.lastEntry().getValue().truncate(last().index() + 1);
+    Map.Entry<Long, Segment> newest = segments.lastEntry();
+    if (newest != null) {
+      newest.getValue().secure();
+    }
+    opened.set(next);
+    if (newest != null) {
+      newest.getValue().truncate(next);
     }
     prepareSpare();
   }
@@ -308,7 +312,7 @@ final class SegmentLog implements LogStorage {
       holder = segments.lastEntry();
     }
     open = null;
-    Objects.requireNonNull(end).lower(Math.min(index, last().index()) + 1);
+    Objects.requireNonNull(end).set(Math.min(index, last().index()) + 1);
     // Later files go first, so that a crash leaves no gap.
     delete(later);
     if (holder != null && holder.getValue().nextIndex() > index + 1) {

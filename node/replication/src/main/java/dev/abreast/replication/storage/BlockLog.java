@@ -87,8 +87,8 @@ public final class BlockLog {
   /** The same, where {@code replay} applies each block to the graph. */
   public Replayed replayInto(Graph graph, Consumer<Block> replay) throws IOException {
     long[] bytes = {0};
-    long flushed = reached();
-    long reached = flushed;
+    long reached = reached();
+    long flushed = flushed();
     Deque<Block> doubtful = new ArrayDeque<>();
     long[] doubtfulBytes = {0};
     End torn = null;
@@ -268,6 +268,12 @@ public final class BlockLog {
 
   private long reached() throws IOException {
     return readReached().getLong();
+  }
+
+  /** The last revision of a block that is known to have been flushed. */
+  private long flushed() throws IOException {
+    ByteBuffer fields = readReached();
+    return fields.getLong(fields.remaining() < REACHED_BYTES ? 0 : REACHED_BYTES / 2);
   }
 
   private ByteBuffer readReached() throws IOException {

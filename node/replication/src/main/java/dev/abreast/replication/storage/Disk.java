@@ -102,9 +102,13 @@ public final class Disk {
   /** Gives {@code file} this content, durably, and all or nothing. */
   public static void replace(Path file, ByteBuffer content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    try (FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+    FileChannel channel = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE);
+    try (channel) {
       write(channel, content, 0);
       channel.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
     }
     rename(draft, file);
   }

@@ -249,6 +249,24 @@ class SegmentLogTest {
   }
 
   @Test
+  void anEntryPastCoveredDamageIsNotDroppedInSilenceAfterAPowerCut() throws IOException {
+    reopen(LogPosition.NONE);
+    append(1, 5, 100);
+    append(1, 1, 100);
+    long withoutSeal = log.bytes();
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] flipped = Arrays.copyOf(Files.readAllBytes(file), (int) withoutSeal);
+    flipped[60] ^= 1;
+    log.close();
+    new LogEnd(folder, 6).close();
+    Files.write(file, flipped);
+
+    open(new LogPosition(1, 5));
+
+    assertThat(damage).contains("what follows entry 5 can't be read");
+  }
+
+  @Test
   void aLogThatTheCheckpointContradictsIsDropped() throws IOException {
     reopen(LogPosition.NONE);
     append(3, 10, 10);
