@@ -16,7 +16,7 @@ A scan looks for records past a bad one, in case the checkpoint covers the damag
 
 It now starts a segment past a bad record only while an entry after the checkpoint is known to have been flushed, and no earlier segment reaches it. A torn write never meets both conditions. If the entry after the checkpoint may lie past a bad record, though nothing proves it flushed, the log counts as damaged.
 
-**One part stays open.** Such a text can still pose as a seal, so the voter calls its log damaged. That loses nothing, but a lone voter then needs `abreast recover`. Passing over the length that a bad record states was turned down: after a power cut, a flipped bit in that length could hide flushed entries. A secret in each checksum would close it, and needs a new format of segments, which may be written only once the feature level has risen.
+**One part stays open.** Such a text can still pose as a seal or a later record, so the voter calls its log damaged. That loses nothing, but a lone voter then needs `abreast recover`. Passing over the length that a bad record states was turned down: after a power cut, a flipped bit in that length could hide flushed entries. A secret in each checksum would close it, and needs a new format of segments, which may be written only once the feature level has risen.
 
 ## Test
 

@@ -57,11 +57,6 @@ final class LogRecord {
     return bytes.getInt(0) == checksum(bytes) ? new LogRecord(bytes) : null;
   }
 
-  /** The index that a bad record at {@code offset} states, or 0. */
-  static long uncheckedIndex(ByteBuffer file, int offset) {
-    return file.limit() - offset < HEADER_BYTES ? 0 : file.getLong(offset + INDEX_AT);
-  }
-
   /** What follows the header in the entry's record. */
   static ByteBuffer payload(LogEntry entry) {
     if (!isConfiguration(entry)) {

@@ -53,7 +53,6 @@ final class Segment implements Closeable {
   /** The indexes of the entries that it had past a bad record, when opened. */
   private final LongSummaryStatistics strays = new LongSummaryStatistics();
 
-  private long badIndex;
   private long firstIndex;
   private long flushedBelow;
   private int unreadableUpTo;
@@ -124,7 +123,7 @@ final class Segment implements Closeable {
 
   /** Whether, when it was opened, this entry may have lain past a bad record. */
   boolean mayHaveSkipped(long index) {
-    return index != badIndex && strays.getMin() <= index && index <= strays.getMax();
+    return strays.getMin() <= index && index <= strays.getMax();
   }
 
   /** The configuration entries that it had when opened. */
@@ -300,6 +299,5 @@ final class Segment implements Closeable {
       }
       at += record.length();
     }
-    badIndex = LogRecord.uncheckedIndex(content, bytes());
   }
 }
