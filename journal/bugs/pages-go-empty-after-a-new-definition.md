@@ -14,7 +14,9 @@ The ends of its pages kept the old type, and compared with no row.
 
 ## Fix
 
-A list starts again from its first page, stale meanwhile, if no row has the types of one of its ends. It also does if it has several ends and two pages share a key, as they do when the order is reversed. With one end that is an error, so a faulty query cannot make it start again for ever.
+A list keeps the member that it began with, its head. It starts again from that, at the same revision, if the two begin with other rows or no row has the types of one of its ends. It also does if it has several ends and two pages share a key, as they do when the order is reversed. With one end that is an error, so a faulty query cannot make it start again for ever.
+
+Our first fix had no head, and kept the old rows as stale meanwhile. Its tester showed that this tore a React frame, since the other panels had moved on.
 
 ## Test
 
@@ -22,4 +24,4 @@ A list starts again from its first page, stale meanwhile, if no row has the type
 
 ## Cost
 
-A long list whose rows all go takes one more round trip to show as empty.
+A list of several pages has its first one twice.

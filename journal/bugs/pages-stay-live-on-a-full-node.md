@@ -14,11 +14,11 @@ After `overloaded`, the group drops its unwanted members to make room. No layout
 
 ## Fix
 
-With no whole layout, a list gives its last rows as stale. `watchPages` does the same before it reports an error. Holding the old pages until the new ones had come was turned down, since they may take the very room that the new ones need.
+With no whole layout, a list shows its first page, from a member that it always keeps. If it has no rows at all, `watchPages` gives the last ones as stale. Holding the old pages until the new ones had come was turned down, since they may take the very room that the new ones need.
 
 ## Test
 
-The first two tests of `clients/js/test/pages.test.js`.
+`clients/js/test/pages.test.js`.
 
 ## Cost
 

@@ -4,7 +4,7 @@ import { AbreastError, refuseOthers, report, tell } from "./error.js";
 import { Feed } from "./feed.js";
 import { copy } from "./json.js";
 import { OpenCommits } from "./open-commits.js";
-import { Pages } from "./pages.js";
+import { NOT_YET, Pages } from "./pages.js";
 import { Session } from "./session.js";
 import { SharedGroup } from "./shared-group.js";
 import { noteQueries } from "./unchanged.js";
@@ -185,8 +185,9 @@ export class Client {
       const { state, error } = told;
       const isNew = error?.message !== before.error?.message && !(wasOpen && isClosed());
       if (state && state !== before.state) tell(onState, state);
-      if (error && !state && before.state?.live) {
-        tell(onState, Object.freeze({ ...before.state, live: false, staleReason: error.message }));
+      if (!state && before.state?.live) {
+        const staleReason = error?.message ?? NOT_YET;
+        tell(onState, Object.freeze({ ...before.state, live: false, staleReason }));
       }
       if (error && isNew) tell(onError, error);
     });

@@ -19,7 +19,8 @@ const MOST_GROWTH = 50;
  *
  * Each page begins after the end of the one before, so no row can fall between two. A last member,
  * the tail, has the next page's rows. It shows only while the list is open, which is until the tail
- * is full and gets an end of its own.
+ * is full and gets an end of its own. A list with ends also keeps its head, the tail that it began
+ * with, which shows whether the ends still suit it.
  */
 export class PageLayout {
   #member;
@@ -56,6 +57,7 @@ export class PageLayout {
         this.#memberKey(ends[i - 1] ?? null, until, until ? PINNED_LIMIT : size + 1),
       ]),
     );
+    if (ends.length > 0) want.set("head", this.#memberKey(null, null, size + 1));
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
     /** @type {Want} */
@@ -63,29 +65,39 @@ export class PageLayout {
   }
 
   /**
-   * The rows of the pages and the tail.
+   * The rows of the pages and the tail, or undefined if the ends no longer suit the list.
    * @param {Item[][]} members the rows of each member that it wants
    */
   pagesAmong(members) {
-    if (members[this.#ends.length + 1]?.length) {
+    if (this.want.has("no rows") && members.at(-1)?.length) {
       refuse("the query must end with LIMIT $limit, and its definition must not fix $limit");
     }
-    return members.slice(0, this.#ends.length + 1);
+    const pages = members.slice(0, this.#ends.length + 1);
+    if (this.#ends.length === 0) return pages;
+    const head = (members[pages.length] ?? []).map((row) => encode(this.#key(row)));
+    if (this.#cutsRightly(pages, head[0])) return pages;
+    if (this.#ends.every((end) => encode(end) === head[this.#size - 1])) {
+      refuse("the query must compare the columns of `by` with $after and $until, in its own order");
+    }
+    return undefined;
   }
 
   /**
-   * Whether the ends may no longer cut this list, since its keys have changed their type or order.
-   * An end that doesn't compare with a row hides it.
+   * Once the keys have another type, an end compares with no row, and so hides it. Once they have
+   * another order, the pages overlap.
    * @param {Item[][]} pages
+   * @param {string | undefined} first the whole list's first key
    */
-  isOutdated(pages) {
+  #cutsRightly(pages, first) {
     const keys = pages.map((rows) => rows.map((row) => this.#key(row)));
     const all = keys.flat();
-    if (this.#ends.some((end) => !all.some((key) => haveSameTypes(key, end)))) return true;
-    // One end cuts a list in either order.
-    if (this.#ends.length < 2) return false;
     const texts = keys.flatMap((page) => [...new Set(page.map(encode))]);
-    return new Set(texts).size < texts.length;
+    return (
+      texts[0] === first &&
+      this.#ends.every((end) => all.some((key) => haveSameTypes(key, end))) &&
+      // One end cuts a list in either order.
+      (this.#ends.length === 1 || new Set(texts).size === texts.length)
+    );
   }
 
   /** The layout of the first page. */

@@ -12,11 +12,12 @@ import { records } from "./records.js";
  * @property {AbreastError} [error]
  */
 
-const NOT_YET = "the rows asked for have not come yet";
+export const NOT_YET = "the rows asked for have not come yet";
 
 /**
  * A long list, whose pages are members of one group. The group changes from one layout's members
- * to the next one's in a single state, so it has a whole layout unless the node lacks room.
+ * to the next one's in a single state, so it has a whole layout unless the node lacks room. The list
+ * then shows only its first page.
  */
 export class Pages {
   /** @type {PagesResult} */
@@ -122,9 +123,9 @@ export class Pages {
     if (refusal) return { error: refusal };
     /** @param {{ layout: PageLayout }} one */
     const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
-    const shown = this.#layouts.find(isWhole);
-    if (!shown || !state) return { ...this.#stale(), error };
-    const place = this.#layouts.indexOf(shown);
+    const shown = this.#layouts.find(isWhole) ?? { ...wanted, layout: wanted.layout.restarted() };
+    if (!isWhole(shown) || !state) return { error };
+    const place = Math.max(0, this.#layouts.indexOf(shown));
     this.#layouts = this.#layouts.filter(
       (one, i) => i <= place || (!isWhole(one) && this.#shared.has(one.layout.want)),
     );
@@ -133,9 +134,9 @@ export class Pages {
     const own = keysOf(layout).map((key) => /** @type {MemberResult} */ (results.get(key)));
     if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
       const pages = layout.pagesAmong(own.map((result) => records(result)));
-      if (layout.isOutdated(pages)) {
-        if (shown !== wanted) return { ...this.#stale(), error };
-        this.#want(layout.restarted(), member);
+      if (!pages) {
+        if (member === wanted.member) this.#want(layout.restarted(), member);
+        this.#layouts = this.#layouts.filter((one) => one !== shown);
         return this.#resultAt({ state, results, refusals, error });
       }
       this.#read = { layout, results: own, ...layout.read(pages) };
@@ -154,16 +155,6 @@ export class Pages {
       state: Object.freeze({ rows, hasMore, revision, time, live, staleReason }),
       member,
       error,
-    };
-  }
-
-  /** The last result, for while the group has no rows to take its place. */
-  #stale() {
-    const { state } = this.#result;
-    if (!state?.live) return this.#result;
-    return {
-      ...this.#result,
-      state: Object.freeze({ ...state, live: false, staleReason: NOT_YET }),
     };
   }
 }

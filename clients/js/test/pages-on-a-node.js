@@ -96,6 +96,8 @@ for (const capped of [{ query, params: { limit: 5 } }, { query: query.replace("$
   await client.commit({ do: [] });
   await assert.rejects(failure({ name: "notes" }, options), /must end with LIMIT \$limit/);
 }
+const backwards = query.replace("at, id", "at DESC, id DESC");
+await assert.rejects(failure({ query: backwards }, options), /in its own order/);
 const mixed = query.replaceAll("m.at", "CASE m.id % 2 WHEN 0 THEN 'even' ELSE 1 END");
 await assert.rejects(failure({ query: mixed }, options), /values of one type/);
 

@@ -11,6 +11,8 @@ let socket;
 let client;
 let revision;
 let version;
+let group;
+let names;
 
 beforeEach(() => {
   vi.useFakeTimers();
@@ -18,6 +20,7 @@ beforeEach(() => {
   client = connect("a:1", { openSocket: () => socket });
   revision = 1;
   version = 0;
+  names = new Set();
   socket.open();
   socket.receive({ op: "hello", protocol: 1, cluster: "c", revision });
 });
@@ -34,7 +37,10 @@ async function nextRequest() {
 
 /** Answers the next subscribe or modify from a list with these ids. */
 async function serve(ids) {
-  const { op, id, members, set = members } = await nextRequest();
+  const { op, id, members, set = members, drop } = await nextRequest();
+  group = id;
+  for (const name of drop ?? []) names.delete(name);
+  for (const name of Object.keys(set ?? {})) names.add(name);
   const results = Object.entries(set ?? {}).map(([name, { params }]) => {
     const { after, until, limit } = params;
     const between = ids.filter((one) => (!after || one > after[0]) && (!until || one <= until[0]));
@@ -54,16 +60,41 @@ async function refuse(code) {
   await vi.advanceTimersByTimeAsync(0);
 }
 
-test("a list is stale while a full node refuses its pages", async () => {
+test("a list shows its first page while a full node refuses the next", async () => {
   const states = [];
-  client.watchPages({ query }, options, (state) => states.push(state));
-  await serve([1, 2, 3]);
-  expect(states.at(-1).live).toBe(true);
+  const list = client.watchPages({ query }, options, (state) => states.push(state));
+  await serve([1, 2, 3, 4, 5]);
+  await serve([1, 2, 3, 4, 5]);
+  list.loadMore();
 
   await refuse("overloaded");
   await vi.advanceTimersByTimeAsync(1000);
+  await serve([]);
 
-  expect(states.at(-1)).toMatchObject({ rows: [{ id: 1 }, { id: 2 }], live: false });
+  expect(states.at(-1)).toMatchObject({ rows: [{ id: 1 }, { id: 2 }], hasMore: true, revision });
+  socket.drop(1006);
+  expect(states.at(-1).live).toBe(false);
+});
+
+test("a list that is emptied shows that at the group's revision", async () => {
+  const states = [];
+  client.watchPages({ query }, options, (state) => states.push(state));
+  await serve([1, 2, 3]);
+  await serve([1, 2, 3]);
+
+  const members = Object.fromEntries(
+    [...names].map((name) => [name, { columns: ["id"], rows: [] }]),
+  );
+  socket.receive({
+    op: "delta",
+    id: group,
+    base: revision,
+    revision: ++revision,
+    time: 1,
+    members,
+  });
+
+  expect(states.at(-1)).toMatchObject({ rows: [], hasMore: false, live: true, revision });
 });
 
 test("a list's last state is stale once it has an error", async () => {
