@@ -44,11 +44,14 @@ class OmissionsTest extends WithFiles {
 
     assertThat(exportAndImport())
         .contains(
-            "'':0",
-            "'add_labels':['','B']",
+            "{'put':['A',1],'set':{'':0,'km':4},'add_labels':['','B']}",
+            "{'put':['A','x']}",
             "{'put':['',3]}",
+            "'set':{'':0,'w':2}",
+            "[['A',1],'R',['A','x']",
             "[['A',1],'',['A','x']",
-            "'R',['',3]");
+            "[['A',1],'R',['',3]")
+        .satisfies(text -> assertThat(text.split("'link'", -1)).hasSize(1 + 3));
     assertThat(said).isEmpty();
     check().requireWhole();
 
