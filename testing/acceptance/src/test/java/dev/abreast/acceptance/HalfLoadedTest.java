@@ -69,12 +69,34 @@ class HalfLoadedTest extends WithTenants {
 
     commit("{'put':['Scan',-1],'set':{'n':15000}}");
     assertThat(run("import", "saved").exitCode()).isEqualTo(3);
-    run("import", "empty").awaitOutput("only partly loaded").result();
+    assertThat(run("import", "empty").awaitOutput("only partly loaded").exitCode()).isEqualTo(1);
     assertClosed();
 
     Path saved = shell.folder.resolve("saved");
     Files.writeString(saved, Files.readString(saved).replace(":15000}", ":-15000}"));
     run("import", "saved").result();
+    assertOpen();
+  }
+
+  @Test
+  void aNewerExportFailsWhileAKilledOneKeepsTheGraphClosed() throws Exception {
+    run("export", "newer").result();
+    commit("{'put':['Scan',0],'set':{'n':-1}}");
+    saveAndWipe("export");
+    try (var link = new HoldingLink(port, bytes -> bytes > 200_000)) {
+      var killed = shell.abreast("import", link.url(), "--token", admin, "saved");
+      Shell.await(() -> read("MATCH (l:Load) RETURN count(l)").equals("[[2]]"));
+      killed.process().destroyForcibly().waitFor();
+    }
+    Files.write(shell.folder.resolve("saved"), Files.readAllBytes(shell.folder.resolve("newer")));
+    for (String file : List.of("newer", "saved")) {
+      var later = run("import", file);
+      assertThat(later.exitCode()).isEqualTo(1);
+      assertThat(later.err()).contains("stays closed", quoted("{'delete':['_Import','loading']}"));
+      assertClosed();
+    }
+
+    commit("{'delete':['_Import','loading']}");
     assertOpen();
   }
 

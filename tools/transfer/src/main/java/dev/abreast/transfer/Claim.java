@@ -193,11 +193,13 @@ final class Claim {
         : fence.close(key -> commit(last, key));
   }
 
-  /** Tells the user, and then deletes the bookmark along with the refusal. */
-  void release(Announcement done, long revision, Consumer<String> report) throws IOException {
-    if (!closure.equals(Closure.NONE)) {
-      Closure.reportOthers(client, report);
-    }
+  /**
+   * Tells the user, and then deletes the bookmark along with the refusal.
+   *
+   * @return whether another load has kept this one from opening the graph
+   */
+  boolean release(Announcement done, long revision, Consumer<String> report) throws IOException {
+    boolean staysClosed = !closure.equals(Closure.NONE) && Closure.reportOthers(client, report);
     done.make(revision);
     List<Bookmark> deleted = Stream.concat(refusal.stream(), Stream.of(bookmark)).toList();
     Commit removal =
@@ -213,6 +215,7 @@ final class Claim {
                   e.code().wireName(),
                   Bookmark.commandToDelete(deleted.stream().map(Bookmark::id))));
     }
+    return staysClosed;
   }
 
   /** A commit that applies only in this run, and only at this count. */

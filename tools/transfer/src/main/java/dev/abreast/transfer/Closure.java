@@ -5,6 +5,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,17 +47,31 @@ record Closure(String id, String note, List<String> replaced) {
     }
   }
 
-  /** After a load, tells the user if another one keeps the graph closed. */
-  static void reportOthers(Client client, Consumer<String> report) {
-    if (!readAll(client).isEmpty()) {
+  /** After a load, tells the user if another one keeps the graph closed, and returns whether so. */
+  static boolean reportOthers(Client client, Consumer<String> report) {
+    boolean isClosed = !readAll(client).isEmpty();
+    if (isClosed) {
       report.accept(
           "Consoles and followers still wait, since another backup or export is only partly loaded. "
               + advice());
     }
+    return isClosed;
+  }
+
+  /**
+   * Throws if the graph is closed, and no load is at work that could open it. Other input can't
+   * take the place of a load that has stopped, which may have left a vertex without the edge that
+   * hides it.
+   */
+  static void requireNoneAbandoned(Client client) throws IOException, InterruptedException {
+    if (Reruns.allStandStill(client) && !readAll(client).isEmpty()) {
+      throw new IOException(
+          "these files are loaded, but the graph stays closed, since the other load has stopped");
+    }
   }
 
   private static String advice() {
-    return "Finish that load, or open the graph as it is with:%n  %s"
+    return "Finish that load if you still have its file. Or else check what it has left, which may lack edges, and open the graph as it is with:%n  %s"
         .formatted(Bookmark.commandToDelete(Stream.of(HalfLoaded.MARK.id().toString())));
   }
 

@@ -293,7 +293,9 @@ public final class Import {
           "An earlier run had loaded %,d changes, which were not loaded again"
               .formatted(loader.earlierChanges()));
     }
-    claim.release(done, revision, report);
+    if (claim.release(done, revision, report)) {
+      Closure.requireNoneAbandoned(client);
+    }
   }
 
   /** Corrected input takes the place of a refused load, if it holds all that this has loaded. */

@@ -145,6 +145,19 @@ final class Reruns {
     }
   }
 
+  /** Waits until it shows whether every import and restore has stopped. */
+  static boolean allStandStill(Client client) throws InterruptedException {
+    List<Bookmark> before = Bookmark.readAll(client);
+    long startNanos = System.nanoTime();
+    while (!before.isEmpty() && System.nanoTime() - startNanos < STANDSTILL.toNanos()) {
+      Thread.sleep(LOOK_EVERY);
+      if (!Bookmark.readAll(client).equals(before)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * The bookmarks that a run of {@code own} makes obsolete: those of repeatable input from the same
    * paths, and those which {@link #awaitOthers} has seen stand still with nothing loaded.
