@@ -16,7 +16,7 @@ PostgreSQL doesn't say which rows a truncate removed, so the follower emptied th
 
 A vertex whose id the key's type can't give is spared. For the rest, the bookmark counts each table's rows, and the follower stops if a truncate would remove more than that.
 
-A copy of an earlier release gets its counts from its first audit. If that audit's backlog has a truncate already, nothing shows how many rows there were, and the whole label is still taken for the table's.
+A copy of an earlier release gets its counts from its first audit. If that audit's backlog has a truncate already, nothing shows how many rows there were, so the follower [stops and asks](upgraded-follower-truncates-your-own-data.md).
 
 ## Test
 

@@ -3,13 +3,11 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
-import dev.abreast.client.CommitBuilder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -358,6 +356,34 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aTruncateBeforeTheFirstComparisonWaitsForTheUsersWord() throws Exception {
+    followFleet().process().destroyForcibly().waitFor();
+    write("MATCH (b:AbreastFollower) REMOVE b.rows SET b.own_vertices = true");
+    write("CREATE (:depots {id: 404})");
+    database.execute("TRUNCATE visits");
+    Program follower = follow();
+    expectStop(follower, "edges of the type VISITS");
+    assertThat(rows(EDGES)).hasToString(ALL);
+    commitAsAdvised(follower);
+
+    // The word holds only for the tables that the message named.
+    database.execute("TRUNCATE depots CASCADE; INSERT INTO depots VALUES (1)");
+    follower = follow();
+    expectStop(follower, "vertices labelled depots");
+    String depots = "MATCH (d:depots) RETURN d.id ORDER BY d.id";
+    assertThat(rows(depots)).hasToString("[[1], [2], [404]]");
+
+    write("MATCH (d:depots {id: 404}) DELETE d");
+    commitAsAdvised(follower);
+    awaitRows(follow(), depots, "[[1]]");
+  }
+
+  private void commitAsAdvised(Program stopped) throws Exception {
+    String body = stopped.err().replaceFirst("(?s).*abreast commit '(.*)'.*", "$1");
+    shell.abreast("commit", url, body).result();
+  }
+
+  @Test
   void aFollowerCanGiveUpALabelThatItShares() throws Exception {
     followFleet().process().destroyForcibly().waitFor();
     write(SHARE_LABELS);
@@ -382,10 +408,6 @@ class FollowEdgesTest extends WithDatabase {
     return Files.writeString(
         shell.folder.resolve(label + ".json"),
         "{\"tables\":{\"public.depots\":{\"label\":\"%s\"}}}".formatted(label));
-  }
-
-  private void write(String statement) {
-    client.commit(new CommitBuilder().cypher(statement, Map.of()).build()).join();
   }
 
   private Program followFleet() throws Exception {

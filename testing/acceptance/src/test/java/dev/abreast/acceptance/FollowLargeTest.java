@@ -56,6 +56,47 @@ class FollowLargeTest extends WithDatabase {
   }
 
   @Test
+  void aCopyOfAnEarlierReleaseTakesDeletesInAFullGraph() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    database.execute("CREATE TABLE docs (id int PRIMARY KEY)");
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    database.execute("INSERT INTO docs SELECT generate_series(1, 100)");
+    awaitRows(follower, DOCS, "[[100]]");
+    endAsAnEarlierRelease(follower);
+    FullGraphTest.fill(port);
+
+    database.execute("DELETE FROM docs WHERE id > 1");
+    follower = follow();
+    awaitRows(follower, DOCS, "[[1]]");
+    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.rows[1]")).hasToString("[[1]]");
+  }
+
+  @Test
+  void rowsThatTakeMuchOfANodesMemoryAreComparedInSmallerPages() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx512m", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, minutes int[]);
+        INSERT INTO docs SELECT generate_series(1, 1400), array_fill(0, '{1440}')\
+        """);
+    endAsAnEarlierRelease(follow().awaitOutput("Following"));
+    database.execute("DELETE FROM docs WHERE id = 1");
+    Program follower = follow();
+    awaitRows(follower, DOCS, "[[1399]]");
+
+    endAsAnEarlierRelease(follower);
+    write("MATCH (d:docs {id: 1400}) SET d.minutes = [1]");
+    expectStop(follow(), "has other values");
+  }
+
+  private void endAsAnEarlierRelease(Program follower) throws Exception {
+    follower.process().destroyForcibly().waitFor();
+    write("MATCH (b:AbreastFollower) REMOVE b.rows");
+  }
+
+  @Test
   void wideRowsAreCopiedInASmallHeap() throws Exception {
     shell.abreast("sandbox", "--port", port).awaitOutput("http://");
     database.execute(

@@ -3,6 +3,7 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.Client;
+import dev.abreast.client.CommitBuilder;
 import dev.abreast.model.Member;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +51,10 @@ abstract class WithDatabase extends InShell {
 
   void signal(String name, Shell.Program program) throws Exception {
     shell.start("bash", "-c", "kill -" + name + " " + program.process().pid()).result();
+  }
+
+  void write(String statement) {
+    client.commit(new CommitBuilder().cypher(statement, Map.of()).build()).join();
   }
 
   long revision() {

@@ -151,6 +151,17 @@ final class Audit implements RowChanges {
     return overfullLabels;
   }
 
+  /**
+   * After an audit of all rows: the tables that the stream truncates while the graph has data for
+   * them. Nothing shows how many rows they had, so {@link #rowsAtPlace} counts all of that data.
+   */
+  List<Table> uncountedTables() {
+    return streamed.entrySet().stream()
+        .filter(entry -> entry.getValue().isTruncated() && graph.count(entry.getKey()) > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** After an audit of all rows: the {@link RowCounts}. */
   List<Long> rowsAtPlace() {
     return rowsAtPlace;
@@ -330,7 +341,8 @@ final class Audit implements RowChanges {
     if (page.isEmpty()) {
       return;
     }
-    Map<Object, Map<?, ?>> stored = graph.properties(List.copyOf(page.keySet()));
+    List<String> names = table.properties.stream().map(Table.Property::name).toList();
+    Map<Object, Map<?, ?>> stored = graph.properties(List.copyOf(page.keySet()), names);
     page.forEach((key, row) -> {
       Map<?, ?> properties = stored.get(key);
       require(properties != null && table.matches(row, properties), table);

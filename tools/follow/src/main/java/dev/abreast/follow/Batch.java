@@ -244,13 +244,19 @@ final class Batch implements RowChanges {
   }
 
   private void readBack(List<Table.Property> properties, Object oldKey, @Nullable Object[] values) {
-    Map<?, ?> stored = null;
-    for (Table.Property property : properties) {
-      if (Table.isUnchanged(values[property.place()])) {
-        stored = stored == null ? before.get().properties(oldKey) : stored;
-        Object value = stored.get(property.name());
-        values[property.place()] = value == null ? null : new Table.Stored(value);
-      }
+    List<Table.Property> unsent =
+        properties.stream()
+            .filter(property -> Table.isUnchanged(values[property.place()]))
+            .toList();
+    if (unsent.isEmpty()) {
+      return;
+    }
+    List<String> names = unsent.stream().map(Table.Property::name).toList();
+    Map<?, ?> stored =
+        before.get().properties(List.of(oldKey), names).getOrDefault(oldKey, Map.of());
+    for (Table.Property property : unsent) {
+      Object value = stored.get(property.name());
+      values[property.place()] = value == null ? null : new Table.Stored(value);
     }
   }
 

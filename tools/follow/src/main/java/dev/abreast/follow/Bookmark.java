@@ -4,6 +4,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows the {@link RowCounts}, or none if a release before 0.9.1 has moved the bookmark. That
  *     may also have left another follower's rows, cut values or older stand-ins for infinity
  * @param hasUsersVertices whether the user has said that vertices without a row are their own
+ * @param mayTruncate the tables, by their places in the order, of which the user has said that a
+ *     truncate may remove all that the graph has at this position
  */
 record Bookmark(
     Place place,
@@ -35,9 +38,11 @@ record Bookmark(
     long wholeLsn,
     @Nullable String stop,
     List<Long> rows,
-    boolean hasUsersVertices) {
+    boolean hasUsersVertices,
+    List<Long> mayTruncate) {
   static final String LABEL = "AbreastFollower";
   static final String USERS_VERTICES = "own_vertices";
+  static final String MAY_TRUNCATE = "may_truncate";
 
   static Bookmark of(Map<?, ?> properties) {
     if (properties.get("lsn") instanceof Long lsn
@@ -57,22 +62,23 @@ record Bookmark(
           properties.get("departures") instanceof List<?> traces ? texts(traces) : List.of(),
           properties.get("whole") instanceof Long wholeLsn ? wholeLsn : 0,
           properties.get("stop") instanceof String stop ? stop : null,
-          countsAt(lsn, properties.get("rows")),
-          properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn);
+          numbersAt(lsn, properties.get("rows")),
+          properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn,
+          numbersAt(lsn, properties.get(MAY_TRUNCATE)));
     }
     throw new CannotFollow(
         "the follower's " + LABEL + " vertex has been changed; delete it, and run with --recopy");
   }
 
-  /** The property begins with the position for which its counts hold. */
-  private static List<Long> countsAt(long lsn, @Nullable Object property) {
+  /** The property begins with the position for which its other numbers hold. */
+  private static List<Long> numbersAt(long lsn, @Nullable Object property) {
     return property instanceof List<?> list && list.indexOf(lsn) == 0
         ? list.stream().skip(1).filter(Long.class::isInstance).map(Long.class::cast).toList()
         : List.of();
   }
 
-  private static List<Long> countsProperty(Place place, List<Long> rows) {
-    return Stream.concat(Stream.of(place.lsn()), rows.stream()).toList();
+  static List<Long> numbersProperty(Place place, List<Long> numbers) {
+    return Stream.concat(Stream.of(place.lsn()), numbers.stream()).toList();
   }
 
   private static List<String> texts(List<?> list) {
@@ -97,7 +103,11 @@ record Bookmark(
   }
 
   static Change moveTo(String name, Place place) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(place.properties()));
+    return set(name, place.properties());
+  }
+
+  static Change set(String name, Map<String, @Nullable Object> properties) {
+    return new Change.Put(new VertexId(LABEL, name), Update.setting(new HashMap<>(properties)));
   }
 
   static Change stop(String name, CannotFollow stop) {
@@ -106,11 +116,11 @@ record Bookmark(
         new VertexId(LABEL, name), new Update(Map.of("stop", cause), Map.of(), false, true));
   }
 
-  static Change relyOn(String name, List<String> facts) {
+  static Change.Put relyOn(String name, List<String> facts) {
     return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("facts", facts)));
   }
 
-  static Change expect(String name, List<String> unreached) {
+  static Change.Put expect(String name, List<String> unreached) {
     return new Change.Put(
         new VertexId(LABEL, name), Update.setting(Map.of("unreached", unreached)));
   }
@@ -120,12 +130,12 @@ record Bookmark(
         new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
   }
 
-  static Change count(String name, Place place, List<Long> rows) {
+  static Change.Put count(String name, Place place, List<Long> rows) {
     return new Change.Put(
-        new VertexId(LABEL, name), Update.setting(Map.of("rows", countsProperty(place, rows))));
+        new VertexId(LABEL, name), Update.setting(Map.of("rows", numbersProperty(place, rows))));
   }
 
-  static Change keepWhole(String name, long wholeLsn) {
+  static Change.Put keepWhole(String name, long wholeLsn) {
     return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("whole", wholeLsn)));
   }
 
@@ -137,7 +147,7 @@ record Bookmark(
     properties.put("departures", departures.isEmpty() ? null : departures);
     properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
     properties.put("stop", stop);
-    properties.put("rows", countsProperty(place, rows));
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(properties));
+    properties.put("rows", numbersProperty(place, rows));
+    return set(name, properties);
   }
 }

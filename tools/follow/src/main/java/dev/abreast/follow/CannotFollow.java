@@ -1,5 +1,7 @@
 package dev.abreast.follow;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 
 /** Trouble that trying again won't mend. The graph stays at a state that the database had. */
@@ -41,22 +43,41 @@ public final class CannotFollow extends RuntimeException {
   /** It is not kept, since the vertices may be the user's own, which a new copy would delete. */
   static CannotFollow strangeVertices(List<String> labels, String follower) {
     return new CannotFollow(
-        "the graph has vertices labelled %s that PostgreSQL lacks, which another follower may have left under release 0.3.0. Run again with --recopy to delete them. If they are your own, say so and run again: abreast commit '{\"do\":[{\"put\":[\"%s\",\"%s\"],\"set\":{\"%s\":true}}]}'"
+        "the graph has vertices labelled %s that PostgreSQL lacks, which another follower may have left under release 0.3.0. Run again with --recopy to delete them. If they are your own, say so and run again: %s"
             .formatted(
-                String.join(" and ", labels), Bookmark.LABEL, follower, Bookmark.USERS_VERTICES));
+                String.join(" and ", labels),
+                commandToSet(follower, Bookmark.USERS_VERTICES, true)));
   }
 
   static CannotFollow truncatesUsersData(Table table, long surplus) {
-    Table.Reference link = table.link;
     return new CannotFollow(
         "%s was truncated, and the graph has %,d more %s than it had rows. Nothing shows which are your own, so remove them or give them %s, and run this again. --recopy would delete them"
             .formatted(
                 table.relation.name(),
                 surplus,
-                link == null
-                    ? "vertices labelled " + table.start.label()
-                    : "edges of the type " + link.type(),
-                link == null ? "another first label" : "a key"));
+                dataOf(table),
+                table.link == null ? "another first label" : "a key"));
+  }
+
+  /** {@code word} is what the user sets {@link Bookmark#MAY_TRUNCATE} to, for these tables. */
+  static CannotFollow truncatesUncounted(List<Table> tables, String follower, List<Long> word) {
+    return new CannotFollow(
+        "a truncate would remove the %s, and the earlier release kept no count that shows whether some are your own. Give any vertices of yours another first label, and any edges a key. Then say so and run again: %s"
+            .formatted(
+                tables.stream().map(CannotFollow::dataOf).collect(joining(" and the ")),
+                commandToSet(follower, Bookmark.MAY_TRUNCATE, word)));
+  }
+
+  private static String dataOf(Table table) {
+    Table.Reference link = table.link;
+    return link == null
+        ? "vertices labelled " + table.start.label()
+        : "edges of the type " + link.type();
+  }
+
+  private static String commandToSet(String follower, String property, Object value) {
+    return "abreast commit '{\"do\":[{\"put\":[\"%s\",\"%s\"],\"set\":{\"%s\":%s}}]}'"
+        .formatted(Bookmark.LABEL, follower, property, value);
   }
 
   CannotFollow kept() {

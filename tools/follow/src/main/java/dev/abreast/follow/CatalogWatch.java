@@ -158,7 +158,7 @@ final class CatalogWatch {
   }
 
   /** What the bookmark is to be told once an audit has settled today's doubts. */
-  List<Change> newsAfterAudit() {
+  List<Change.Put> newsAfterAudit() {
     return List.of(
         Bookmark.relyOn(publication, relied), Bookmark.expect(publication, unreached.lines()));
   }

@@ -243,7 +243,7 @@ public final class Follower {
     Bookmark claim =
         new Bookmark(
             attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null,
-            List.of(), false);
+            List.of(), false, List.of());
     Sender sender =
         new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
     sender.finish(claim.write(slot.name), attempt);
@@ -299,7 +299,8 @@ public final class Follower {
               0,
               null,
               counts,
-              false);
+              false,
+              List.of());
       requireUntorn(sessions, slot, bookmark);
       sender.finish(bookmark.write(slot.name), bookmark.place());
       sender.awaitAll();

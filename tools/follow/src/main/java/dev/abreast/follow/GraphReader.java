@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.HalfLoaded;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +43,19 @@ final class GraphReader {
   }
 
   @Nullable Bookmark bookmark(String name) {
-    Map<?, ?> properties = properties(new VertexId(Bookmark.LABEL, name));
-    return properties.isEmpty() ? null : Bookmark.of(properties);
+    return bookmark(name, Map.of());
+  }
+
+  /** The same as it would be with these properties set. */
+  @Nullable Bookmark bookmark(String name, Map<String, @Nullable Object> set) {
+    var rows = rowsOf(List.of(new VertexId(Bookmark.LABEL, name)), "properties(x)");
+    if (rows.isEmpty()) {
+      return null;
+    }
+    Map<Object, @Nullable Object> properties =
+        new HashMap<>((Map<?, ?>) requireNonNull(rows.getFirst().getFirst()));
+    properties.putAll(set);
+    return Bookmark.of(properties);
   }
 
   boolean isHalfLoaded() {
@@ -63,28 +74,23 @@ final class GraphReader {
     return others;
   }
 
-  /** The properties of a {@link VertexId} or an {@link EdgeId}; none if it is absent. */
-  Map<?, ?> properties(Object key) {
-    return properties(List.of(key)).getOrDefault(key, Map.of());
-  }
-
-  /** The same for keys of one table, without those that are absent. */
-  Map<Object, Map<?, ?>> properties(List<Object> keys) {
-    return mapsOf(keys, "properties(x)");
-  }
-
-  /** The same with only these properties, since others may be large. */
+  /**
+   * Some properties of each {@link VertexId} or {@link EdgeId} of one table that the graph has. It
+   * reads no others, since the user's own may be large.
+   */
   Map<Object, Map<?, ?>> properties(List<Object> keys, List<String> names) {
-    return mapsOf(
-        keys, names.stream().map(name -> "." + quoted(name)).collect(joining(", ", "x {", "}")));
-  }
-
-  private Map<Object, Map<?, ?>> mapsOf(List<Object> keys, String map) {
+    String list = names.stream().map(name -> "x." + quoted(name)).collect(joining(", ", "[", "]"));
     Map<Object, Map<?, ?>> found = new HashMap<>();
-    for (var row : rowsOf(keys, "key[0], " + map)) {
-      found.putIfAbsent(
-          keys.get(((Long) requireNonNull(row.getFirst())).intValue()),
-          (Map<?, ?>) requireNonNull(row.getLast()));
+    for (var row : rowsOf(keys, "key[0], " + list)) {
+      List<?> values = (List<?>) requireNonNull(row.getLast());
+      Map<String, Object> properties = new HashMap<>();
+      for (int i = 0; i < names.size(); i++) {
+        Object value = values.get(i);
+        if (value != null) {
+          properties.put(names.get(i), value);
+        }
+      }
+      found.putIfAbsent(keys.get(((Long) requireNonNull(row.getFirst())).intValue()), properties);
     }
     return found;
   }
@@ -130,7 +136,8 @@ final class GraphReader {
                   .formatted(quoted(own), quoted(edge.type()), quoted(other), hasNoKey("b"))
               : "(x:%s {id: key[1]}) WHERE labels(x)[0] = $own".formatted(quoted(own));
       String query = "UNWIND $keys AS key MATCH " + pattern + " RETURN " + columns;
-      found.addAll(rows(query, Map.of("keys", page, "own", own, "other", other)));
+      found.addAll(
+          inParts(page, part -> rows(query, Map.of("keys", part, "own", own, "other", other))));
     }
     return found;
   }
@@ -170,7 +177,7 @@ final class GraphReader {
       list(label, out);
       return true;
     } catch (RuntimeException e) {
-      if (AbreastException.find(e).filter(f -> f.code() == ErrorCode.TOO_EXPENSIVE).isEmpty()) {
+      if (!Sender.hasCode(e, ErrorCode.TOO_EXPENSIVE)) {
         throw e;
       }
       return false;
@@ -258,7 +265,8 @@ final class GraphReader {
     List<List<@Nullable Object>> found = new ArrayList<>();
     for (List<VertexId> page : pages(vertices)) {
       List<Object> ids = page.stream().map(VertexId::id).toList();
-      found.addAll(rows(query, Map.of("ids", ids, "own", own, "label", label)));
+      found.addAll(
+          inParts(ids, part -> rows(query, Map.of("ids", part, "own", own, "label", label))));
     }
     return found;
   }
@@ -266,6 +274,23 @@ final class GraphReader {
   /** A condition on the edge {@code x}, whose element id has any key after that of its end. */
   private static String hasNoKey(String end) {
     return "elementId(x) ENDS WITH ('->' + elementId(%s))".formatted(end);
+  }
+
+  /** Only the node knows how much memory a page takes, so one that it refuses is read in halves. */
+  private static <T> List<List<@Nullable Object>> inParts(
+      List<T> page, Function<List<T>, List<List<@Nullable Object>>> read) {
+    try {
+      return read.apply(page);
+    } catch (RuntimeException e) {
+      if (page.size() == 1
+          || !(Sender.hasCode(e, ErrorCode.TOO_EXPENSIVE) || Sender.isTooLarge(e))) {
+        throw e;
+      }
+      int half = page.size() / 2;
+      List<List<@Nullable Object>> rows = new ArrayList<>(inParts(page.subList(0, half), read));
+      rows.addAll(inParts(page.subList(half, page.size()), read));
+      return rows;
+    }
   }
 
   private static <T> List<List<T>> pages(List<T> all) {

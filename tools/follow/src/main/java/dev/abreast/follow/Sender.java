@@ -187,7 +187,11 @@ final class Sender implements Consumer<Change> {
   }
 
   static boolean isTooLarge(RuntimeException thrown) {
-    return AbreastException.find(thrown).filter(f -> f.code() == ErrorCode.TOO_LARGE).isPresent();
+    return hasCode(thrown, ErrorCode.TOO_LARGE);
+  }
+
+  static boolean hasCode(RuntimeException thrown, ErrorCode code) {
+    return AbreastException.find(thrown).filter(f -> f.code() == code).isPresent();
   }
 
   private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part) {

@@ -6,11 +6,14 @@ import dev.abreast.model.ErrorCode;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 
 /**
@@ -27,6 +30,11 @@ final class Streams {
   private final Pace pace = new Pace();
   private final GraphReader graph;
   private final Consumer<String> notes;
+
+  /** What audits have found at {@link #unsavedLsn}, as properties that the bookmark still lacks. */
+  private final Map<String, @Nullable Object> unsaved = new HashMap<>();
+
+  private long unsavedLsn;
   private long auditedLsn;
   private boolean isReady;
 
@@ -63,7 +71,10 @@ final class Streams {
   }
 
   private Bookmark ownBookmark() {
-    Bookmark bookmark = graph.bookmark(slot.name);
+    if (sender.acknowledged().lsn() != unsavedLsn) {
+      unsaved.clear();
+    }
+    Bookmark bookmark = graph.bookmark(slot.name, unsaved);
     if (bookmark == null || bookmark.place().lsn() != sender.acknowledged().lsn()) {
       throw new AbreastException(ErrorCode.GUARD_FAILED, "the bookmark has moved");
     }
@@ -78,9 +89,8 @@ final class Streams {
       throw CannotFollow.withoutNewCopy("the replication slot " + slot.name + " is gone");
     }
     Place place = bookmark.place();
-    boolean isOfEarlierRelease =
-        bookmark.rows().size() != schema.tables.size() || (place.hasNoProof() && auditedLsn == 0);
-    if (isOfEarlierRelease) {
+    boolean lacksCounts = bookmark.rows().size() != schema.tables.size();
+    if (lacksCounts || (place.hasNoProof() && auditedLsn == 0)) {
       notes.accept(
           "Comparing the graph with the database, since an earlier release has written this copy.");
       watch.doubtAllRows();
@@ -90,14 +100,16 @@ final class Streams {
       requireSameHistory(place);
       Decoder decoder = new Decoder(schema, watch, place, notes);
       if (watch.hasDoubts() && place.lsn() >= auditedLsn) {
-        List<Change> news = new ArrayList<>(watch.newsAfterAudit());
+        List<Change.Put> news = new ArrayList<>(watch.newsAfterAudit());
         try (Connection reading = sessions.open()) {
           Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables);
           auditedLsn = audit.run(stream);
           if (!audit.overfullLabels().isEmpty() && !bookmark.hasUsersVertices()) {
             throw CannotFollow.strangeVertices(audit.overfullLabels(), slot.name);
           }
-          if (isOfEarlierRelease) {
+          if (lacksCounts) {
+            requireUsersWord(
+                bookmark, audit.uncountedTables(), List.copyOf(schema.tables.values()));
             news.add(Bookmark.count(slot.name, place, audit.rowsAtPlace()));
           }
           if (audit.doubtsEarlierStates()) {
@@ -107,9 +119,11 @@ final class Streams {
           ownBookmark(); // The graph says nothing if another follower has gone on meanwhile.
           throw stop;
         }
-        news.forEach(sender);
-        sender.finish(Bookmark.moveTo(slot.name, place), place);
+        trySaving(news, place);
         return;
+      }
+      if (!unsaved.isEmpty()) {
+        sender.accept(Bookmark.set(slot.name, unsaved));
       }
       var forwarder =
           new SlotForwarder(
@@ -132,6 +146,30 @@ final class Streams {
       forwarder.run(bookmark, auditedLsn);
       // A batch that had to reach further than the audit needs a new one.
       auditedLsn = Math.min(auditedLsn, place.lsn());
+    }
+  }
+
+  private void requireUsersWord(Bookmark bookmark, List<Table> uncounted, List<Table> all) {
+    List<Long> places = uncounted.stream().map(table -> (long) all.indexOf(table)).toList();
+    if (!bookmark.mayTruncate().containsAll(places)) {
+      throw CannotFollow.truncatesUncounted(
+          uncounted, slot.name, Bookmark.numbersProperty(bookmark.place(), places));
+    }
+  }
+
+  /** In a full graph an audit's findings wait for the first batch, whose deletes may make room. */
+  private void trySaving(List<Change.Put> findings, Place place) {
+    findings.forEach(finding -> unsaved.putAll(finding.update().set()));
+    unsavedLsn = place.lsn();
+    try {
+      sender.finish(Bookmark.set(slot.name, unsaved), place);
+      sender.awaitAll();
+      unsaved.clear();
+    } catch (RuntimeException e) {
+      if (!Sender.hasCode(e, ErrorCode.GRAPH_FULL)) {
+        throw e;
+      }
+      sender.discard();
     }
   }
 
