@@ -23,4 +23,4 @@ Behind that, outcomes rested on an index that readers and restarts had built.
 
 ## Cost
 A constraint or a statement no longer saves time where a reader has built its index. A log of level 8 under a unique constraint on edges is replayed at least twice at each start, until the next checkpoint.
-The search takes a replay for each guess, and gives up after ten minutes. So it may miss several accepted duplicates among very many refused ones, and the voter then halts with its data intact.
+The search takes a replay for each guess, and gives up after ten minutes. The voter then halts with its data intact. [A later fix](search-for-a-duplicate-never-ended.md) says when that can still happen.

@@ -44,6 +44,11 @@ public final class OtherLabels {
     return firsts == null ? List.of() : firsts.stream().sorted().toList();
   }
 
+  /** How many those are. */
+  public int countCarriersOf(String label) {
+    return carriers.getOrDefault(label, Set.of()).size();
+  }
+
   /** The labels that have carriers. */
   public Stream<String> all() {
     return carriers.keySet().stream();

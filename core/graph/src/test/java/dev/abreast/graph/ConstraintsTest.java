@@ -161,7 +161,9 @@ final class ConstraintsTest {
   }
 
   @Test
-  void aTrialThatComesToNeedTooManyIndexesRefusesNothingAndFails() {
+  void atLevelEightATrialThatComesToNeedTooManyIndexesRefusesNothingAndFails() {
+    graph.close();
+    graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.EIGHT);
     long since = startTrial();
     for (int kind = 1; kind <= 128; kind++) {
       assertThat(commit(truckOfKind(kind))).isInstanceOf(Committed.class);

@@ -17,6 +17,8 @@ import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +80,38 @@ final class ManyKeysTest {
       assertThat(applyWithin(1, graph, commitOf(2100, i -> new Change.Delete(truck(i)))))
           .isInstanceOf(Committed.class);
     }
+  }
+
+  @Test
+  void onlyTheKeysThatItSetsCount() {
+    try (Graph graph = new Graph()) {
+      for (int key = 0; key < 60; key++) {
+        adopt(graph, "(t:Sold) REQUIRE (t.tenant, t.p" + key + ") IS UNIQUE");
+      }
+      List<String> sold = List.of("Sold");
+      graph.apply(0, Commit.of(new Change.Put(truck(-1), Update.NONE.addingLabels(sold))));
+      // Some of these share their bit of a mask with a property of the keys.
+      Update others =
+          Update.setting(IntStream.range(0, 64).boxed().collect(toMap(i -> "q" + i, _ -> true)));
+      Update tenant = Update.setting(Map.of("tenant", 1L));
+
+      assertThat(updateAll(1 << 20, graph, _ -> tenant))
+          .as("no label")
+          .isInstanceOf(Committed.class);
+      assertThat(updateAll(1 << 20, graph, _ -> tenant.addingLabels(sold)))
+          .as("half a key")
+          .isInstanceOf(Committed.class);
+      assertThat(updateAll(1 << 20, graph, i -> keys(60, i))).isInstanceOf(Failure.class);
+      assertThat(updateAll(4 << 20, graph, i -> keys(60, i))).isInstanceOf(Committed.class);
+      assertThat(updateAll(1 << 20, graph, _ -> others))
+          .as("other names")
+          .isInstanceOf(Committed.class);
+    }
+  }
+
+  private static Outcome updateAll(long limitBytes, Graph graph, IntFunction<Update> update) {
+    return applyWithin(
+        limitBytes, graph, commitOf(2100, i -> new Change.Put(truck(i), update.apply(i))));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.graph.constraint.Rule;
 import dev.abreast.graph.constraint.StepCheck;
+import dev.abreast.graph.layout.PropertyChange;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
@@ -18,6 +19,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,6 +44,11 @@ final class Constraints {
   // From feature level 9, a commit may set so many unique keys, and some more for each change.
   private static final long KEYS_IN_COMMIT = 5_000_000;
   private static final long KEYS_PER_CHANGE = 8;
+
+  /**
+   * From level 9, the most pairs of a constraint and another first label that its vertices have.
+   */
+  private static final int MOST_PAIRS = 10_000;
 
   private static final class Trial {
     /** The revision that began it. */
@@ -71,6 +78,12 @@ final class Constraints {
   private @Nullable StepCheck check;
   private boolean isPrepared;
   private long labelsVersion;
+
+  /** The pairs that the adopted constraints had as the step began. */
+  private long pairsBefore;
+
+  /** The version of the labels at which the pairs were last counted. */
+  private long pairsVersion;
 
   private List<Rule> refusing = List.of();
   private long refusedMillis;
@@ -163,6 +176,8 @@ final class Constraints {
     isPrepared = true;
     labelsVersion = store.otherLabels.version();
     checked = new ArrayList<>(definitions.constraints().values());
+    pairsVersion = labelsVersion;
+    pairsBefore = pairsOf(checked);
     refusing = refusing.stream().filter(rule -> checked.contains(rule.constraint)).toList();
     checked.addAll(trials.keySet());
     Set<IndexDefinition> before = keptIndexes;
@@ -196,13 +211,22 @@ final class Constraints {
     }
   }
 
-  /** Throws a {@link Refusal} once the step has set more unique keys than it may. */
-  void endChange() {
+  /**
+   * Throws a {@link Refusal} once the step has made more pairs or unique keys than it may.
+   *
+   * @param edit what the change did to its vertex or edge, unless it removes them
+   */
+  void endChange(@Nullable PropertyChange edit) {
     if (check == null) {
       return;
     }
-    check.endChange();
-    if (store.level.atLeast(FeatureLevel.NINE) && check.countKeys() > mostKeys) {
+    boolean hasTouched = check.endChange();
+    if (!hasTouched || edit == null || !store.level.atLeast(FeatureLevel.NINE)) {
+      return;
+    }
+    limitPairs(check);
+    check.countKeys(edit);
+    if (check.countedKeys() > mostKeys) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit sets at most "
@@ -211,6 +235,44 @@ final class Constraints {
               + KEYS_PER_CHANGE
               + " more for each change: use several commits");
     }
+  }
+
+  /** Each pair takes heap in a {@link Rule}, so they are counted before one is made. */
+  private void limitPairs(StepCheck open) {
+    if (pairsVersion == store.otherLabels.version()) {
+      return;
+    }
+    pairsVersion = store.otherLabels.version();
+    long pairs = pairsOf(definitions.constraints().values());
+    long most = Math.max(MOST_PAIRS, pairsBefore);
+    if (pairs > most) {
+      throw tooManyPairs();
+    }
+    if (pairs + pairsOf(trials.keySet()) > most) {
+      endTrials(open);
+    }
+  }
+
+  private long pairsOf(Collection<Constraint> some) {
+    return some.stream()
+        .filter(constraint -> !constraint.isOfEdges())
+        .mapToLong(constraint -> store.otherLabels.countCarriersOf(constraint.subject()))
+        .sum();
+  }
+
+  private static Refusal tooManyPairs() {
+    return new Refusal(
+        ErrorCode.TOO_LARGE,
+        "a graph has at most "
+            + MOST_PAIRS
+            + " pairs of a constraint and another first label that its vertices have");
+  }
+
+  /** A trial refuses no commit, so they give way to one that takes them past a limit. */
+  private void endTrials(StepCheck open) {
+    trials.clear();
+    open.keepFirst(definitions.constraints().size());
+    isPrepared = false;
   }
 
   /** About how many entries the open step adds to indexes. Levels before 9 count none. */
@@ -223,8 +285,15 @@ final class Constraints {
     if (check == null) {
       return null;
     }
-    if (labelsVersion != store.otherLabels.version() && needTooManyIndexes(List.of())) {
-      return pastLimit().at(Failure.NONE, revision);
+    if (labelsVersion != store.otherLabels.version()) {
+      if (needTooManyIndexes(List.of())) {
+        return pastLimit().at(Failure.NONE, revision);
+      }
+      if (store.level.atLeast(FeatureLevel.NINE)
+          && !trials.isEmpty()
+          && needTooManyIndexes(trials.keySet())) {
+        endTrials(check);
+      }
     }
     SortedMap<Integer, StepCheck.Offence> offences = check.run();
     if (offences.isEmpty()) {
@@ -317,6 +386,12 @@ final class Constraints {
 
   /** Why there is no room for a constraint beside others, or null if there is. */
   private @Nullable Refusal objectionTo(Constraint constraint, List<Constraint> others) {
+    long pairs = pairsOf(List.of(constraint));
+    if (store.level.atLeast(FeatureLevel.NINE)
+        && pairs > 0
+        && pairs + pairsOf(others) > MOST_PAIRS) {
+      return tooManyPairs();
+    }
     Set<IndexDefinition> all = new HashSet<>();
     others.forEach(other -> all.addAll(indexesOf(other)));
     boolean needsMore = all.addAll(indexesOf(constraint));
@@ -332,10 +407,11 @@ final class Constraints {
   }
 
   /** Whether the adopted constraints and some more do, with the labels that now share a vertex. */
-  private boolean needTooManyIndexes(List<Constraint> more) {
+  private boolean needTooManyIndexes(Collection<Constraint> more) {
     return Stream.concat(definitions.constraints().values().stream(), more.stream())
             .flatMap(constraint -> indexesOf(constraint).stream())
             .distinct()
+            .limit(MOST_INDEXES + 1)
             .count()
         > MOST_INDEXES;
   }

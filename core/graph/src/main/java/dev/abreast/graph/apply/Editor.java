@@ -154,14 +154,16 @@ final class Editor {
   /** Applies the change that the commit is about to read. It may throw a {@link Refusal}. */
   void applyChange(EncodedCommit commit) {
     int flags = commit.in.readByte();
-    switch (flags & CommitFormat.KIND_MASK) {
+    int kind = flags & CommitFormat.KIND_MASK;
+    switch (kind) {
       case CommitFormat.PUT -> put(commit, flags);
       case CommitFormat.DELETE -> delete(commit);
       case CommitFormat.LINK -> link(commit, flags);
       default -> unlink(commit);
     }
     rewrites.endChange();
-    constraints.endChange();
+    constraints.endChange(
+        kind == CommitFormat.PUT || kind == CommitFormat.LINK ? properties : null);
   }
 
   private void put(EncodedCommit commit, int flags) {

@@ -12,6 +12,7 @@ import dev.abreast.graph.Stamp;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.DigestTrail;
 import dev.abreast.graph.constraint.EdgeDuplicates;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
@@ -497,22 +498,17 @@ public final class Writer {
   private Outcome change(StagedBody staged, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
     Failure failure = staged.apply(editor, revision, within);
-    return failure != null
-        ? failure
-        : addRevision(Hashes.of(staged.block(), staged.from(), staged.to()));
+    return conclude(failure, staged.block(), staged.from(), staged.to());
   }
 
   private Outcome change(EncodedCommit commit, @Nullable GraphLimit within) {
     store.history.trimWithinBlock();
     Failure failure = commit.isDefinition() ? define(commit) : null;
     failure = failure != null ? failure : editor.apply(commit, revision, within);
-    if (failure != null) {
-      return failure;
-    }
-    if (commit.isClustersOwn()) {
+    if (failure == null && commit.isClustersOwn()) {
       ownEmptyCommits.incrementAndGet();
     }
-    return addRevision(Hashes.of(commit.in.data, commit.sizeAt, commit.guardsAt));
+    return conclude(failure, commit.in.data, commit.sizeAt, commit.guardsAt);
   }
 
   private @Nullable Failure define(EncodedCommit commit) {
@@ -527,8 +523,20 @@ public final class Writer {
     return constraints.obey(command, revision);
   }
 
-  private Committed addRevision(long bodyHash) {
-    digest = Hashes.combine(Hashes.combine(digest + clockMillis, bodyHash), editor.effect());
+  /** Gives a revision to the commit whose body is in these bytes, unless it has failed. */
+  private Outcome conclude(@Nullable Failure failure, byte[] bytes, int from, int to) {
+    if (store.edgeDuplicates.follows(failure == null)) {
+      store.edgeDuplicates.note(revision, digest, linkOf(bytes, from, to));
+    }
+    return failure != null ? failure : addRevision(linkOf(bytes, from, to).after(digest));
+  }
+
+  private DigestTrail.Link linkOf(byte[] bytes, int from, int to) {
+    return new DigestTrail.Link(clockMillis, Hashes.of(bytes, from, to), editor.effect());
+  }
+
+  private Committed addRevision(long nextDigest) {
+    digest = nextDigest;
     loads.note(revision + 1);
     store.history.addRevision(clockMillis, digest);
     return new Committed(++revision, clockMillis);

@@ -1,9 +1,12 @@
 package dev.abreast.graph.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.apply.CommitParts;
 import dev.abreast.model.Constraint;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the commits of feature level 8 in which an index of edges shows a duplicate, from when
@@ -12,11 +15,18 @@ import java.util.function.LongPredicate;
  */
 public final class EdgeDuplicates {
   private final LongPredicate isOverlooked;
+  private final @Nullable DigestTrail trail;
   private long count;
 
   /** It overlooks the duplicates of the commits whose numbers pass a test. They count from 0. */
   public EdgeDuplicates(LongPredicate isOverlooked) {
+    this(isOverlooked, null);
+  }
+
+  /** The same, and it fills a trail. */
+  public EdgeDuplicates(LongPredicate isOverlooked, @Nullable DigestTrail trail) {
     this.isOverlooked = isOverlooked;
+    this.trail = trail;
   }
 
   /** Whether a constraint has an index of edges. */
@@ -38,6 +48,16 @@ public final class EdgeDuplicates {
   /** How many such commits there have been. */
   public long count() {
     return count;
+  }
+
+  /** Whether it must be {@linkplain #note told} of the commit that has just ended. */
+  public boolean follows(boolean isAccepted) {
+    return trail != null && trail.needs(count, isAccepted);
+  }
+
+  /** Notes what that commit adds, or would have added, to this revision's digest. */
+  public void note(long revision, long digest, DigestTrail.Link link) {
+    requireNonNull(trail).add(count, revision, digest, link);
   }
 
   boolean overlooksNext() {

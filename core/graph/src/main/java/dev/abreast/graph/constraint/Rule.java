@@ -145,9 +145,15 @@ public final class Rule {
   }
 
   private @Nullable String missingIn(Element element) {
+    Name missing = firstMissingIn(element);
+    return missing == null ? null : "has no " + missing;
+  }
+
+  /** The first of its properties that an element lacks, if any. */
+  @Nullable Name firstMissingIn(Element element) {
     for (int i = 0; i < properties.size(); i++) {
       if (value(element, i, false) == null) {
-        return "has no " + properties.get(i);
+        return properties.get(i);
       }
     }
     return null;

@@ -3,8 +3,10 @@ package dev.abreast.graph.constraint;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
+import dev.abreast.graph.Name;
 import dev.abreast.graph.constraint.Triggers.Trigger;
 import dev.abreast.graph.layout.EdgeEnds;
+import dev.abreast.graph.layout.PropertyChange;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
@@ -44,7 +46,7 @@ public final class StepCheck {
       Scale.ofHeap(16, 4 * Claims.BYTES_EACH) / Claims.BYTES_EACH;
 
   /** Outcomes depend on this, so it is one of the log's rules. */
-  private static final int TOUCHES_COUNTED_AT_ONCE = 1024;
+  private static final int EDITS_BETWEEN_RENEWALS = 1024;
 
   /**
    * How a constraint is broken.
@@ -62,7 +64,7 @@ public final class StepCheck {
 
   private final Store store;
   private final ChangeLog touches;
-  private final List<Constraint> constraints;
+  private List<Constraint> constraints;
   private final StoreSnapshot data;
   private final StoredElement element;
   private final KeyHolders holders;
@@ -86,7 +88,7 @@ public final class StepCheck {
   private final Set<IndexDefinition> proved = new HashSet<>();
 
   private long keptLosses;
-  private int countedTouches;
+  private int edits;
   private long countedKeys;
   private long keysToFile;
 
@@ -120,41 +122,69 @@ public final class StepCheck {
     needed.stream().filter(store.indexes::isProved).forEach(proved::add);
   }
 
+  /** Checks no more than the first so many constraints from now on. */
+  public void keepFirst(int count) {
+    constraints = constraints.subList(0, count);
+    triggers = new Triggers(store, constraints);
+  }
+
   public void beginStep() {
-    countedTouches = 0;
+    edits = 0;
     countedKeys = 0;
     keysToFile = 0;
     changeEnds.clear();
     changeEnds.trim(KEPT_ROOM);
   }
 
-  public void endChange() {
+  /** Returns whether the change touched anything. */
+  public boolean endChange() {
+    int before = changeEnds.isEmpty() ? 0 : changeEnds.topInt();
     changeEnds.add(touches.countInStep());
+    return changeEnds.topInt() > before;
   }
 
-  /** How many unique keys the step may have set, but for those of its last few touches. */
-  public long countKeys() {
-    int count = touches.countInStep();
-    if (count - countedTouches >= TOUCHES_COUNTED_AT_ONCE) {
+  /**
+   * Counts the unique keys that the last touch has set, which was this edit of a vertex or an edge.
+   * New triggers for each new name would be slow, so it may miss the first few keys under one.
+   */
+  public void countKeys(PropertyChange edit) {
+    edits++;
+    if (Integer.bitCount(edits) == 1 || edits % EDITS_BETWEEN_RENEWALS == 0) {
       renewTriggers();
-      for (; countedTouches < count; countedTouches++) {
-        countKeysOf(touches.subjectInStep(countedTouches), touches.maskInStep(countedTouches));
-      }
     }
-    return countedKeys;
-  }
-
-  private void countKeysOf(long subject, long mask) {
+    int touch = touches.countInStep() - 1;
+    long subject = touches.subjectInStep(touch);
+    long mask = touches.maskInStep(touch);
     List<Trigger> due = triggersOf(subject);
-    if (due == null || !(subject < 0 ? data.hasVertex((int) subject) : data.hasEdge(subject))) {
-      return;
-    }
-    for (Trigger trigger : due) {
-      if ((trigger.mask() & mask & Keys.ALL_PROPERTIES) != 0 && trigger.rule().hasKeys()) {
+    element.forget();
+    for (int i = 0; due != null && i < due.size(); i++) {
+      Trigger trigger = due.get(i);
+      Rule rule = trigger.rule();
+      if ((trigger.mask() & mask) != 0
+          && rule.hasKeys()
+          && ((mask & Keys.EXISTENCE) != 0 || altersKey(edit, trigger))
+          && element.moveTo(rule, trigger.home(), subject < 0 ? (int) subject : subject)
+          && rule.firstMissingIn(element) == null) {
         countedKeys++;
         keysToFile += trigger.home().index() == null ? 0 : 1;
       }
     }
+  }
+
+  /** A mask can't tell, since names share its bits. */
+  private boolean altersKey(PropertyChange edit, Trigger trigger) {
+    for (Name property : trigger.rule().properties) {
+      if (edit.alters(data.numberOf(property))) {
+        return true;
+      }
+    }
+    Name mark = trigger.home().mark();
+    return mark != null && edit.alters(data.numberOf(mark));
+  }
+
+  /** How many unique keys the step has set. */
+  public long countedKeys() {
+    return countedKeys;
   }
 
   /** How many of the {@linkplain #countKeys counted} keys have an index. */
@@ -284,9 +314,9 @@ public final class StepCheck {
   /** One constraint has at most one claim for each change, so no pass outgrows the commit. */
   private void compareClaimsInPasses() {
     claims.clear();
-    for (int first = 0, end = 0; first < claimCounts.length; first = end) {
+    for (int first = 0, end = 0; first < constraints.size(); first = end) {
       long count = 0;
-      while (end < claimCounts.length && (count == 0 || count + claimCounts[end] <= MOST_CLAIMS)) {
+      while (end < constraints.size() && (count == 0 || count + claimCounts[end] <= MOST_CLAIMS)) {
         count += claimCounts[end++];
       }
       visitAll(

@@ -69,7 +69,8 @@ final class IndexRoom {
   @Nullable PropertyIndex nextToGo() {
     long inBlock = store.undo.head() - store.history.pinNewest().position;
     boolean isLarge =
-        inBlock + all.stream().mapToLong(index -> index.moves.bytes()).sum() > LARGE_BLOCK_BYTES;
+        inBlock + all.stream().mapToLong(index -> index.moves.heldBytes()).sum()
+            > LARGE_BLOCK_BYTES;
     long forReaders = Math.min(memory() / LEAST_SHARE, isLarge ? SLACK_BYTES : Long.MAX_VALUE);
     if (weight(false) > forReaders) {
       return heaviest(false);

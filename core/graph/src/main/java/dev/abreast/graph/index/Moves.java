@@ -43,6 +43,11 @@ final class Moves {
     return log.head() - next;
   }
 
+  /** The memory that they take, which is a whole page for even one. */
+  long heldBytes() {
+    return Math.ceilDiv(bytes(), Memory.PAGE_BYTES) * Memory.PAGE_BYTES;
+  }
+
   /** The place after the last move so far. */
   long end() {
     return log.head();

@@ -158,7 +158,7 @@ public final class PropertyIndex {
 
   /** What it takes outside the heap, without its history. */
   long bytes() {
-    return pageBytes + moves.bytes();
+    return pageBytes + moves.heldBytes();
   }
 
   /** How much of the heap its build has been given. */

@@ -43,6 +43,11 @@ public final class WitnessedLog {
     }
   }
 
+  /** The revision that they led to when they were first applied. */
+  public long revision() {
+    return disk.witness().revision();
+  }
+
   /** Whether they led here when they were first applied. */
   public boolean ledTo(Head head) {
     return disk.witness().saw(head);

@@ -1,6 +1,8 @@
 package dev.abreast.replication.voter;
 
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Head;
+import dev.abreast.graph.constraint.DigestTrail;
 import dev.abreast.graph.constraint.EdgeDuplicates;
 import dev.abreast.replication.raft.WitnessedLog;
 import java.io.IOException;
@@ -8,26 +10,33 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds out which {@link EdgeDuplicates} this voter accepted under release 0.9.0, so that its
  * replay keeps those commits. The log doesn't say, but the witness knows where it led. So this
- * replays the log with one guess after another, from the fewest duplicates up.
+ * replays the log with one guess after another: first those that a {@link DigestTrail} suggests,
+ * and then all, from the fewest duplicates up.
  */
 final class OverlookedDuplicates {
   private static final Logger LOG = LoggerFactory.getLogger(OverlookedDuplicates.class);
   private static final Duration LONGEST_SEARCH = Duration.ofMinutes(10);
+  private static final Duration LONGEST_SEARCH_OF_TRAIL = Duration.ofMinutes(2);
 
   /** A wrong guess, and how many commits had a duplicate under it. */
   private record Miss(List<Long> overlooked, long count) {}
 
   private final GraphMachine machine;
   private final WitnessedLog log;
+
+  // What the last replay came across.
   private long count;
+  private DigestTrail trail = new DigestTrail();
 
   private OverlookedDuplicates(GraphMachine machine, WitnessedLog log) {
     this.machine = machine;
@@ -58,10 +67,14 @@ final class OverlookedDuplicates {
     }
     LOG.warn("Looking for commits in which release 0.9.0 overlooked a duplicate key of an edge.");
     Queue<Miss> misses = new ArrayDeque<>(List.of(new Miss(List.of(), count)));
-    if (fits(_ -> true)) {
-      return reported(_ -> true);
-    }
     long endNanos = System.nanoTime() + LONGEST_SEARCH.toNanos();
+    LongPredicate suggested = tryTrail();
+    if (suggested == null) {
+      suggested = fits(_ -> true) ? _ -> true : tryTrail();
+    }
+    if (suggested != null) {
+      return reported(suggested);
+    }
     for (Miss miss; (miss = misses.poll()) != null; ) {
       long next = miss.overlooked.isEmpty() ? 0 : miss.overlooked.getLast() + 1;
       for (; next < miss.count && System.nanoTime() - endNanos < 0; next++) {
@@ -75,13 +88,32 @@ final class OverlookedDuplicates {
     return _ -> false;
   }
 
-  private static LongPredicate reported(LongPredicate guess) {
+  /** The guess that the last replay's trail suggests, if it fits. */
+  private @Nullable LongPredicate tryTrail() throws IOException {
+    long endNanos = System.nanoTime() + LONGEST_SEARCH_OF_TRAIL.toNanos();
+    long revision = log.revision();
+    List<Long> chosen =
+        trail.choose(
+            revision,
+            digest -> log.ledTo(new Head(revision, 0, digest)),
+            () -> System.nanoTime() - endNanos < 0);
+    if (chosen == null) {
+      return null;
+    }
+    LongPredicate guess = Set.copyOf(chosen)::contains;
+    return fits(guess) ? guess : null;
+  }
+
+  /** Confines the guess that has just fitted to the log, so that later duplicates are refused. */
+  private LongPredicate reported(LongPredicate guess) {
     LOG.warn("Those commits are kept, so some edges may share a key despite a unique constraint.");
-    return guess;
+    long witnessed = count;
+    return number -> number < witnessed && guess.test(number);
   }
 
   private boolean fits(LongPredicate guess) throws IOException {
-    var duplicates = new EdgeDuplicates(guess);
+    trail = new DigestTrail();
+    var duplicates = new EdgeDuplicates(guess, trail);
     machine.graph().expect(duplicates);
     log.entries().forEach(entry -> machine.applyUnheard(Entry.decode(entry), () -> {}));
     count = duplicates.count();
