@@ -85,9 +85,20 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
       List<String> faults =
           (isKept && keepsPolicies) ? List.of() : Fitness.faults(definition, after);
       if (!faults.isEmpty() && (!isKept || Fitness.faults(definition, before).isEmpty())) {
-        throw refusal(name, faults.getFirst());
+        throw refusal(blamed(name, faults.getFirst(), all), faults.getFirst());
       }
     });
+  }
+
+  /** A fault may come from a policy that an earlier release stored, and this one refuses. */
+  private static String blamed(String name, String fault, Map<String, Definition> all) {
+    return all.entrySet().stream()
+        .filter(each ->
+            each.getValue() instanceof Definition.Policy policy
+                && Fitness.faults(policy, Policies.NONE).stream().anyMatch(fault::endsWith))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(name);
   }
 
   private static AbreastException refusal(String name, String problem) {

@@ -2,7 +2,10 @@ package dev.abreast.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Declared policies, as an admin and two carriers' consoles meet them. */
@@ -113,6 +116,23 @@ final class PoliciesTest extends WithTenants {
     assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
     define("{'loads':null,'mixed':{'query':'" + rewrite + "'}}");
     assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aCheckGoesByStoredPoliciesAndNamesEachRefusedText(@TempDir Path folder) throws Exception {
+    start(0);
+    define("{" + LOADS + "}");
+    String names =
+        "{'book':{'console':true,'if':[{'none':'MATCH (l:Load {slot: 1}) RETURN l'}],'do':[]},"
+            + "'docs':{'label':'Doc','visible':'gone.id = 1'},"
+            + "'sound':{'query':'MATCH (d:Doc) RETURN d.id'},"
+            + "'inner':{'console':false,'query':'RETURN gone'}}";
+    Path file = Files.writeString(folder.resolve("names.json"), names.replace('\'', '"'));
+    var check = shell.abreast("define", url, "--token", admin, "--check", file.toString());
+    assertThat(check.exitCode()).isEqualTo(3);
+    assertThat(check.out())
+        .contains("book: if[0]: ", "docs: ", "inner: ")
+        .doesNotContain("sound: ");
   }
 
   private JsonNode read(String token, String member) throws Exception {

@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import dev.abreast.cypher.Policies;
 import dev.abreast.live.terms.Fitness;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -20,8 +21,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "define",
@@ -48,8 +51,10 @@ final class DefineCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Store nothing. List the definitions, of the file or else of the cluster, that this release refuses to consoles, and how to mend each.")
+          "Store nothing. List the cluster's definitions, as any file would leave them, that this release refuses, and how to mend each.")
   private boolean check;
+
+  @Spec private CommandSpec spec;
 
   @Mixin private Format format;
 
@@ -58,7 +63,7 @@ final class DefineCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (check) {
-      return check(file == null ? connection.get(PATH) : read(file));
+      return check(file == null ? List.of(connection.get(PATH)) : withKept(read(file)));
     }
     if (file == null) {
       if (replace) {
@@ -76,11 +81,29 @@ final class DefineCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private int check(byte[] json) {
+  /** A file, after the stored definitions that it joins. It needs no cluster if none is named. */
+  private List<byte[]> withKept(byte[] given) throws IOException, InterruptedException {
+    try {
+      return replace ? List.of(given) : List.of(connection.get(PATH), given);
+    } catch (AbreastException e) {
+      if (spec.commandLine().getParseResult().hasMatchedOption("--url")
+          || System.getenv("ABREAST_URL") != null) {
+        throw e;
+      }
+      System.err.println(
+          "Checking the file alone, without any stored policy: "
+              + Table.plain(e.failure().message()));
+      return List.of(given);
+    }
+  }
+
+  private int check(List<byte[]> files) {
     Map<String, Definition> all = new LinkedHashMap<>();
-    DefinitionJson.decode(json, 0, json.length)
-        .forEach((name, definition) -> all.compute(name, (_, _) -> definition));
-    Policies policies = Policies.among(all.values());
+    for (byte[] json : files) {
+      DefinitionJson.decode(json, 0, json.length)
+          .forEach((name, definition) -> all.compute(name, (_, _) -> definition));
+    }
+    Policies policies = Fitness.soundPolicies(all.values());
     Map<String, List<String>> faults = new LinkedHashMap<>();
     all.forEach((name, definition) -> faults.put(name, Fitness.faults(definition, policies)));
     faults.values().removeIf(List::isEmpty);

@@ -10,44 +10,71 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
-/** Says what keeps consoles from using a definition that is meant for them. */
+/** Says what keeps a definition from being used by those whom it is meant for. */
 public final class Fitness {
-  private Fitness() {}
+  private final Definition definition;
+  private final Policies policies;
+  private final List<String> faults = new ArrayList<>();
 
-  /** A message for each of its queries that a console would be refused under some policies. */
-  public static List<String> faults(Definition definition, Policies policies) {
-    List<String> faults = new ArrayList<>();
-    if (definition instanceof Definition.Query(Member member, boolean allows, _) && allows) {
-      check("", policies.applyTo(member, Policies.Use.NAMED), false, faults);
-    } else if (definition instanceof Definition.Write write && write.allowsConsoles()) {
-      List<Guard> guards = write.commit().guards();
-      for (int i = 0; i < guards.size(); i++) {
-        if (guards.get(i) instanceof Guard.ByQuery guard) {
-
-          check(
-              "if[" + i + "]: ",
-              policies.applyTo(guard.query(), Policies.Use.of(write, i)),
-              false,
-              faults);
-        }
-      }
-      List<Change> changes = write.commit().changes();
-      for (int i = 0; i < changes.size(); i++) {
-        if (changes.get(i) instanceof Change.Cypher(Member statement)) {
-          check("do[" + i + "]: ", policies.applyTo(statement, Policies.Use.NAMED), true, faults);
-        }
-      }
-    }
-    return faults;
+  private Fitness(Definition definition, Policies policies) {
+    this.definition = definition;
+    this.policies = policies;
   }
 
-  private static void check(String place, Member member, boolean mayWrite, List<String> faults) {
+  /** A message for each of its texts that is refused, to all or to consoles under some policies. */
+  public static List<String> faults(Definition definition, Policies policies) {
+    var fitness = new Fitness(definition, policies);
+    switch (definition) {
+      case Definition.Query query -> fitness.check("", query.member(), Policies.Use.NAMED, false);
+      case Definition.Write write -> fitness.check(write);
+      case Definition.Policy policy -> fitness.check(policy);
+    }
+    return fitness.faults;
+  }
+
+  /**
+   * The policies to judge by. One that is refused itself would pass its fault on to the queries.
+   */
+  public static Policies soundPolicies(Collection<Definition> definitions) {
+    return Policies.among(
+        definitions.stream()
+            .filter(
+                each -> each instanceof Definition.Policy && faults(each, Policies.NONE).isEmpty())
+            .toList());
+  }
+
+  private void check(Definition.Policy policy) {
+    try {
+      Policies.check(policy);
+    } catch (AbreastException refused) {
+      faults.add(refused.failure().message());
+    }
+  }
+
+  private void check(Definition.Write write) {
+    List<Guard> guards = write.commit().guards();
+    for (int i = 0; i < guards.size(); i++) {
+      if (guards.get(i) instanceof Guard.ByQuery guard) {
+        check("if[" + i + "]: ", guard.query(), Policies.Use.of(write, i), false);
+      }
+    }
+    List<Change> changes = write.commit().changes();
+    for (int i = 0; i < changes.size(); i++) {
+      if (changes.get(i) instanceof Change.Cypher(Member statement)) {
+        check("do[" + i + "]: ", statement, Policies.Use.NAMED, true);
+      }
+    }
+  }
+
+  private void check(String place, Member text, Policies.Use use, boolean mayWrite) {
+    Member member = definition.allowsConsoles() ? policies.applyTo(text, use) : text;
     try {
       Objection objection =
           new Cypher.Source(member, mayWrite, Edition.NEWEST).check().reads().objection();
-      if (objection != null) {
+      if (objection != null && definition.allowsConsoles()) {
         faults.add(place + objection.message());
       }
     } catch (AbreastException refused) {
