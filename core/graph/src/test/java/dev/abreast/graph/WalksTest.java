@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
@@ -75,6 +76,14 @@ final class WalksTest {
         "WHERE j.lease IS NULL OR j.lease < timestamp() - 1000 WITH j LIMIT 1 # [0]",
         "WITH j, j {.*} AS copy, randomUUID() AS token ORDER BY j.due LIMIT 1 # [0]",
         "OPTIONAL MATCH (j)-->(k) WITH j, k.name AS name ORDER BY j.due LIMIT 1 # [0]",
+        "WHERE j.due >= 450000 WITH j LIMIT 2 # [45000, 45001]",
+        "WITH j ORDER BY j.due, id(j) LIMIT 1 # [0]",
+        "WITH j, timestamp() AS now WHERE j.due <> now - 0.5 WITH j ORDER BY j.due LIMIT 1 # [0]",
+        "WHERE j.due IS :: INTEGER WITH j LIMIT 1 # [0]",
+        "WHERE 'due' IN keys(j) AND NOT 'Held' IN labels(j) WITH j LIMIT 1 # [0]",
+        "WHERE size([(j)-->(x) | x]) = 0 WITH j LIMIT 1 # [0]",
+        "WHERE any(key IN keys(j) WHERE key = 'due') WITH j LIMIT 1 # [0]",
+        "WHERE j.name =~ '.*7' WITH j LIMIT 1 # [7]",
         "WHERE j.seen AND j.due % 7 = 0 WITH j LIMIT 1 # []",
         "WITH j ORDER BY j.due LIMIT 100 WHERE j.id % 7 = 6 WITH j LIMIT 2 # [6, 13]"
       })
@@ -91,6 +100,62 @@ final class WalksTest {
         .contains("needs a boolean");
     assertThat(store.run("MATCH (j:Job) WHERE NOT j.done AND j.id <> 80000" + claim))
         .containsExactly(45_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "'gpu' IN j.x # ['gpu'] # 'gpu'",
+        "'gpu' IN j.x # ['gpu'] # point({x: 1, y: 2})",
+        "any(tag IN j.x WHERE tag = 'gpu') # ['gpu'] # 1",
+        "size(j.x) = 1 # ['gpu'] # true",
+        "toLower(j.x) = 'gpu' # 'GPU' # ['GPU']",
+        "toLower(j.x) = 'gpu' # 'GPU' # false",
+        "EXISTS { (j)-[:AFTER]->(k:Job) WHERE NOT k.x } # false # 'no'"
+      })
+  void aStatementStopsEarlyUntilSomeValueHasTheWrongType(String test, String right, String wrong) {
+    store.run("MATCH (j:Job) WHERE j.id IN [3, 80000] CREATE (j)-[:AFTER]->(j) SET j.x = " + right);
+    String claim =
+        "MATCH (j:Job) WHERE "
+            + test
+            + " WITH j ORDER BY j.due LIMIT 1 SET j.seen = true RETURN j.id";
+    assertThat(store.run(claim)).containsExactly(3L);
+    store.run("MATCH (j:Job {id: 80000}) SET j.x = " + wrong);
+    assertThat(store.refusalOf(claim).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  @Test
+  void batchesOfALongRangeRunToItsEnd() {
+    String batch =
+        "MATCH (j:Job) WHERE j.due >= 300000 WITH j LIMIT 3000 DETACH DELETE j RETURN count(*)";
+    for (int left = 60_000; left > 0; left -= 3_000) {
+      assertThat(store.run(batch)).containsExactly(3_000L);
+    }
+    assertThat(store.run(batch)).containsExactly(0L);
+  }
+
+  @Test
+  void batchesPassOverWhatTheyLeftAtTheEndOfTheirRange() {
+    String batch =
+        "MATCH (j:Job) WHERE j.due > -1 WITH j LIMIT 3000 SET j.due = -1 RETURN count(*)";
+    for (int left = JOBS; left > 0; left -= 3_000) {
+      assertThat(store.run(batch)).containsExactly(3_000L);
+    }
+    assertThat(store.run(batch)).containsExactly(0L);
+  }
+
+  @Test
+  void aRangeByIdSeesAPendingCommitBringInAVertexThatItPassedOver() {
+    String first = "MATCH (j:Job) WHERE j.due >= 1000 WITH j LIMIT 1 SET j.seen = true RETURN j.id";
+    assertThat(store.run(first)).containsExactly(100L);
+    for (long id = 50; id > 47; id--) {
+      store.leader.submit(Commit.of(Graphs.put(new VertexId("Job", id), "due", 800_000L)));
+      List<Outcome> answer = store.leader.submit(Statements.commitOf(first));
+      store.leader.finish();
+      assertThat(Statements.column(answer.getFirst())).containsExactly(id);
+    }
   }
 
   @Test

@@ -42,7 +42,7 @@ public final class Ranks {
 
   private Ranks() {}
 
-  /** Maps, vertices, edges, lists, paths and points all have the least rank. */
+  /** Maps, vertices, edges, lists and paths all have the least rank, and points the next. */
   public static long of(@Nullable Object value) {
     if (value instanceof Long integer) {
       return ofInteger(integer);
@@ -122,7 +122,7 @@ public final class Ranks {
               (long) length.meanSeconds().setScale(0, RoundingMode.FLOOR).doubleValue(),
               length.nanos()));
     }
-    return Long.MIN_VALUE;
+    return value instanceof Point ? Long.MIN_VALUE + 1 : Long.MIN_VALUE;
   }
 
   private static long micros(long seconds, int nanos) {

@@ -131,6 +131,11 @@ public final class Budget {
     return value;
   }
 
+  /** The whole steps that it takes to go through a value. */
+  public static long stepsFor(@Nullable Object value) {
+    return ticksFor(value) / TICKS_PER_STEP;
+  }
+
   static long ticksFor(@Nullable Object value) {
     if (value instanceof String text) {
       return text.length() / CHARS_PER_TICK;

@@ -12,6 +12,7 @@ import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,6 +166,14 @@ public interface Data {
 
   /** It sorts the whole label unless it {@link #has} the index. No change may come meanwhile. */
   default Walk walk(Span span) {
+    throw new UnsupportedOperationException("only the newest edition walks indexes");
+  }
+
+  /**
+   * Goes through a span of ids, and gives only the vertices whose values pass a test. Those must
+   * all lie in a range with the same group.
+   */
+  default Walk walk(Span ids, Span range, Predicate<@Nullable Object> test) {
     throw new UnsupportedOperationException("only the newest edition walks indexes");
   }
 

@@ -55,12 +55,17 @@ final class IndexWalk implements Pattern.Step {
     }
     apart.addAll(reader.carrying(index.label()));
     walk.flags().forEach(flag -> addOdd(flag, reader, apart));
-    bind(matcher, apart, ranges == null ? reader.walk(span) : new RangeById(span, range, reader));
+    bind(
+        matcher,
+        apart,
+        ranges == null
+            ? reader.walk(span)
+            : reader.walk(span, range, ranges.test(matcher.run, matcher.row)));
   }
 
   /** Adds the vertices for which the test of a flag fails. */
   private static void addOdd(Data.Index flag, Reader reader, Set<Vertex> found) {
-    for (Span span : Spans.besideBooleans(flag)) {
+    for (Span span : Demand.Kind.BOOLEAN.othersIn(flag)) {
       Supplier<List<Vertex>> marks = reader.walk(span);
       for (List<Vertex> tied = marks.get(); !tied.isEmpty(); tied = marks.get()) {
         found.addAll(tied);
@@ -68,10 +73,22 @@ final class IndexWalk implements Pattern.Step {
     }
   }
 
+  /** The walk's own vertices that no index has are bound apart, so their errors show anyway. */
+  private boolean meetsDemands(Reader reader) {
+    for (Demand demand : walk.demands()) {
+      boolean isOwn = demand.vertex().equals(walk.node().variable());
+      if ((!isOwn && reader.mayBeCarried(demand.index().label()))
+          || demand.kind().othersIn(demand.index()).stream().anyMatch(reader::mayHaveAny)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Binds all that the walk might miss, and then as many of its own as are needed. */
   private void bind(Matcher matcher, Set<Vertex> apart, Supplier<List<Vertex>> marks) {
     matcher.bindEach(node, List.copyOf(apart), rest);
-    Quota quota = walk.stops() ? matcher.quota : null;
+    Quota quota = walk.stops() && meetsDemands(matcher.reader) ? matcher.quota : null;
     if (quota != null) {
       quota.restart();
     }

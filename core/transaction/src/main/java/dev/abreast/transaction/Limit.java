@@ -6,9 +6,11 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayHide whether a permission may come after the match
  * @param premises those of the {@link Risks} that can be tried once, before the match
  * @param risks the others
+ * @param labels those of the vertices, unless the work must not tell of their values
  * @param isOpen as {@link Risks#isOpen}
  */
 record Limit(
@@ -34,6 +37,7 @@ record Limit(
     boolean mayHide,
     List<Expr> premises,
     List<Expr> risks,
+    Map<Variable, String> labels,
     boolean isOpen) {
   /** The one that follows a match, or null. */
   static @Nullable Limit after(
@@ -57,9 +61,10 @@ record Limit(
     Predicate<Expr> isPremise =
         part ->
             !errors.varies(part)
-                && !Forms.isCostly(part)
+                && !isCostly(part)
                 && (!readsClaims || Parts.freeVariables(part).isEmpty());
     Risks risks = errors.risks(!isStatement);
+    List<Expr> parts = risks.parts.stream().map(new Inlining(between)::apply).toList();
     return new Limit(
         between,
         slice,
@@ -67,26 +72,40 @@ record Limit(
         hasKey && order.getFirst().order().descends(),
         !order.stream().allMatch(each -> each.order().isTotal()),
         mayHide,
-        risks.parts.stream().filter(isPremise).toList(),
-        risks.parts.stream().filter(isPremise.negate()).toList(),
+        parts.stream().filter(isPremise).toList(),
+        parts.stream().filter(isPremise.negate()).toList(),
+        readsClaims || risks.hasBarrier ? Map.of() : risks.labels,
         risks.isOpen);
+  }
+
+  /** A regular expression is tried only on the empty text. */
+  private static boolean isCostly(Expr risk) {
+    return Forms.isCostly(
+        risk instanceof Expr.Binary(var operator, _, var regex)
+                && operator == BinaryOperator.MATCHES
+            ? regex
+            : risk);
   }
 
   /** The properties of a vertex that fail a row unless they are true, false or missing. */
   List<String> flagsOf(Variable vertex) {
-    return risks.stream()
-        .flatMap(part ->
-            part instanceof Expr.Unary(var operator, Expr.Property(var subject, String name))
-                    && operator == UnaryOperator.NOT
-                    && subject.equals(vertex)
-                ? Stream.of(name)
-                : Stream.empty())
-        .toList();
+    return risks.stream().flatMap(risk -> Stream.ofNullable(flagIn(risk, vertex))).toList();
   }
 
-  /** Whether those and the premises are the only risks. */
-  boolean risksOnlyFlagsOf(Variable vertex) {
-    return !isOpen && flagsOf(vertex).size() == risks.size();
+  private static @Nullable String flagIn(Expr risk, Variable vertex) {
+    return risk instanceof Expr.Unary(var operator, Expr.Property(var subject, String name))
+            && operator == UnaryOperator.NOT
+            && subject.equals(vertex)
+        ? name
+        : null;
+  }
+
+  /** What the other risks come to, or null if no index can rule one of them out. */
+  @Nullable List<Demand> demandsBesideFlagsOf(Variable vertex) {
+    List<Expr> others = risks.stream().filter(risk -> flagIn(risk, vertex) == null).toList();
+    List<Demand> demands =
+        others.stream().flatMap(risk -> Stream.ofNullable(Demand.of(risk, labels))).toList();
+    return isOpen || demands.size() < others.size() ? null : demands;
   }
 
   private static Expr valueOf(Variable variable, List<Clause> clauses) {

@@ -76,6 +76,7 @@ sealed interface Move {
    * @param range if the stretch goes by id, another that has all the vertices that can match
    * @param flags ordered indexes. It also binds each vertex whose value in one is no boolean, so
    *     that its error shows
+   * @param demands it stops only if the graph meets these
    * @param usually finds those vertices too. The index is built only once this has found many
    */
   record Walk(
@@ -84,6 +85,7 @@ sealed interface Move {
       boolean stops,
       @Nullable Stretch range,
       List<Data.Index> flags,
+      List<Demand> demands,
       @Nullable Seek usually)
       implements Move {
     /** Those that it wants from the start. */
@@ -94,6 +96,7 @@ sealed interface Move {
       }
       all.add(usually == null ? stretch.index : usually.index);
       all.addAll(flags);
+      demands.forEach(demand -> all.add(demand.index()));
       return all;
     }
   }

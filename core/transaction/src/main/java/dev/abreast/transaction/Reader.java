@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Reader implements GraphReader {
   private static final int STEPS_PER_LISTED = 2;
 
   private static final int MANY_MATCHES = 500;
+  private static final int MOST_SORTED = 2_000;
 
   /** A value of this weight takes as long to compare as a vertex takes to list. */
   private static final int TICKS_TO_COMPARE = 64;
@@ -230,7 +232,32 @@ final class Reader implements GraphReader {
   /** Gives the vertices of one mark after another, and then none. */
   Supplier<List<Vertex>> walk(Span span) {
     budget.charge(STEPS_PER_LISTED);
-    Data.Walk walk = data.walk(span);
+    return marksOf(data.walk(span));
+  }
+
+  /** The same for those in a span of ids that lie in a range too, and whose values pass a test. */
+  Supplier<List<Vertex>> walk(Span ids, Span range, Predicate<@Nullable Object> test) {
+    budget.charge(2 * STEPS_PER_LISTED);
+    return marksOf(data.walk(ids, range, test));
+  }
+
+  /** False only if a span is empty. It sorts no large label to tell. */
+  boolean mayHaveAny(Span span) {
+    budget.charge(STEPS_PER_LISTED);
+    if (!data.has(span.index()) && data.vertices(span.index().label(), MOST_SORTED) == null) {
+      budget.tick(MOST_SORTED);
+      return true;
+    }
+    List<Vertex> first = data.walk(span).next(1);
+    return first == null || !first.isEmpty();
+  }
+
+  /** Whether some vertex may have a label besides its first. */
+  boolean mayBeCarried(String label) {
+    return !carriersOf(label).isEmpty();
+  }
+
+  private Supplier<List<Vertex>> marksOf(Data.Walk walk) {
     return () -> sorted(walk.next(most()), Reader::compare);
   }
 

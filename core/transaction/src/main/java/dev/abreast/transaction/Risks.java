@@ -1,12 +1,19 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,6 +29,12 @@ final class Risks {
 
   /** Whether a clause may fail in a way that no expression stands for. */
   boolean isOpen;
+
+  /** Whether some clause has a permission. */
+  boolean hasBarrier;
+
+  /** The labels with which patterns bind their vertices. */
+  final Map<Expr.Variable, String> labels = new HashMap<>();
 
   /** The variables that surely hold a vertex, an edge or null. */
   private final Set<Expr> elements = new HashSet<>();
@@ -56,14 +69,18 @@ final class Risks {
   void add(Clause clause) {
     switch (clause) {
       case Clause.Match pattern -> addMatch(pattern);
-      case Clause.Filter filter ->
-          filter.conditions().forEach(each -> add(new Move.Test(each, filter.barrier())));
+      case Clause.Filter filter -> addConditions(filter.conditions(), filter.barrier());
       case Clause.Let let -> let.bindings().forEach(each -> addValue(each.value()));
       case Clause.Unwind unwind -> addValue(unwind.list());
       case Clause.Apply apply -> apply.body().clauses().forEach(this::add);
       case Clause.Slice _ -> {}
       case Clause.Aggregate _, Clause.Union _ -> isOpen = true;
     }
+  }
+
+  private void addConditions(List<Expr> conditions, Barrier barrier) {
+    hasBarrier |= !barrier.equals(Barrier.NONE);
+    conditions.forEach(each -> add(new Move.Test(each, barrier)));
   }
 
   private void add(Move.Test test) {
@@ -74,7 +91,12 @@ final class Risks {
 
   private void addMatch(Clause.Match pattern) {
     addElements(pattern);
-    pattern.conditions().forEach(each -> add(new Move.Test(each, pattern.barrier())));
+    for (PatternVertex node : pattern.nodes()) {
+      if (!node.bound() && node.label() != null) {
+        labels.put(node.variable(), node.label());
+      }
+    }
+    addConditions(pattern.conditions(), pattern.barrier());
     for (Hop hop : pattern.hops()) {
       if (hop.search() != null) {
         hop.search().tests().forEach(this::addTest);
@@ -94,11 +116,36 @@ final class Risks {
 
   private static boolean isBoolean(Expr value) {
     return switch (value) {
-      case Expr.HasLabel _, Expr.And _, Expr.Or _, Expr.Exists _ -> true;
+      case Expr.HasLabel _, Expr.And _, Expr.Or _, Expr.Exists _, Expr.Quantified _ -> true;
       case Expr.Literal(var constant) -> constant instanceof Boolean;
-      case Expr.Binary(var operator, _, _) -> !operator.canFail() || operator == BinaryOperator.IN;
+      case Expr.Binary(var operator, _, _) ->
+          !operator.canFail()
+              || operator == BinaryOperator.IN
+              || operator == BinaryOperator.MATCHES;
+      case Expr.Call(var function, _) ->
+          function == ScalarFunction.HAS_TYPE || function == ScalarFunction.IS_EMPTY;
       case Expr.Unary(var operator, _) ->
           operator != UnaryOperator.NEGATE && operator != UnaryOperator.PLUS;
+      default -> false;
+    };
+  }
+
+  private void addList(Expr list) {
+    if (isList(list)) {
+      addValue(list);
+    } else if (list instanceof Expr.Coalesce(var operands)) {
+      operands.forEach(this::addList);
+    } else {
+      parts.add(new Expr.Binary(BinaryOperator.IN, new Expr.Literal(null), list));
+    }
+  }
+
+  /** Whether it gives a list or null, unless it fails. */
+  private static boolean isList(Expr value) {
+    return switch (value) {
+      case Expr.ListOf _, Expr.Collect _, Expr.Comprehension _ -> true;
+      case Expr.Call(var function, _) ->
+          function == ScalarFunction.KEYS || function == ScalarFunction.LABELS;
       default -> false;
     };
   }
@@ -108,10 +155,26 @@ final class Risks {
       case Expr.And _, Expr.Or _ -> value.children().forEach(this::addTest);
       case Expr.Unary(var operator, var operand) when operator == UnaryOperator.NOT ->
           addTest(operand);
-      case Expr.Binary(var operator, var element, var list)
-          when operator == BinaryOperator.IN && !(list instanceof Expr.ListOf) -> {
+      case Expr.Binary(var operator, var element, var list) when operator == BinaryOperator.IN -> {
         addValue(element);
-        parts.add(new Expr.Binary(operator, new Expr.Literal(null), list));
+        addList(list);
+      }
+      case Expr.Binary(var operator, var text, var regex)
+          when operator == BinaryOperator.MATCHES -> {
+        addValue(text);
+        parts.add(new Expr.Binary(operator, new Expr.Literal(""), regex));
+      }
+      // Kept whole, it can be tried once for all rows.
+      case Expr.Quantified _, Expr.Comprehension _ when Parts.freeVariables(value).isEmpty() ->
+          parts.add(value);
+      case Expr.Quantified loop -> {
+        addList(loop.list());
+        addTest(loop.test());
+      }
+      case Expr.Comprehension loop -> {
+        addList(loop.list());
+        addTest(loop.filter());
+        addValue(loop.result());
       }
       case Expr.Case choice when choice.subject() == null -> {
         choice.branches().forEach(branch -> addTest(branch.test()));
@@ -135,7 +198,8 @@ final class Risks {
       case Expr.Call(var function, var arguments) ->
           switch (function) {
             case RANDOM_UUID, PATH_OF, HAS_TYPE -> true;
-            case KEYS, PROPERTIES, MERGE, LABELS, TYPE, ELEMENT_ID ->
+            case SIZE, IS_EMPTY, HEAD, LAST -> isList(arguments.getFirst());
+            case KEYS, PROPERTIES, MERGE, LABELS, TYPE, ID, ELEMENT_ID ->
                 elements.contains(arguments.getFirst());
             default -> false;
           };

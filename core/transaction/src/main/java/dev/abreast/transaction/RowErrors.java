@@ -27,8 +27,11 @@ final class RowErrors {
     List<Clause> clauses = Stream.concat(Stream.of(match), later.stream()).toList();
     clauses.forEach(this::addBound);
     for (Expr part : Parts.of(clauses).toList()) {
-      if (part instanceof Expr.Subquery subquery) {
-        subquery.body().clauses().forEach(this::addBound);
+      switch (part) {
+        case Expr.Subquery subquery -> subquery.body().clauses().forEach(this::addBound);
+        case Expr.Quantified loop -> varying.add(loop.element());
+        case Expr.Comprehension loop -> varying.add(loop.element());
+        default -> {}
       }
     }
   }

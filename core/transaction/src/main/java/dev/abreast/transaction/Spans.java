@@ -5,10 +5,14 @@ import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Logic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link Move.Stretch}. */
 final class Spans {
+  /** No budget counts these, so further bounds are left to the match. */
+  private static final int MOST_TESTS = 4;
+
   private final Move.Stretch stretch;
   private final List<@Nullable Term> keys = new ArrayList<>();
   private final Term[] bounds;
@@ -17,14 +21,6 @@ final class Spans {
     this.stretch = stretch;
     stretch.group().forEach(key -> keys.add(terms.orNull(key)));
     bounds = terms.of(stretch.bounds().stream().map(Move.Bound::value).toList());
-  }
-
-  /** Where an index with no groups has the values that are neither booleans nor null. */
-  static List<Span> besideBooleans(Data.Index index) {
-    long rank = Mark.of(true).rank();
-    return List.of(
-        new Span(index, List.of(), Mark.FIRST, new Mark(rank - 1, null), false),
-        new Span(index, List.of(), new Mark(rank + 1, null), Mark.LAST_VALUE, false));
   }
 
   /**
@@ -55,6 +51,19 @@ final class Spans {
             ? new Span(stretch.index(), group, ends.high, ends.low, true)
             : new Span(stretch.index(), group, ends.low, ends.high, false);
     return span.isEmpty() ? null : span;
+  }
+
+  /** Tests a value against the bounds, for a row that has a span. That includes both its ends. */
+  Predicate<@Nullable Object> test(Run run, Row row) {
+    List<Predicate<Object>> tests = new ArrayList<>();
+    for (int i = 0; i < bounds.length; i++) {
+      BinaryOperator operator = stretch.bounds().get(i).operator();
+      Object bound = run.weighed(bounds[i], row);
+      if (operator != null && tests.size() < MOST_TESTS) {
+        tests.add(value -> Logic.accepts(operator.apply(value, bound)));
+      }
+    }
+    return value -> value != null && tests.stream().allMatch(each -> each.test(value));
   }
 
   private static boolean mayBeFound(@Nullable Object value) {

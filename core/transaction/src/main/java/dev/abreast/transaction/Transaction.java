@@ -48,7 +48,7 @@ public final class Transaction {
   private static final Rows NO_ROWS = new Rows(List.of(), List.of());
 
   final Data data;
-  final Edition edition;
+  public final Edition edition;
   final Budget budget;
   final Reader reader;
   final LongSupplier clockMillis;

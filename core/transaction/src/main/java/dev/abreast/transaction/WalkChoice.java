@@ -115,10 +115,10 @@ final class WalkChoice {
     return property == null ? move : walk(stretch(label, property, false), false, null, seek);
   }
 
-  /** Whether a walk could find every vertex whose rows may fail. */
+  /** Whether a walk could tell that the rows which it leaves out do not fail. */
   private boolean mayStop(Limit at) {
     Variable vertex = node.variable();
-    return at.risksOnlyFlagsOf(vertex)
+    return at.demandsBesideFlagsOf(vertex) != null
         && (!barrier.hides(vertex) || groups.keySet().containsAll(at.flagsOf(vertex)));
   }
 
@@ -141,7 +141,11 @@ final class WalkChoice {
                 .filter(name -> stops || groups.containsKey(name))
                 .map(name -> new Index(stretch.index().label(), name, true, List.of()))
                 .toList();
-    return new Move.Walk(node, stretch, stops, range, flags, usually);
+    List<Demand> demands =
+        stops && limit != null
+            ? requireNonNull(limit.demandsBesideFlagsOf(node.variable()))
+            : List.of();
+    return new Move.Walk(node, stretch, stops, range, flags, demands, usually);
   }
 
   private @Nullable String sortKey() {

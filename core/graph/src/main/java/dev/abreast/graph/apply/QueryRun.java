@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
@@ -44,6 +45,10 @@ public final class QueryRun {
 
   /** A commit's queries may take this share of the smallest voter's heap. */
   private static final int SHARE_OF_HEAP = 4;
+
+  /** The editions of old logs stop at no limit, and their refusals keep their words. */
+  private static final String ADVICE_ON_LIMITS =
+      ". To stop at a LIMIT, give a range an ORDER BY on its property, and compute with properties only after the LIMIT";
 
   private record Prepared(Member member, Program program) {}
 
@@ -288,6 +293,9 @@ public final class QueryRun {
             + mostSteps
             + " steps"
             + (mostBytes == Stamp.NO_LIMIT ? "" : " or " + (mostBytes >> 20) + " MiB of memory")
-            + "; start each pattern from an id or a selective property, or use several commits");
+            + "; start each pattern from an id or a selective property, or use several commits"
+            + (transaction != null && transaction.edition.atLeast(Edition.SIXTH)
+                ? ADVICE_ON_LIMITS
+                : ""));
   }
 }

@@ -139,6 +139,9 @@ public final class Decider {
           });
       endGuardsBefore(run.index(), own);
       hasStatements = run.readStatements();
+      if (!isShort && !isHeldBack) {
+        draft.skimming.allowSpareSteps();
+      }
       results = hasStatements ? runStatements(own, run, draft) : results;
     } catch (Refusal stop) {
       refusal = stop.at(run.index(), Failure.NONE);
@@ -154,7 +157,7 @@ public final class Decider {
         plain.isExhausted()
             || run.budget.lacksMemory()
             || (run.budget.isExhausted() && !run.isAtGuards());
-    long spent = run.budget.spent() + COST_OF_PLAIN_STEP * plain.spent();
+    long spent = run.budget.spent() + draft.skimming.spent() + COST_OF_PLAIN_STEP * plain.spent();
     if (isShort && (plain.lacksMemory() || (needsMore && !isHeldBack))) {
       // If it goes on to run in full, that run pays.
       if (shared.share().isHeldBack(own.parts.subject(), false)) {

@@ -49,6 +49,8 @@ final class Draft implements Data {
   /** A transaction keeps what an index has said, so a later query may use that and read no key. */
   boolean hasAskedIndex;
 
+  final Skimming skimming;
+
   private final Layer layer;
   private final CommitCodec body;
   private final Footprint reads;
@@ -72,6 +74,7 @@ final class Draft implements Data {
     writes = buffers.writes;
     this.budget = budget;
     this.plainBudget = plainBudget;
+    skimming = new Skimming(budget);
     layer = new Layer(base);
     layer.chargeTo(budget);
   }
@@ -239,9 +242,23 @@ final class Draft implements Data {
 
   @Override
   public Walk walk(Span span) {
-    Walk walk = new Walker(span);
+    return new Walker(startRead(span, false), layer.walk(span));
+  }
+
+  @Override
+  public Walk walk(Span ids, Span range, Predicate<@Nullable Object> test) {
+    skimming.startWalk();
+    return new Walker(
+        startRead(range, true), new RangeById(ids, range, test, layer, budget, skimming)::next);
+  }
+
+  private SpanRead startRead(Span span, boolean goesById) {
+    // The key at its position tells which query a span belongs to, so that must be added.
+    var read = new SpanRead(span, reads.startPart(), goesById);
+    spans.add(read);
+    reads.readCarriers(span.index().label());
     readOwnPuts(span.index());
-    return walk;
+    return read;
   }
 
   /**
@@ -267,13 +284,10 @@ final class Draft implements Data {
     private final Supplier<@Nullable Filed> rest;
     private @Nullable Filed next;
 
-    Walker(Span span) {
-      index = span.index();
-      // The key at its position tells which query a span belongs to, so that must be added.
-      read = new SpanRead(span, reads.startPart());
-      spans.add(read);
-      reads.readCarriers(index.label());
-      rest = layer.walk(span);
+    Walker(SpanRead read, Supplier<@Nullable Filed> rest) {
+      this.read = read;
+      this.rest = rest;
+      index = read.covered.index();
       next = rest.get();
     }
 

@@ -234,7 +234,7 @@ final class RecentPuts {
       if (put.number < from) {
         break;
       }
-      if (put.mayLieIn(read.covered, hashes) && !read.hasMet(put.vertex)) {
+      if (put.mayLieIn(read.covered, hashes) && read.wouldAdd(put.vertex)) {
         lookUp(put, track, data, dataEnd);
         if (put.mayLieIn(read.covered, hashes)) {
           return true;

@@ -1,9 +1,11 @@
 package dev.abreast.graph.decide;
 
 import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One walk of a commit's queries, and how far it has come. The vertices that it met are read by
@@ -19,22 +21,35 @@ final class SpanRead {
   private final Span whole;
   private final Set<VertexId> met = new HashSet<>();
 
-  SpanRead(Span span, int position) {
+  /** Whether it takes the span's vertices by id. It then covers all of it, up to an id. */
+  private final boolean goesById;
+
+  /** That id's mark, or null if there is no such end. */
+  private @Nullable Mark lastId;
+
+  SpanRead(Span span, int position, boolean goesById) {
     this.position = position;
+    this.goesById = goesById;
     whole = span;
-    covered = span.between(span.first(), span.first());
+    covered = goesById ? span : span.between(span.first(), span.first());
   }
 
   void meet(Source.Filed filed) {
     met.add(filed.vertex().id());
-    covered = whole.between(whole.first(), filed.mark());
+    if (goesById) {
+      lastId = filed.mark();
+    } else {
+      covered = whole.between(whole.first(), filed.mark());
+    }
   }
 
   void reachEnd() {
     covered = whole;
+    lastId = null;
   }
 
-  boolean hasMet(VertexId vertex) {
-    return met.contains(vertex);
+  /** Whether the walk would have given one more vertex if this one lay in what it has covered. */
+  boolean wouldAdd(VertexId vertex) {
+    return !met.contains(vertex) && (lastId == null || Mark.of(vertex.id()).compareTo(lastId) <= 0);
   }
 }

@@ -54,7 +54,7 @@ final class RecentPutsTest {
 
   private boolean isTouched(String body, long from) {
     Span span = new Span(INDEX, List.of(body), Mark.of("a"), Mark.of("z"), false);
-    SpanRead read = new SpanRead(span, 0);
+    SpanRead read = new SpanRead(span, 0, false);
     read.reachEnd();
     Source empty = Footing.on(graph.standing(), graph.queryIndexes()).data();
     return puts.touch(read, from, end, empty, from);
