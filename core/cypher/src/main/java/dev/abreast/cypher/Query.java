@@ -1,6 +1,7 @@
 package dev.abreast.cypher;
 
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,11 @@ public interface Query {
 
   /** The parameters that the text names, and the claims that its policies read. */
   List<String> parameterNames();
+
+  /** The literal that a parameter is known to be lifted from, or else the parameter itself. */
+  default Expr asWritten(Expr.Parameter parameter) {
+    return parameter;
+  }
 
   /**
    * The value of each of the shape's parameters: lifted literals, and those given here.

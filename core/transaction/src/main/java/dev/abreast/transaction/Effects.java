@@ -1,6 +1,5 @@
 package dev.abreast.transaction;
 
-import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
@@ -56,7 +55,7 @@ final class Effects {
     for (Write write : loop.body()) {
       body.add(of(write));
     }
-    boolean listsFirst = listsMatches(loop.loop().list());
+    boolean listsFirst = loop.listsMatches();
     return (run, writes, rows) -> {
       run.budget.tick(rows.size());
       int atOnce = listsFirst ? rows.size() : 1;
@@ -69,20 +68,6 @@ final class Effects {
         }
       }
       return rows;
-    };
-  }
-
-  /**
-   * Whether a loop's elements come from a pattern, which is then matched before any write, as that
-   * of a MATCH is. A CASE that only tests one is a condition, and sees what earlier rows wrote.
-   */
-  private static boolean listsMatches(Expr list) {
-    return switch (list) {
-      case Expr.Collect _ -> true;
-      case Expr.Case choice ->
-          listsMatches(choice.otherwise())
-              || choice.branches().stream().anyMatch(branch -> listsMatches(branch.result()));
-      default -> list.children().stream().anyMatch(Effects::listsMatches);
     };
   }
 

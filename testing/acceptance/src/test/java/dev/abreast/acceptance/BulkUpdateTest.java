@@ -138,6 +138,59 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
+  void itAsksAboutMoreVerticesThanOneReadCanHold() throws Exception {
+    shell
+        .start(
+            "env",
+            "ABREAST_JAVA_OPTS=-Xmx256m",
+            Shell.LAUNCHER,
+            "node",
+            "--data",
+            "data",
+            "--listen",
+            "127.0.0.1:" + port,
+            "--voters",
+            "127.0.0.1:" + port)
+        .awaitOutput("serves clients");
+    for (int first = 0; first < 500_000; first += 2000) {
+      run(
+          "UNWIND range(%d, %d) AS i CREATE (:Order {id: i})-[:HAS]->(:Item {id: i})"
+              .formatted(first, first + 1999));
+    }
+    String archive =
+        "MATCH (o:Order) WHERE o.id % 1000 = 0 OPTIONAL MATCH (o)-[:HAS]->(i:Item) CREATE (:Archive {item: i.id}) DETACH DELETE o, i";
+
+    // It has the same id as the last vertex of a page.
+    run("CREATE (:Order {id: 'a'})-[:HAS]->(:Kit:Item {id: 9999})<-[:HAS]-(:Order {id: 'b'})");
+    assertRefused("two updates", archive);
+
+    run("MATCH (k:Kit)<--(o) DETACH DELETE k, o");
+    assertThat(update(archive).result()).contains("for 500 vertices");
+    assertThat(row("MATCH (i:Item) RETURN count(i)")).containsExactly(499_500L);
+  }
+
+  @Test
+  void aRefusalTellsOfAQuestionThatFailed() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("CREATE (:Order {id: 0})");
+
+    assertRefused(
+        "a read that was to check it failed",
+        "MATCH (o:Order) UNWIND range(0, 1 / o.id) AS n CALL (n) { MATCH (p:Part) WHERE p.n > n SET p.n = n } IN TRANSACTIONS");
+  }
+
+  @Test
+  void itMatchesADeletedVertexAsOneCommitDoes() throws Exception {
+    shell.cluster(port, "--voters", 1, "--replicas", 0);
+    run("CREATE (:Truck {id: 1})-[:HAS]->(:Slot {id: 1})");
+
+    update("MATCH (t:Truck)-[:HAS]->(s:Slot) DETACH DELETE t WITH t, s MATCH (t) SET s.n = 1")
+        .result();
+
+    assertThat(row("MATCH (v) RETURN count(v), count(v.n)")).containsExactly(1L, 0L);
+  }
+
+  @Test
   void itsOwnNamesDoNotMeetThoseOfTheStatement() throws Exception {
     shell.cluster(port, "--voters", 1, "--replicas", 0);
     run("CREATE (:Truck {id: 1})");

@@ -127,12 +127,15 @@ final class RandomUpdates {
     if (chance(20)) {
       return some(1, 2, this::delete);
     }
+    if (chance(25)) {
+      return some(0, 1, this::write) + merges() + some(0, 1, this::write);
+    }
     return write() + some(0, 1, () -> (chance(25) ? " WITH *" + read() : "") + write());
   }
 
   private String write() {
     String vertex = pick(vertices);
-    return switch (random.nextInt(14)) {
+    return switch (random.nextInt(16)) {
       case 0, 1, 2, 3 -> " SET " + assignment() + some(0, 1, () -> ", " + assignment());
       case 4 -> " REMOVE " + element() + "." + key();
       case 5 -> pick(" SET ", " REMOVE ") + vertex + ":S";
@@ -152,15 +155,69 @@ final class RandomUpdates {
         yield " MERGE (%s:%s {id: %s})".formatted(add(vertices), pick("C", "C", "B"), id)
             + actions();
       }
-      case 12 ->
-          " FOREACH (each IN [(%s)%s(far%s) | far] | %s)"
-              .formatted(
-                  vertex,
-                  arrow(""),
-                  label(),
-                  pick("DETACH DELETE each", "SET each.x = each.x + 1", "SET each:S"));
+      case 12, 13, 14 -> loopOverMatches(vertex);
       default -> delete();
     };
+  }
+
+  private String loopOverMatches(String vertex) {
+    String pattern =
+        "(%s)%s(far%s)%s".formatted(vertex, arrow(""), label(), pick("", " WHERE far.x < 2"));
+    String list = pick("[%s | %s]", "COLLECT { MATCH %s RETURN %s }");
+    return chance(50)
+        ? " FOREACH (each IN %s | %s)"
+            .formatted(
+                list.formatted(pattern, "far"),
+                pick("DETACH DELETE each", "SET each.x = each.x + 1", "SET each:S"))
+        : " FOREACH (each IN %s | SET %s.%s = each + 1)"
+            .formatted(list.formatted(pattern, "far.x"), vertex, key());
+  }
+
+  /** Merges that batches can't change, and others that differ from those only a little. */
+  private String merges() {
+    return switch (random.nextInt(4)) {
+      case 0 -> some(2, 2, () -> mergeWithName(add(vertices)));
+      case 1 -> some(2, 2, this::mergeInLoop);
+      case 2 -> mergeAndSetKey();
+      default -> mergeWithEdge();
+    };
+  }
+
+  private String mergeWithName(String merged) {
+    String id = keyValue();
+    String name = pick(id, id, id, id, keyValue(), "1", "2");
+    return " MERGE (%s:C {id: %s})".formatted(merged, id)
+        + (chance(85)
+            ? " ON %s SET %s.y = %s".formatted(chance(90) ? "CREATE" : "MATCH", merged, name)
+            : "");
+  }
+
+  private String mergeInLoop() {
+    return " FOREACH (each IN CASE WHEN %s THEN [1] ELSE [] END |%s MERGE (v0)-[:N]->(made))"
+        .formatted(
+            condition(),
+            chance(50) ? mergeWithName("made") : " MERGE (made:C {id: " + keyValue() + "})");
+  }
+
+  private String mergeAndSetKey() {
+    String sought = keyValue();
+    String merged = add(vertices);
+    return " MERGE (%s:%s {y: %s})".formatted(merged, pick("C", "C", "B"), sought)
+        + (chance(25) ? " SET " + assignment() : "")
+        + pick(" SET %s.y = %s", " SET %s += {y: %s, z: v0.k}")
+            .formatted(merged, chance(80) ? sought : keyValue())
+        + (chance(25) ? ", " + assignment() : "");
+  }
+
+  private String mergeWithEdge() {
+    String from = pick(vertices);
+    String arrow = pick("-[:%s]->", "-[:%s]->", "<-[:%s]-", "-[:%s]-").formatted(newType());
+    return " MERGE (%1$s)%2$s(%3$s:%4$s) SET %3$s.y = v0.k SET %5$s.z = %3$s.y"
+        .formatted(from, arrow, add(vertices), pick("B", "B", "C", "A"), pick(vertices));
+  }
+
+  private String keyValue() {
+    return pick("v0.x", "v0.x", "v0.k", "v0.x + 1", "coalesce(v0.y, 0)");
   }
 
   private String actions() {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * and then the texts, ascending. A <b>place</b> in that order is a list of a label and an id.
  */
 final class UpdatePages {
-  private static final long PAGE = 10_000;
-  private static final List<Object> LEAST_IDS = List.of(Long.MIN_VALUE, "");
+  static final long PAGE = 10_000;
+  static final List<Object> LEAST_IDS = List.of(Long.MIN_VALUE, "");
 
   /** The ways in which a read may fail though the statement that it comes from would not. */
   private static final Set<ErrorCode> OF_THE_QUERY =
@@ -57,13 +57,18 @@ final class UpdatePages {
   private final Client client;
   private final BulkPlan plan;
   private final Map<String, @Nullable Object> params;
-  private final NavigableMap<String, Long> sizes = new TreeMap<>();
+  private final NavigableMap<String, Long> sizes;
 
   UpdatePages(Client client, BulkPlan plan, Map<String, @Nullable Object> params) {
     this.client = client;
     this.plan = plan;
     this.params = params;
-    String label = plan.label();
+    sizes = sizesOf(client, plan.label());
+  }
+
+  /** How many vertices have a label, or else each first label. */
+  static NavigableMap<String, Long> sizesOf(Client client, @Nullable String label) {
+    NavigableMap<String, Long> sizes = new TreeMap<>();
     String query =
         label == null
             ? "MATCH (v) RETURN labels(v)[0], count(v)"
@@ -74,6 +79,7 @@ final class UpdatePages {
       sizes.put((String) requireNonNull(row.get(0)), (Long) requireNonNull(row.get(1)));
     }
     sizes.remove(UpdateBookmark.LABEL);
+    return sizes;
   }
 
   BulkPlan plan() {

@@ -3,8 +3,10 @@ package dev.abreast.transfer;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.bulk.BulkStatement;
-import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.bulk.Question;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,10 @@ final class UpdatePlanner {
   private final BulkStatement statement;
   private final Map<String, @Nullable Object> params;
   private final String defaultName;
-  private final Map<String, Boolean> answers = new HashMap<>();
+  private final Map<Question, Boolean> answers = new HashMap<>();
+
+  /** Why a question got no answer, which then counts as no. */
+  private @Nullable Failure unanswered;
 
   /** A bookmark with the {@code defaultName} is known to come from this very statement. */
   UpdatePlanner(
@@ -37,7 +42,7 @@ final class UpdatePlanner {
   BulkPlan planFrom(UpdateBookmark at) {
     List<BulkPlan> fitting = statement.plans().stream().filter(plan -> fits(plan, at)).toList();
     if (!fitting.isEmpty()) {
-      return BulkStatement.firstRight(fitting, query -> hasNoRow(query, at));
+      return firstRight(fitting, at);
     }
     String start = "the update " + TextFile.shown(at.name());
     throw new IllegalArgumentException(
@@ -66,26 +71,34 @@ final class UpdatePlanner {
             || (label != null
                 && label.equals(at.place().getFirst())
                 && plan.isOnlyOfItsLabel()
-                && isAlwaysFirst(label)));
+                && holds(Question.isAlwaysFirst(label), at)));
   }
 
-  private boolean isAlwaysFirst(String label) {
-    String query =
-        "MATCH (v:%s) WHERE labels(v)[0] <> $label RETURN 1 LIMIT 1"
-            .formatted(Literals.backquote(label));
-    return Loader.rows(client, query, Map.of("label", label)).isEmpty();
+  private BulkPlan firstRight(List<BulkPlan> plans, UpdateBookmark at) {
+    try {
+      return BulkStatement.firstRight(plans, question -> holds(question, at));
+    } catch (AbreastException e) {
+      if (unanswered == null || e.code() != ErrorCode.UNSUPPORTED) {
+        throw e;
+      }
+      throw new AbreastException(
+          e.code(),
+          "%s\nThe data may rule that out, but a read that was to check it failed: %s"
+              .formatted(e.failure().message(), unanswered.message()));
+    }
   }
 
-  private boolean hasNoRow(String query, UpdateBookmark at) {
+  private boolean holds(Question question, UpdateBookmark at) {
     Map<String, @Nullable Object> all = new HashMap<>(params);
     all.put(statement.placeName(), at.place());
     return answers.computeIfAbsent(
-        query,
+        question,
         _ -> {
           try {
-            return Loader.rows(client, query, all).isEmpty();
+            return new UpdateSurvey(client, question, all).holds();
           } catch (CompletionException | AbreastException e) {
             UpdatePages.requireFaultOfQuery(e);
+            unanswered = BulkUpdate.failureOf(e);
             return false;
           }
         });

@@ -24,7 +24,25 @@ public sealed interface Write {
   record Delete(List<Expr> targets, boolean detach, @Nullable Sight sight) implements Write {}
 
   /** Makes all the writes of the body for one element of a list, and then for the next. */
-  record ForEach(Clause.Unwind loop, List<Write> body) implements Write {}
+  record ForEach(Clause.Unwind loop, List<Write> body) implements Write {
+    /**
+     * Whether its elements come from a pattern, which is then matched before any write, as that of
+     * a MATCH is. A CASE that only tests one is a condition, and sees what earlier rows wrote.
+     */
+    public boolean listsMatches() {
+      return listsMatches(loop.list());
+    }
+
+    private static boolean listsMatches(Expr list) {
+      return switch (list) {
+        case Expr.Collect _ -> true;
+        case Expr.Case choice ->
+            listsMatches(choice.otherwise())
+                || choice.branches().stream().anyMatch(branch -> listsMatches(branch.result()));
+        default -> list.children().stream().anyMatch(part -> listsMatches(part));
+      };
+    }
+  }
 
   /** A test that the caller may see an edge and its far end. One that fails hides them. */
   record Sight(Expr.Variable edge, Expr.Variable end, Expr test) {}

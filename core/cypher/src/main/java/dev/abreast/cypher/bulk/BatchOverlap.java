@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.bulk.Footprint.Access;
 import dev.abreast.cypher.bulk.Footprint.Action;
+import dev.abreast.cypher.bulk.Footprint.Role;
 import dev.abreast.cypher.bulk.Footprint.Section;
 import dev.abreast.cypher.syntax.Literals;
 import java.util.ArrayList;
@@ -23,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * takes all rows through each clause in turn, and batches take some rows through all clauses. The
  * two give the same graph if no such pair of accesses changes places.
  *
- * <p>Each search takes a test of whether a query is known to give no row, and describes what it
- * finds for a message.
+ * <p>Each search takes a test of whether a question's answer is known to be yes, and describes what
+ * it finds for a message.
  */
 final class BatchOverlap {
-  private final Footprint footprint = new Footprint();
+  private final Footprint footprint;
   private final RepeatedDeletes repeats;
   private final Variable leader;
   private final @Nullable String shownName;
@@ -43,6 +44,7 @@ final class BatchOverlap {
   BatchOverlap(
       WritingQuery marked, String leaderName, @Nullable String shownName, String markName) {
     this.shownName = shownName;
+    footprint = new Footprint(marked.reads());
     List<Clause> clauses = marked.reads().shape().clauses();
     leader =
         (Variable)
@@ -84,36 +86,36 @@ final class BatchOverlap {
   }
 
   /** What one leading vertex may write, and the first MATCH clauses read for another. */
-  Optional<String> withMatch(Predicate<String> hasNoRow) {
-    return find(leader, false, hasNoRow, (_, other) -> other.section() == Section.MATCH);
+  Optional<String> withMatch(Predicate<Question> holds) {
+    return find(leader, false, holds, (_, other) -> other.section() == Section.MATCH);
   }
 
   /**
    * What one may write, and a different clause use for another. A body's rows run in turn anyway.
    */
-  Optional<String> betweenClauses(Predicate<String> hasNoRow) {
+  Optional<String> betweenClauses(Predicate<Question> holds) {
     return find(
         leader,
         true,
-        hasNoRow,
+        holds,
         (write, other) -> write.phase() != other.phase() && !areInBody(write, other));
   }
 
   /** What one may write, and the same clause use for another, so that their order matters. */
-  Optional<String> withinClause(Predicate<String> hasNoRow) {
+  Optional<String> withinClause(Predicate<Question> holds) {
     return find(
         leader,
         true,
-        hasNoRow,
+        holds,
         (write, other) -> write.phase() == other.phase() && !areInBody(write, other));
   }
 
   /** What any row of the body may write, and a different clause of it use for any other row. */
-  Optional<String> withinBody(Predicate<String> hasNoRow) {
+  Optional<String> withinBody(Predicate<Question> holds) {
     return find(
         null,
         true,
-        hasNoRow,
+        holds,
         (write, other) -> write.phase() != other.phase() && areInBody(write, other));
   }
 
@@ -124,10 +126,10 @@ final class BatchOverlap {
   private Optional<String> find(
       @Nullable Variable differing,
       boolean asksAboutEdges,
-      Predicate<String> hasNoRow,
+      Predicate<Question> holds,
       BiPredicate<Access, Access> matters) {
     var byText = new Sharing(footprint.facts, differing, false, _ -> false);
-    var byGraph = new Sharing(footprint.facts, differing, asksAboutEdges, hasNoRow);
+    var byGraph = new Sharing(footprint.facts, differing, asksAboutEdges, holds);
     return footprint.accesses.stream()
         .filter(write -> write.action().writes)
         .filter(write ->
@@ -148,6 +150,7 @@ final class BatchOverlap {
         || repeats.isHarmless(written, used)
         || alwaysPrecedes(write, other)
         || alwaysPrecedes(other, write)
+        || leavesKey(write, other)
         || (deletes(write.action()) && deletes(use))) {
       return false;
     }
@@ -179,7 +182,16 @@ final class BatchOverlap {
 
   /** No row has a merged element until ON CREATE is done with it. */
   private static boolean alwaysPrecedes(Access one, Access other) {
-    return one.isAtBirth() && one.element().equals(other.element()) && one.phase() < other.phase();
+    return one.role() == Role.AT_BIRTH
+        && one.element().equals(other.element())
+        && one.phase() < other.phase();
+  }
+
+  /** A MERGE finds the same elements after a key is set to the value that it has. */
+  private boolean leavesKey(Access write, Access other) {
+    return write.role() == Role.RESTATES_KEY
+        && other.role() == Role.SEEKS_KEY
+        && footprint.keepsRestatedKeys();
   }
 
   private static boolean deletes(Action action) {

@@ -30,6 +30,7 @@ public final class BulkPlan {
   private final String variable;
 
   private final String match;
+  private final String outer;
   private final String batch;
   private final boolean isOneByOne;
   private final BatchOverlap overlap;
@@ -39,10 +40,15 @@ public final class BulkPlan {
     this.leader = leader;
     this.vertices = vertices;
     variable = fresh("the vertex");
-    match = hidden(leader.boundTo(variable, text.match));
-    String outer = hidden(text.outer);
+    match =
+        ClauseEdits.hiding(
+            BulkStatement.BOOKMARK_LABEL, leader.boundTo(variable, text.match), _ -> List.of());
+    outer = hidden(text.match, text.outer);
     String entry = text.call == null ? "" : text.call.entry();
-    String body = text.call == null ? "" : hidden(text.call.body());
+    String body =
+        text.call == null
+            ? ""
+            : hidden(String.join("\n", text.match, text.outer, entry), text.call.body());
     boolean isLoop = text.call != null && text.call.fitsLoop();
     isOneByOne = text.call != null && !isLoop;
 
@@ -135,28 +141,28 @@ public final class BulkPlan {
   }
 
   /** Why batches may not do what the statement means, and what to do instead. */
-  Optional<String> objection(Predicate<String> hasNoRow) {
+  Optional<String> objection(Predicate<Question> holds) {
     return overlap
-        .withMatch(hasNoRow)
+        .withMatch(holds)
         .map(write ->
             "%s could change what its MATCH finds in a later batch. %s"
                 .formatted(write, TWO_UPDATES))
         .or(() ->
             overlap
-                .betweenClauses(hasNoRow)
+                .betweenClauses(holds)
                 .map(write ->
                     "%s in one batch could affect what another clause does in another batch. %s. If each row is to see what the earlier ones wrote, put all that follows the first MATCH in CALL (*) { } IN TRANSACTIONS"
                         .formatted(write, TWO_UPDATES)))
-        .or(() -> objectionToOrder(hasNoRow))
-        .or(() -> objectionToBody(hasNoRow));
+        .or(() -> objectionToOrder(holds))
+        .or(() -> objectionToBody(holds));
   }
 
-  private Optional<String> objectionToOrder(Predicate<String> hasNoRow) {
-    if (overlap.withinClause(_ -> false).isEmpty() || keepsOrder(hasNoRow)) {
+  private Optional<String> objectionToOrder(Predicate<Question> holds) {
+    if (overlap.withinClause(_ -> false).isEmpty() || keepsOrder(holds)) {
       return Optional.empty();
     }
     return overlap
-        .withinClause(hasNoRow)
+        .withinClause(holds)
         .map(write ->
             "the outcome of %s depends on the order of the rows, which batches would change. If any order will do, put the writes in CALL (*) { } IN TRANSACTIONS"
                 .formatted(write));
@@ -167,57 +173,53 @@ public final class BulkPlan {
    * variables from left to right. There a vertex goes by its first label, and texts come before
    * integers, while batches go by id and have integers first.
    */
-  private boolean keepsOrder(Predicate<String> hasNoRow) {
+  private boolean keepsOrder(Predicate<Question> holds) {
     List<LeadingVertex> named = vertices.stream().filter(each -> each.name() != null).toList();
     List<LeadingVertex> earlier = named.stream().takeWhile(each -> !each.isSameAs(leader)).toList();
     return leader.name() != null
         && !named.get(earlier.size()).followsNamedEdge()
         && earlier.stream().allMatch(LeadingVertex::isNamedById)
-        && earlier.stream().allMatch(each -> hasNoRow.test(mixed(each.label(), "labels(v)[0]")))
-        && hasNoRow.test(mixed(label(), "[labels(v)[0], v.id IS :: STRING]"));
+        && earlier.stream()
+            .allMatch(each -> holds.test(Question.shareFirstLabel(Question.having(each.label()))))
+        && holds.test(Question.shareKindOfId(label()));
   }
 
-  /** A query that gives a row if a value differs within a label, or within any first label. */
-  private static String mixed(@Nullable String label, String value) {
-    String start =
-        label == null
-            ? "MATCH (v) WITH labels(v)[0] AS first,"
-            : "MATCH (v:" + backquote(label) + ") WITH";
-    return start + " count(DISTINCT " + value + ") AS kinds WHERE kinds > 1 RETURN 1 LIMIT 1";
-  }
-
-  private Optional<String> objectionToBody(Predicate<String> hasNoRow) {
+  private Optional<String> objectionToBody(Predicate<Question> holds) {
     if (!isOneByOne
         || overlap.hasOneRowEach()
         || overlap.withinBody(_ -> false).isEmpty()
-        || hasOneRowEach(hasNoRow)) {
+        || hasOneRowEach(holds)) {
       return Optional.empty();
     }
     return overlap
-        .withinBody(hasNoRow)
+        .withinBody(holds)
         .map(write ->
             "several rows of one vertex would run its CALL together, though %s in one could affect another. Find the vertices before the CALL and test them inside it with CASE, or match only one vertex before it"
                 .formatted(write));
   }
 
   /** The vertices that an interrupted run has passed don't count, since it may have added rows. */
-  private boolean hasOneRowEach(Predicate<String> hasNoRow) {
-    String rows = match + "\n" + hidden(text.outer);
+  private boolean hasOneRowEach(Predicate<Question> holds) {
+    String rows = match + "\n" + outer;
     String isPassed =
         "%1$s.id <= $%2$s[1] OR (%1$s.id IS :: INTEGER AND $%2$s[1] >= '')"
             .formatted(variable, fresh(PLACE));
-    String start =
+    String isBehind =
         label() != null
-            ? "MATCH (%s:%s) WHERE NOT coalesce(%s, false)"
-                .formatted(variable, backquote(label()), isPassed)
-            : "MATCH (%1$s) WHERE NOT coalesce(labels(%1$s)[0] < $%2$s[0] OR (labels(%1$s)[0] = $%2$s[0] AND (%3$s)), false)"
+            ? isPassed
+            : "labels(%1$s)[0] < $%2$s[0] OR (labels(%1$s)[0] = $%2$s[0] AND (%3$s))"
                 .formatted(variable, fresh(PLACE), isPassed);
+    String hasSeveral = "NOT coalesce(%s, false) AND COUNT { %s } > 1".formatted(isBehind, rows);
     return ClauseEdits.clausesOf(rows).stream().allMatch(each -> each.clause() != null)
-        && hasNoRow.test("%s AND COUNT { %s } > 1 RETURN 1 LIMIT 1".formatted(start, rows));
+        && holds.test(Question.noneHas(Question.having(label()), variable, hasSeveral));
   }
 
-  private static String hidden(String clauses) {
-    return clauses.isEmpty() ? "" : ClauseEdits.hiding(BulkStatement.BOOKMARK_LABEL, clauses);
+  /** A variable that is bound gets no test, which would fail if its vertex has been deleted. */
+  private String hidden(String before, String clauses) {
+    return clauses.isEmpty()
+        ? ""
+        : ClauseEdits.hiding(
+            BulkStatement.BOOKMARK_LABEL, clauses, first -> text.namesAfter(before + "\n" + first));
   }
 
   private String fresh(String name) {

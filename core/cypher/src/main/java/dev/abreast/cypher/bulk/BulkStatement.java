@@ -76,14 +76,14 @@ public record BulkStatement(
   /**
    * The first of some plans whose batches are sure to do what the statement means.
    *
-   * @param hasNoRow whether a query is known to give no row on the graph. It may get one twice
+   * @param holds whether the graph's answer to a question is known to be yes. It may get one twice
    * @throws AbreastException if there is none
    */
-  public static BulkPlan firstRight(List<BulkPlan> plans, Predicate<String> hasNoRow) {
+  public static BulkPlan firstRight(List<BulkPlan> plans, Predicate<Question> holds) {
     return plans.stream()
-        .filter(plan -> plan.objection(hasNoRow).isEmpty())
+        .filter(plan -> plan.objection(holds).isEmpty())
         .findFirst()
-        .orElseThrow(() -> refusal(plans.getFirst().objection(hasNoRow).orElseThrow()));
+        .orElseThrow(() -> refusal(plans.getFirst().objection(holds).orElseThrow()));
   }
 
   private static void requireRowByRow(WritingQuery query) {

@@ -89,8 +89,12 @@ final class BulkText {
 
   /** A name like this one that the statement doesn't use. */
   String fresh(String name) {
+    return unusedIn(given, name);
+  }
+
+  static String unusedIn(String text, String name) {
     String unused = name;
-    for (int i = 2; given.contains(unused); i++) {
+    for (int i = 2; text.contains(unused); i++) {
       unused = name + " " + i;
     }
     return unused;
@@ -132,10 +136,7 @@ final class BulkText {
   private List<String> importedNames(Words imports) {
     List<String> names = new ArrayList<>();
     if (imports.take("*")) {
-      String spare = fresh(NO_IMPORT);
-      String all = "%s\n%s\nRETURN *, 1 AS %s".formatted(match, outer, Literals.backquote(spare));
-      names.addAll(Cypher.parseWriting(all).reads().columns());
-      names.remove(spare);
+      names.addAll(namesAfter(match + "\n" + outer));
     } else if (!imports.isAtEnd()) {
       do {
         names.add(imports.name());
@@ -145,6 +146,15 @@ final class BulkText {
       throw imports.unexpected("only variables in the brackets after CALL");
     }
     return names.stream().distinct().toList();
+  }
+
+  /** The variables that are in scope after the first clauses of the statement. */
+  List<String> namesAfter(String clauses) {
+    String spare = unusedIn(clauses, NO_IMPORT);
+    String all = "%s\nRETURN *, 1 AS %s".formatted(clauses, Literals.backquote(spare));
+    return Cypher.parseWriting(all).reads().columns().stream()
+        .filter(name -> !name.equals(spare))
+        .toList();
   }
 
   private static boolean onlyImports(String clause) {

@@ -15,6 +15,7 @@ import dev.abreast.cypher.value.Edition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
@@ -53,10 +54,27 @@ final class ClauseEdits {
         && (item.name() == null || Literals.name(item.name()).equals(name));
   }
 
-  /** The same clauses, in which no pattern finds the vertices of a label that has no edges. */
-  static String hiding(String label, String text) {
+  /**
+   * The same clauses, in which no pattern finds the vertices of a label that has no edges.
+   *
+   * @param boundAfter gives variables that are in scope after some of the clauses. A MATCH doesn't
+   *     test those
+   */
+  static String hiding(String label, String text, Function<String, List<String>> boundAfter) {
     Map<Integer, String> additions = new TreeMap<>();
-    for (ParseTree part : Trees.getDescendants(Syntax.parseWriting(text, Edition.NEWEST))) {
+    for (ActionContext action : clausesOf(text)) {
+      List<String> bound =
+          action.clause() == null || action.clause().match() == null
+              ? List.of()
+              : boundAfter.apply(text.substring(0, text.offsetByCodePoints(0, startOf(action))));
+      addHiding(label, action, bound, additions);
+    }
+    return inserting(additions, text);
+  }
+
+  private static void addHiding(
+      String label, ActionContext action, List<String> bound, Map<Integer, String> additions) {
+    for (ParseTree part : Trees.getDescendants(action)) {
       List<FillerContext> vertices =
           switch (part) {
             case PathContext path when mayHaveNoEdge(path.relationship()) ->
@@ -65,7 +83,8 @@ final class ClauseEdits {
                 test.filler();
             default -> List.of();
           };
-      if (!vertices.isEmpty() && vertices.stream().noneMatch(ClauseEdits::needsLabel)) {
+      if (!vertices.isEmpty()
+          && vertices.stream().noneMatch(each -> needsLabel(each) || isAmong(bound, each))) {
         FillerContext first = vertices.getFirst();
         ParserRuleContext before = first.labels() != null ? first.labels() : first.variable();
         additions.put(
@@ -73,7 +92,10 @@ final class ClauseEdits {
             ":!" + Literals.backquote(label) + " ");
       }
     }
-    return inserting(additions, text);
+  }
+
+  private static boolean isAmong(List<String> names, FillerContext vertex) {
+    return vertex.variable() != null && names.contains(Literals.name(vertex.variable()));
   }
 
   private static boolean mayHaveNoEdge(List<RelationshipContext> links) {

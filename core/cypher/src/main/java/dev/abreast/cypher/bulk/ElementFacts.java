@@ -34,10 +34,20 @@ final class ElementFacts {
   /**
    * An edge that a vertex must have.
    *
-   * @param arrow as Cypher, with the vertex on its left
+   * @param direction with the vertex on the left
    * @param far what its other end may be
    */
-  record Tie(List<String> types, String arrow, Set<Variable> far) {}
+  record Tie(List<String> types, Hop.Direction direction, Set<Variable> far) {
+    /** The edge as Cypher. */
+    String arrow() {
+      String line = "-[" + anyOf(types) + "]-";
+      return switch (direction) {
+        case LEFT_TO_RIGHT -> line + ">";
+        case RIGHT_TO_LEFT -> "<" + line;
+        case EITHER -> line;
+      };
+    }
+  }
 
   /** A vertex has a label from each of its lists. */
   private final Map<Variable, List<List<String>>> labels = new HashMap<>();
@@ -46,9 +56,11 @@ final class ElementFacts {
   private final Map<Variable, Variable> idSources = new HashMap<>();
   private final Map<Variable, Edge> edges = new HashMap<>();
   private final Map<Variable, List<String>> newVertices = new HashMap<>();
-  private final Set<String> newTypes = new HashSet<>();
   private final Set<String> setLabels = new HashSet<>();
   private final Set<Variable> alwaysNew = new HashSet<>();
+
+  /** Each edge that may be created, and all that is created with it. */
+  private final Map<Write.NewEdge, List<Variable>> newEdges = new HashMap<>();
 
   /** {@code elements} tells what a variable of the pattern may be. */
   void addFound(
@@ -75,7 +87,7 @@ final class ElementFacts {
         boolean isLeft = hop.left().equals(vertex);
         Set<Variable> far = elements.apply(isLeft ? hop.right() : hop.left());
         ties.computeIfAbsent(vertex, _ -> new ArrayList<>())
-            .add(new Tie(hop.types(), arrow(hop, isLeft), far));
+            .add(new Tie(hop.types(), directionOf(hop, isLeft), far));
       }
     }
   }
@@ -92,15 +104,17 @@ final class ElementFacts {
   }
 
   /** Adds that an element which has been found may be new instead. */
-  void addMerged(Write.Element element) {
+  void addMerged(Write.Element element, Write.Create clause) {
     switch (element) {
       case Write.NewVertex vertex -> newVertices.put(vertex.variable(), namesOf(vertex));
-      case Write.NewEdge edge -> newTypes.add(edge.type());
+      case Write.NewEdge edge ->
+          newEdges.put(edge, clause.elements().stream().map(Write.Element::variable).toList());
     }
   }
 
-  void addCreated(Write.Element element, Function<Variable, Set<Variable>> elements) {
-    addMerged(element);
+  void addCreated(
+      Write.Element element, Write.Create clause, Function<Variable, Set<Variable>> elements) {
+    addMerged(element, clause);
     alwaysNew.add(element.variable());
     if (element instanceof Write.NewEdge(var edge, var from, var type, var to, _)) {
       edges.put(edge, new Edge(List.of(type), elements.apply(from), elements.apply(to), true));
@@ -152,8 +166,34 @@ final class ElementFacts {
   /** The edges that a vertex must have, and that the statement can't have given it. */
   List<Tie> oldTies(Variable vertex) {
     return ties.getOrDefault(vertex, List.of()).stream()
-        .filter(tie ->
-            tie.types.isEmpty() ? newTypes.isEmpty() : Collections.disjoint(tie.types, newTypes))
+        .filter(tie -> newEdgesLike(tie).isEmpty())
+        .toList();
+  }
+
+  /**
+   * The edges that a vertex must have, and of which the statement gives a stored vertex none, and a
+   * new vertex at most one.
+   */
+  List<Tie> unrepeatedTies(Variable vertex) {
+    return ties.getOrDefault(vertex, List.of()).stream().filter(this::isUnrepeated).toList();
+  }
+
+  private boolean isUnrepeated(Tie tie) {
+    Set<Variable> served = new HashSet<>();
+    for (Write.NewEdge edge : newEdgesLike(tie)) {
+      Variable end = tie.direction == Hop.Direction.LEFT_TO_RIGHT ? edge.from() : edge.to();
+      if (tie.direction == Hop.Direction.EITHER
+          || !requireNonNull(newEdges.get(edge)).contains(end)
+          || !served.add(end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private List<Write.NewEdge> newEdgesLike(Tie tie) {
+    return newEdges.keySet().stream()
+        .filter(edge -> tie.types.isEmpty() || tie.types.contains(edge.type()))
         .toList();
   }
 
@@ -188,12 +228,13 @@ final class ElementFacts {
         : names.stream().map(Literals::backquote).collect(joining("|", ":", ""));
   }
 
-  private static String arrow(Hop hop, boolean isFromLeft) {
-    String line = "-[" + anyOf(hop.types()) + "]-";
+  private static Hop.Direction directionOf(Hop hop, boolean isFromLeft) {
     if (hop.direction() == Hop.Direction.EITHER) {
-      return line;
+      return Hop.Direction.EITHER;
     }
-    return isFromLeft == (hop.direction() == Hop.Direction.LEFT_TO_RIGHT) ? line + ">" : "<" + line;
+    return isFromLeft == (hop.direction() == Hop.Direction.LEFT_TO_RIGHT)
+        ? Hop.Direction.LEFT_TO_RIGHT
+        : Hop.Direction.RIGHT_TO_LEFT;
   }
 
   /** The labels of which a condition requires a vertex to have one. */

@@ -1,5 +1,9 @@
 package dev.abreast.cypher.bulk;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -14,6 +18,7 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,7 +67,6 @@ final class Footprint {
    * @param name the label or the property, or null for any
    * @param phase all rows go through one phase, a row at a time, before any starts the next
    * @param routine accesses that have the same one give the same graph in any order of rows
-   * @param isAtBirth whether it is done only to an element that the same MERGE has just created
    */
   record Access(
       Action action,
@@ -71,7 +75,18 @@ final class Footprint {
       Section section,
       int phase,
       @Nullable Routine routine,
-      boolean isAtBirth) {}
+      Role role) {}
+
+  /** What an access has to do with the MERGE of its element. */
+  enum Role {
+    NONE,
+    /** It is done only to an element that the MERGE has just created. */
+    AT_BIRTH,
+    /** The MERGE compares a key. */
+    SEEKS_KEY,
+    /** It sets a key to the expression that the MERGE sought. */
+    RESTATES_KEY
+  }
 
   /** Something that every row does alike. */
   sealed interface Routine {}
@@ -82,9 +97,11 @@ final class Footprint {
   /**
    * Merges of one vertex or one directed edge, by the same labels or type and the same keys.
    *
+   * @param formulas what ON CREATE computes from the keys
    * @param phase null unless it matters which clause creates the element
    */
-  private record Merging(List<String> names, Set<String> keys, @Nullable Integer phase)
+  private record Merging(
+      List<String> names, Set<String> keys, Map<String, ?> formulas, @Nullable Integer phase)
       implements Routine {}
 
   private static final int LAST_PHASE = Integer.MAX_VALUE;
@@ -92,11 +109,17 @@ final class Footprint {
   final Set<Access> accesses = new LinkedHashSet<>();
   final ElementFacts facts = new ElementFacts();
 
+  private final Query query;
   private final Map<Variable, Held> held = new HashMap<>();
+  private final Map<Variable, MergeKeys> merged = new HashMap<>();
   private Section section = Section.MATCH;
   private int phase;
   private @Nullable Routine routine;
-  private List<Variable> newborn = List.of();
+  private Map<Variable, Role> roles = Map.of();
+
+  Footprint(Query query) {
+    this.query = query;
+  }
 
   void begin(Section next) {
     section = next;
@@ -289,40 +312,55 @@ final class Footprint {
 
   private void write(Write write, boolean isInLoop) {
     switch (write) {
-      case Write.Create create -> create.elements().forEach(this::create);
+      case Write.Create create -> create.elements().forEach(each -> create(each, create));
       case Write.Merge merge -> merge(merge, isInLoop);
       case Write.Assign assign -> assign.assignments().forEach(each -> assign(each, isInLoop));
       case Write.Delete delete -> delete(delete, isInLoop);
-      case Write.ForEach(var loop, var body) -> {
-        clause(loop);
-        body.forEach(each -> write(each, true));
+      case Write.ForEach loop -> {
+        clause(loop.loop());
+        phase += loop.listsMatches() && !isInLoop ? 1 : 0;
+        loop.body().forEach(each -> write(each, true));
       }
     }
   }
 
-  private void create(Write.Element element) {
+  private void create(Write.Element element, Write.Create clause) {
     var _ = value(element.properties());
     bind(element.variable(), element.variable());
-    facts.addCreated(element, end -> value(end).itself());
+    facts.addCreated(element, clause, end -> value(end).itself());
     note(Action.CREATE, value(element.variable()), null);
   }
 
   private void merge(Write.Merge merge, boolean isInLoop) {
-    routine = isInLoop ? null : routineOf(merge);
+    Merging merging = routineOf(merge, isInLoop);
+    routine = merging;
     pattern(merge.match(), false);
     for (Write.Element element : merge.create().elements()) {
-      facts.addMerged(element);
+      facts.addMerged(element, merge.create());
+      merged.put(element.variable(), new MergeKeys(element, query));
       note(Action.CREATE, value(element.variable()), null);
     }
     routine = null;
+    roles = rolesIn(merge, Role.SEEKS_KEY);
     merge.match().conditions().forEach(this::value);
-    newborn = merge.create().elements().stream().map(Write.Element::variable).toList();
-    write(merge.onCreate(), isInLoop);
-    newborn = List.of();
+    roles = rolesIn(merge, Role.AT_BIRTH);
+    if (merging != null && merging.phase() == null) {
+      routine = merging;
+      Held newborn = Held.oneOf(roles.keySet());
+      merging.formulas().keySet().forEach(name -> note(Action.WRITE_PROPERTY, newborn, name));
+      routine = null;
+    } else {
+      write(merge.onCreate(), isInLoop);
+    }
+    roles = Map.of();
     write(merge.onMatch(), isInLoop);
   }
 
-  private @Nullable Routine routineOf(Write.Merge merge) {
+  private static Map<Variable, Role> rolesIn(Write.Merge merge, Role role) {
+    return merge.create().elements().stream().collect(toMap(Write.Element::variable, _ -> role));
+  }
+
+  private @Nullable Merging routineOf(Write.Merge merge, boolean isInLoop) {
     Write.Element element = merge.create().elements().getFirst();
     List<Write.Assignment> actions = new ArrayList<>(merge.onCreate().assignments());
     actions.addAll(merge.onMatch().assignments());
@@ -331,10 +369,16 @@ final class Footprint {
         || !actions.stream().allMatch(each -> each.subject().equals(element.variable()))) {
       return null;
     }
-    return new Merging(
-        ElementFacts.namesOf(element),
-        Set.copyOf(((Expr.MapOf) element.properties()).keys()),
-        actions.isEmpty() ? null : phase);
+    List<String> names = ElementFacts.namesOf(element);
+    Set<String> keys = Set.copyOf(((Expr.MapOf) element.properties()).keys());
+    Map<String, ?> formulas = new MergeKeys(element, query).formulasOf(merge.onCreate());
+    if (formulas != null
+        && Collections.disjoint(formulas.keySet(), keys)
+        && merge.onMatch().assignments().isEmpty()) {
+      return new Merging(names, keys, formulas, null);
+    }
+    // The clauses of a loop share a phase, which then doesn't tell them apart.
+    return isInLoop ? null : new Merging(names, keys, Map.of(), phase);
   }
 
   private void assign(Write.Assignment assignment, boolean isInLoop) {
@@ -354,17 +398,49 @@ final class Footprint {
             }
           });
     } else if (assignment.name() instanceof Expr.Literal(String name)) {
-      note(Action.WRITE_PROPERTY, subject, name);
+      setProperty(assignment.subject(), name, assignment.value());
     } else if (assignment.name() != null) {
       var _ = value(assignment.name());
       note(Action.WRITE_PROPERTY, subject, null);
     } else if (!assignment.replaces() && spelledOut(assignment.value()) instanceof Expr.MapOf map) {
-      map.keys().forEach(name -> note(Action.WRITE_PROPERTY, subject, name));
+      for (int i = 0; i < map.keys().size(); i++) {
+        setProperty(assignment.subject(), map.keys().get(i), map.values().get(i));
+      }
     } else {
       note(Action.READ_PROPERTY, given, null);
       note(Action.WRITE_PROPERTY, subject, null);
     }
     routine = null;
+  }
+
+  private void setProperty(Expr subject, String name, Expr given) {
+    Map<Variable, Role> outer = roles;
+    if (subject instanceof Variable element
+        && !roles.containsKey(element)
+        && merged.get(element) instanceof MergeKeys keys
+        && keys.has(name, given)) {
+      roles = Map.of(element, Role.RESTATES_KEY);
+    }
+    note(Action.WRITE_PROPERTY, value(subject), name);
+    roles = outer;
+  }
+
+  /**
+   * Whether each key that is restated keeps its value, since no write that may come before changes
+   * it or what it is computed from.
+   */
+  boolean keepsRestatedKeys() {
+    return accesses.stream()
+        .filter(each -> each.role() == Role.RESTATES_KEY)
+        .allMatch(this::keepsKey);
+  }
+
+  private boolean keepsKey(Access restating) {
+    MergeKeys keys = requireNonNull(merged.get(restating.element()));
+    return accesses.stream()
+        .filter(each -> each.action() == Action.WRITE_PROPERTY && each.role() != Role.RESTATES_KEY)
+        .filter(write -> write.phase() <= restating.phase() || restating.section() == Section.BODY)
+        .noneMatch(write -> write.name() == null || keys.dependsOn(write.name()));
   }
 
   /** What a value is unless it is null. A map projection is null if its subject is. */
@@ -393,9 +469,9 @@ final class Footprint {
       if (!facts.isEdge(target)) {
         accesses.add(
             delete.detach()
-                ? new Access(Action.DETACH, target, null, section, phase, null, false)
+                ? new Access(Action.DETACH, target, null, section, phase, null, Role.NONE)
                 : new Access(
-                    Action.REQUIRE_NO_EDGE, target, null, section, LAST_PHASE, null, false));
+                    Action.REQUIRE_NO_EDGE, target, null, section, LAST_PHASE, null, Role.NONE));
       }
     }
   }
@@ -425,7 +501,7 @@ final class Footprint {
                 section,
                 phase,
                 routine,
-                newborn.contains(element)));
+                roles.getOrDefault(element, Role.NONE)));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.bulk.ElementFacts.Edge;
 import dev.abreast.cypher.bulk.ElementFacts.Tie;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +26,7 @@ final class Sharing {
   private final ElementFacts facts;
   private final @Nullable Variable leader;
   private final boolean asksAboutEdges;
-  private final Predicate<String> hasNoRow;
+  private final Predicate<Question> holds;
   private final Map<List<Variable>, Boolean> known = new HashMap<>();
 
   /**
@@ -33,16 +34,16 @@ final class Sharing {
    *
    * @param leader a vertex in which the two rows differ, or null if they may be any two
    * @param asksAboutEdges if not, it asks the graph only about labels
-   * @param hasNoRow whether a query is known to give no row
+   * @param holds whether a question's answer is known to be yes
    */
   Sharing(
       ElementFacts facts,
       @Nullable Variable leader,
       boolean asksAboutEdges,
-      Predicate<String> hasNoRow) {
+      Predicate<Question> holds) {
     this.leader = leader;
     this.asksAboutEdges = asksAboutEdges;
-    this.hasNoRow = hasNoRow;
+    this.holds = holds;
     this.facts = facts;
   }
 
@@ -104,9 +105,8 @@ final class Sharing {
   }
 
   private boolean mayBeStoredAsBoth(Variable one, Variable other) {
-    String labels = labels(one, other);
-    String match = "MATCH (v" + labels + ")";
-    if (!labels.equals(labels(one)) && !labels.equals(labels(other)) && findsNothing(match)) {
+    List<List<String>> labels = labels(one, other);
+    if (!labels.equals(labels(one)) && !labels.equals(labels(other)) && noneHas(labels, "true")) {
       return false;
     }
     String edges =
@@ -116,7 +116,7 @@ final class Sharing {
             .sorted()
             .distinct()
             .collect(joining(" AND "));
-    return !asksAboutEdges || edges.isEmpty() || !findsNothing(match + " WHERE " + edges);
+    return !asksAboutEdges || edges.isEmpty() || !noneHas(labels, edges);
   }
 
   /**
@@ -129,37 +129,38 @@ final class Sharing {
     }
     if (leader != null
         && facts.hasIdOf(vertex, leader)
-        && findsNothing(
-            "MATCH (v%s) WITH count(DISTINCT labels(v)[0]) AS kinds WHERE kinds > 1"
-                .formatted(labels(leader)))) {
+        && holds.test(Question.shareFirstLabel(labels(leader)))) {
       return true;
     }
     return asksAboutEdges
         && passed.add(vertex)
-        && facts.oldTies(vertex).stream()
+        && facts.unrepeatedTies(vertex).stream()
             .anyMatch(tie ->
                 tie.far().size() == 1
                     && hasOneLeader(tie.far().iterator().next(), passed)
-                    && findsNothing(
-                        "MATCH (v%s) WHERE COUNT %s > 1".formatted(labels(vertex), subquery(tie))));
+                    && noneHas(labels(vertex), "COUNT " + subquery(tie) + " > 1"));
   }
 
   private String subquery(Tie tie) {
-    String far = tie.far().size() == 1 ? labels(tie.far().iterator().next()) : "";
+    String far =
+        tie.far().size() == 1
+            ? labels(tie.far().iterator().next()).stream()
+                .map(ElementFacts::anyOf)
+                .collect(joining())
+            : "";
     return "{ (v)" + tie.arrow() + "(" + far + ") }";
   }
 
-  /** The labels that a vertex needs to be all of these, as Cypher. */
-  private String labels(Variable... vertices) {
+  /** The labels that a vertex needs to be all of these. */
+  private List<List<String>> labels(Variable... vertices) {
     return Stream.of(vertices)
         .flatMap(vertex -> facts.oldLabels(vertex).stream())
-        .map(ElementFacts::anyOf)
-        .sorted()
+        .sorted(Comparator.comparing(ElementFacts::anyOf))
         .distinct()
-        .collect(joining());
+        .toList();
   }
 
-  private boolean findsNothing(String match) {
-    return hasNoRow.test(match + " RETURN 1 LIMIT 1");
+  private boolean noneHas(List<List<String>> labels, String condition) {
+    return holds.test(Question.noneHas(labels, "v", condition));
   }
 }

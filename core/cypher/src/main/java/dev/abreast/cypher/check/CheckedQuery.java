@@ -3,6 +3,7 @@ package dev.abreast.cypher.check;
 import dev.abreast.cypher.Objection;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.Edition;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,13 @@ record CheckedQuery(
   @Override
   public List<String> parameterNames() {
     return Parameters.names(sources);
+  }
+
+  @Override
+  public Expr asWritten(Expr.Parameter parameter) {
+    return sources.get(parameter.index()) instanceof Parameters.Constant(Object value)
+        ? new Expr.Literal(value)
+        : parameter;
   }
 
   @Override

@@ -27,7 +27,7 @@ final class Parameters {
   /** Where a parameter's value comes from. */
   sealed interface Source {}
 
-  private record Constant(Object value) implements Source {}
+  record Constant(Object value) implements Source {}
 
   /** {@code comparisons} grows only while the query is checked. */
   private record Named(String name, Position position, Map<Types, Position> comparisons)

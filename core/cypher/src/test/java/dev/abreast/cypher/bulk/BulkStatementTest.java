@@ -138,8 +138,53 @@ final class BulkStatementTest {
       })
   void othersAreRightWhateverEdgesTheGraphHas(String text) {
     List<BulkPlan> plans = BulkStatement.parse(text).plans();
-    assertThat(BulkStatement.firstRight(plans, query -> !query.contains("-[")))
+    assertThat(BulkStatement.firstRight(plans, question -> !question.value().contains("-[")))
         .isSameAs(plans.getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (t:T) FOREACH (r IN [(t)-[:BEHIND]->(u:T) | u.route] | SET t.route = r)",
+        "MATCH (t:T) FOREACH (r IN COLLECT { MATCH (t)-->(u:T) RETURN u.route } | SET t.route = r)",
+        "MATCH (o:O) UNWIND o.ns AS n CALL (o, n) { WITH o, n WHERE n > 0 FOREACH (p IN [(o)-->(x:P) WHERE x.n >= n | x] | SET p.n = p.n - n) } IN TRANSACTIONS"
+      })
+  void aListOfMatchesIsReadBeforeItsLoopWrites(String text) {
+    assertThatThrownBy(() ->
+            BulkStatement.firstRight(
+                BulkStatement.parse(text).plans(), question -> question.mostValues() > 0))
+        .hasMessageContaining("could affect");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b}) ON CREATE SET b.name = t.b",
+        "MERGE (a:C {id: t.a}) ON CREATE SET a.name = toUpper(t.a), a.n = 0 MERGE (b:C {id: t.b}) ON CREATE SET b.n = 0, b.name = toUpper(t.b)",
+        "FOREACH (i IN t.a | MERGE (s:S {id: i}) MERGE (t)-[:IS]->(s)) FOREACH (i IN t.b | MERGE (s:S {id: i}))",
+        "MERGE (v:J {code: t.code}) SET v += t {.code, .state}",
+        "MERGE (v:J {code: t.old}) SET v.code = t.old REMOVE t.old",
+        "MERGE (t)-[:LOG]->(l:Log) SET l.km = t.id SET l.miles = l.km / 1.609"
+      })
+  void mergesThatGiveOneGraphInAnyBatchesAreTaken(String writes) {
+    assertThat(BulkStatement.parse("MATCH (t:Trip) " + writes).plans()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b}) ON CREATE SET b.name = t.a",
+        "MERGE (a:C {id: t.a}) ON CREATE SET a.n = 0 MERGE (b:C {id: t.b}) ON CREATE SET b.n = 1",
+        "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b})",
+        "FOREACH (i IN t.a | MERGE (s:S {id: i}) ON MATCH SET s.n = 1) FOREACH (i IN t.b | MERGE (s:S {id: i}))",
+        "MERGE (v:J {code: t.code}) SET v.code = t.next",
+        "MERGE (v:J {code: t.old}) SET t.old = t.next SET v.code = t.old",
+        "UNWIND [1, 2] AS i MERGE (v:J {code: t.old}) SET v.code = t.old, t.old = t.next",
+        "MERGE (t)-[:LOG]-(l:Log) SET l.km = t.id SET t.km = l.km",
+        "MATCH (t)-[:NEAR]->(o) CREATE (t)-[:LOG]->(o) MERGE (t)-[:LOG]->(l:Log) SET l.km = t.id SET t.far = l.km"
+      })
+  void mergesThatBatchesWouldChangeAreRefused(String writes) {
+    whatBatchesWouldChangeIsRefused("MATCH (t:Trip) " + writes, "another batch");
   }
 
   /** These are the texts that release 0.9.0 named its bookmarks after. */
