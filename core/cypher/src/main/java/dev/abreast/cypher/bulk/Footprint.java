@@ -417,8 +417,8 @@ final class Footprint {
     Map<Variable, Role> outer = roles;
     if (subject instanceof Variable element
         && !roles.containsKey(element)
-        && merged.get(element) instanceof MergeKeys keys
-        && keys.has(name, given)) {
+        && merged.containsKey(element)
+        && merged.get(element).has(name, given)) {
       roles = Map.of(element, Role.RESTATES_KEY);
     }
     note(Action.WRITE_PROPERTY, value(subject), name);

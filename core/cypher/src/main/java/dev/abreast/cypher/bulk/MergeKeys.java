@@ -114,6 +114,10 @@ final class MergeKeys {
       case Expr.Parameter parameter -> query.asWritten(parameter);
       case Expr.Coalesce _, Expr.ListOf _ -> value.getClass();
       case Expr.Binary binary -> binary.operator();
+      case Expr.Call(var function, var arguments)
+          when function == ScalarFunction.INDEX
+              && operationOf(arguments.getLast()) instanceof Expr.Literal(Long _) ->
+          function;
       case Expr.Call(var function, _)
           when function != ScalarFunction.RANDOM_UUID
               && !function.readsProperties()

@@ -162,6 +162,7 @@ final class BulkStatementTest {
         "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b}) ON CREATE SET b.name = t.b",
         "MERGE (a:C {id: t.a}) ON CREATE SET a.name = toUpper(t.a), a.n = 0 MERGE (b:C {id: t.b}) ON CREATE SET b.n = 0, b.name = toUpper(t.b)",
         "FOREACH (i IN t.a | MERGE (s:S {id: i}) MERGE (t)-[:IS]->(s)) FOREACH (i IN t.b | MERGE (s:S {id: i}))",
+        "MERGE (v:J {code: t.codes[0]}) SET v.code = t.codes[0]",
         "MERGE (v:J {code: t.code}) SET v += t {.code, .state}",
         "MERGE (v:J {code: t.old}) SET v.code = t.old REMOVE t.old",
         "MERGE (t)-[:LOG]->(l:Log) SET l.km = t.id SET l.miles = l.km / 1.609"
