@@ -27,7 +27,5 @@ Only reminders are rationed, and each 256 bytes of pushes now earn one more. So 
 
 By reckoning, reminders add up to a sixth to the bytes of a congested connection. Each push that has waited for a second also costs a notice.
 
-The simulation's socket counts messages and not bytes, so there a round of 300 groups now takes 3.3 to 3.9 s, where it took 1.7 s and groups looked live meanwhile.
-`KnownWatchFaultsTest.hundredsOfGroupsOnOneSlowSocketAllKeepMoving` therefore failed. More time did not mend it: a group that had been told of its lag then went 3 s without a reminder, which the checker forbids.
-Its socket now carries 250 messages a second instead of 200. It still fails if reminders are not rationed.
-A link that can't carry a push and a notice for each group within 3 s still leaves such gaps, though the groups stay stale. Only one notice for a whole connection would close them.
+This fix let [notices crowd out pushes](notices-crowded-out-pushes.md), and that entry says how it was changed.
+A link that can't carry a push and a notice for each group within 3 s leaves longer gaps between reminders, though the groups stay stale. Only one notice for a whole connection would close them.

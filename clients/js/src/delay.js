@@ -17,6 +17,8 @@ export class Delay {
   #usualGapMs = Infinity;
   #lastGapMs = Infinity;
   #lastTime = -Infinity;
+  /** The revision that first came with that time. */
+  #timedRevision = -1;
   /** @type {{ id: number, sentAt: number } | undefined} */
   #unanswered;
 
@@ -32,17 +34,23 @@ export class Delay {
 
   /**
    * Notes a push, and says whether a delay begins with it.
-   * @param {number} time
+   * @param {{ revision: number, time: number }} push
    * @param {boolean} isNews whether a node sends such a push as soon as it may
+   * @param {boolean} lags whether the node has said that the group lags
    * @param {number} heldMs how long the group lets the node hold a push back
    */
-  onPush(time, isNews, heldMs) {
+  onPush({ revision, time }, isNews, lags, heldMs) {
     const gapMs = performance.now() - time;
     // The cluster's time stands still after a leader with a fast clock.
     const hasAdvanced = time > this.#lastTime;
-    this.#lastTime = Math.max(this.#lastTime, time);
+    if (hasAdvanced) {
+      this.#lastTime = time;
+      this.#timedRevision = revision;
+    }
+    // One commit's pushes may queue behind each other. A slow group's is late for its own reasons.
+    const isTimed = hasAdvanced || (revision === this.#timedRevision && !lags);
     this.#usualGapMs = Math.min(this.#usualGapMs, gapMs);
-    if (!isNews || !hasAdvanced) return false;
+    if (!isNews || !isTimed) return false;
     this.#lastGapMs = Math.max(gapMs - heldMs, this.#usualGapMs);
     return this.onWait(this.#lastGapMs - this.#usualGapMs);
   }

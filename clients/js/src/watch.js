@@ -259,7 +259,8 @@ export class Watch {
     this.#fingerprint = push.op === "snapshot" || modify ? push.fingerprint : heldFingerprint;
     const { revision, time } = push;
     const isNews = this.#caughtUp && !modify && Object.keys(push.members ?? {}).length > 0;
-    const turnsLate = this.#session.delay.onPush(time, isNews, this.#everyMs);
+    const lags = this.#lag !== undefined;
+    const turnsLate = this.#session.delay.onPush(push, isNews, lags, this.#everyMs);
     if (modify || this.#modifies.isEmpty) this.quarantine.answered();
     this.#caughtUp = true;
     this.#wasOverloaded = false;

@@ -1,6 +1,7 @@
 package dev.abreast.client;
 
 import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Response;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class PushDelay {
 
   private long lastGapMillis = Long.MAX_VALUE;
   private long lastTimeMillis = Long.MIN_VALUE;
+
+  /** The revision that first came with that time. */
+  private long timedRevision = Protocol.NONE;
+
   private long unansweredId = Protocol.NO_ID;
   private long sentAtMillis;
 
@@ -41,15 +46,22 @@ final class PushDelay {
    * Notes a push, and says whether a delay begins with it.
    *
    * @param isNews whether a node sends such a push as soon as it may
+   * @param lags whether the node has said that the group lags
    * @param heldMillis how long the group lets the node hold a push back
    */
-  boolean onPush(long timeMillis, boolean isNews, long heldMillis) {
+  boolean onPush(Response.Push push, boolean isNews, boolean lags, long heldMillis) {
+    long timeMillis = push.timeMillis();
     long gapMillis = environment.monotonicMillis() - timeMillis;
     // The cluster's time stands still after a leader with a fast clock.
     boolean hasAdvanced = timeMillis > lastTimeMillis;
-    lastTimeMillis = Math.max(lastTimeMillis, timeMillis);
+    if (hasAdvanced) {
+      lastTimeMillis = timeMillis;
+      timedRevision = push.revision();
+    }
+    // One commit's pushes may queue behind each other. A slow group's is late for its own reasons.
+    boolean isTimed = hasAdvanced || (push.revision() == timedRevision && !lags);
     usualGapMillis = Math.min(usualGapMillis, gapMillis);
-    if (!isNews || !hasAdvanced) {
+    if (!isNews || !isTimed) {
       return false;
     }
     lastGapMillis = Math.max(gapMillis - heldMillis, usualGapMillis);

@@ -147,7 +147,7 @@ final class Watch extends Subscription {
       hasChanges = !delta.members().isEmpty();
     }
     boolean isNews = caughtUp && modify == null && hasChanges;
-    boolean turnsLate = session.delay.onPush(push.timeMillis(), isNews, everyMillis);
+    boolean turnsLate = session.delay.onPush(push, isNews, lag != null, everyMillis);
     if (modify != null || modifies.isEmpty()) {
       markAnswered();
     }

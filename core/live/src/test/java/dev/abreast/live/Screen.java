@@ -37,6 +37,9 @@ final class Screen implements Outlet {
   private volatile boolean writable = true;
   volatile long delayMillis;
 
+  /** So many messages fill the socket until it is flushed. */
+  volatile int capacity = Integer.MAX_VALUE;
+
   Screen(Lane lane, Executor laneThread, History history) {
     replay = Replay.deferred(verdict, history.model);
     console = lane.open(this);
@@ -142,7 +145,7 @@ final class Screen implements Outlet {
 
   @Override
   public boolean isWritable() {
-    return writable;
+    return writable && unflushed.size() < capacity;
   }
 
   @Override

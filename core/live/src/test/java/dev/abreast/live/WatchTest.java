@@ -209,13 +209,13 @@ final class WatchTest {
         .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Alive.class);
 
     node.pass(600);
+    node.commit(truck(1, 3));
+    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
+
+    node.pass(600);
     screen.send(new Request.Unsubscribe(99));
     assertThat(screen.read())
         .hasExactlyElementsOfTypes(Response.Lagging.class, Response.Unsubscribed.class);
-
-    node.pass(600);
-    node.commit(truck(1, 3));
-    assertThat(screen.read()).hasExactlyElementsOfTypes(Response.Lagging.class, Delta.class);
   }
 
   @Test
@@ -395,6 +395,47 @@ final class WatchTest {
     node.pass(5000);
 
     assertThat(screen.read()).isEmpty();
+  }
+
+  @Test
+  void aProbeBringsNoticesOnlyForGroupsThatCouldLookLive() {
+    watchManyMore(fuelOf(1));
+    screen.setWritable(false);
+    screen.delayMillis = 1500;
+    screen.send(new Request.Unsubscribe(98));
+    assertThat(idsOfNotices()).containsAll(MANY_IDS);
+
+    node.pass(2000);
+    screen.read();
+    screen.send(new Request.Unsubscribe(99));
+
+    screen.readOnly(Response.Unsubscribed.class);
+  }
+
+  @Test
+  void whileShortPushesTakeTurnsAtAFullSocketNewsOfLagWaitsHalfASecondLonger() {
+    watchManyMore(fuelOf(2));
+    node.commit(truck(1, 51));
+    screen.fill();
+    screen.delayMillis = 1500;
+    screen.onTimer();
+    assertThat(idsOfNotices()).hasSize(1);
+
+    screen.delayMillis = 1501;
+    screen.onTimer();
+
+    assertThat(idsOfNotices()).containsAll(MANY_IDS);
+  }
+
+  @Test
+  void noticesThatBreakASilenceStopWhenTheSocketIsFull() {
+    watchManyMore(fuelOf(1));
+    screen.delayMillis = 1500;
+    screen.capacity = 4;
+
+    screen.onSilence();
+
+    assertThat(screen.read()).hasSize(5).hasOnlyElementsOfType(Response.Lagging.class);
   }
 
   private void watchManyMore(Member member) {

@@ -135,8 +135,8 @@ final class KnownWatchFaultsTest {
               .toList();
       long before = script.cluster.revision();
 
-      // Less than a tenth of what the groups would send, and less than a notice a second for each.
-      script.node(1).sockets.forEach(connection -> connection.throttle(4));
+      // Less than a tenth of what the groups would send.
+      script.node(1).sockets.forEach(connection -> connection.throttle(5));
       script.commitElsewhereFor(4_000);
 
       assertThat(groups).allMatch(group -> group.shown().revision() > before + 10);

@@ -43,7 +43,8 @@ public final class Console {
   private @Nullable ReadGate reads;
   private @Nullable AllClear allClear;
   private @Nullable NoticeQuota noticeQuota;
-  private long renewedMillis = Long.MIN_VALUE;
+  private long warnedMillis = Long.MIN_VALUE;
+  private long pushedMillis = Long.MIN_VALUE;
   private boolean unflushed;
   private boolean closed;
 
@@ -110,14 +111,18 @@ public final class Console {
   }
 
   private void renewEachNotice() {
-    renewedMillis = lane.nowMillis();
     List.copyOf(groups.values()).forEach(Subscription::renewNotice);
   }
 
-  /** A client that doubts its groups ends one that doesn't exist, and trusts them at the answer. */
+  /**
+   * A client that doubts its groups ends one that doesn't exist. At the answer it trusts those of
+   * whose lag it has not heard. Notices for the rest would only make it late, and bring a new
+   * probe.
+   */
   private void answerProbe(long id) {
-    if (lane.nowMillis() >= renewedMillis + Notices.CLOSE_GAP_MILLIS) {
-      renewEachNotice();
+    if (lane.nowMillis() >= warnedMillis + Notices.CLOSE_GAP_MILLIS) {
+      warnedMillis = lane.nowMillis();
+      List.copyOf(groups.values()).forEach(Subscription::warnIfUnaware);
     }
     send(new Response.Unsubscribed(id));
   }
@@ -128,8 +133,11 @@ public final class Console {
    */
   public void keepAlive() {
     lane.run(() -> {
-      if (isWritable()
-          || List.copyOf(groups.values()).stream().noneMatch(Subscription::repeatNotice)) {
+      List<Subscription> all = List.copyOf(groups.values());
+      for (int i = 0; i < all.size() && isWritable(); i++) {
+        all.get(i).renewNotice();
+      }
+      if (isWritable() || all.stream().noneMatch(Subscription::repeatNotice)) {
         renewEachNotice();
         send(ALIVE, ALIVE.length);
       }
@@ -296,7 +304,13 @@ public final class Console {
     return !closed && outlet.isWritable();
   }
 
+  /** Whether a push has gone out lately, so that the groups that wait are getting their turns. */
+  boolean isMoving() {
+    return lane.nowMillis() < pushedMillis + Notices.LAGGING_MILLIS;
+  }
+
   void sendPush(byte[] json, int length) {
+    pushedMillis = lane.nowMillis();
     boolean hasLagged = allClear != null;
     if (hasLagged) {
       noticeQuota().onPush(length);

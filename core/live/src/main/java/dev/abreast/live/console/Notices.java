@@ -25,6 +25,12 @@ final class Notices {
    */
   private static final long URGENT_AFTER_PUSH_MILLIS = 2250;
 
+  /**
+   * While short pushes take quick turns at a full outlet, a notice for each would make them all
+   * much later. So news then waits for room until the lag is this, which clients allow a push too.
+   */
+  private static final long URGENT_WHILE_MOVING_MILLIS = 1500;
+
   private final Subscription group;
   private final Console console;
   private final Lane lane;
@@ -40,12 +46,22 @@ final class Notices {
     toldMillis = lane.nowMillis() - USUAL_GAP_MILLIS;
   }
 
-  /** News goes however full the outlet is. Only a reminder needs room. */
+  /** Urgent news goes however full the outlet is. Any other notice needs room. */
   void tellIfDue(long lagMillis) {
     if (lane.nowMillis() - toldMillis >= USUAL_GAP_MILLIS
-        && (console.takeRoomForNotice(this) || lagMillis > urgentMillis)) {
+        && (console.takeRoomForNotice(this) || isUrgent(lagMillis))) {
       tell(lagMillis);
     }
+  }
+
+  private boolean isUrgent(long lagMillis) {
+    return lagMillis > urgentMillis
+        && (lagMillis > URGENT_WHILE_MOVING_MILLIS || !console.isMoving());
+  }
+
+  /** Whether the console has had a notice, and nothing since that could make the group live. */
+  boolean knowsOfLag() {
+    return urgentMillis == Long.MAX_VALUE;
   }
 
   /** Goes ahead of a message that could make the group live. */

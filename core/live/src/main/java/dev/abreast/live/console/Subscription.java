@@ -533,6 +533,13 @@ final class Subscription {
     renewNotice(lagMillis());
   }
 
+  /** The same, but only if its console could take it for live. */
+  void warnIfUnaware() {
+    if (notices == null || !notices.knowsOfLag()) {
+      renewNotice();
+    }
+  }
+
   private void renewNotice(long lagMillis) {
     if (lagMillis > LAGGING_MILLIS) {
       notices().renew(lagMillis);
