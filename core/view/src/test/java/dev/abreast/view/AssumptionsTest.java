@@ -174,6 +174,35 @@ final class AssumptionsTest {
     }
   }
 
+  /** A total sees no rows before its shared parts have come, or its ranking has found any. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:User {id: $me})-[:WATCH]->(:Depot)<-[:OF]-(i:Invoice)",
+        "MATCH (i:Invoice) WHERE EXISTS { (i)-[:PAID]->() } WITH i ORDER BY i.no LIMIT 1"
+      })
+  void aValueThatIsTooLargeOnlyOnTheWayEndsNothing(String invoices) {
+    for (int i = 0; i < 1000; i++) {
+      var depot = new VertexId("Depot", i % 4);
+      var user = new VertexId("User", i / 2);
+      var invoice = new VertexId("Invoice", i);
+      warehouse.commit(
+          put(depot, Map.of()),
+          put(user, Map.of()),
+          put(invoice, Map.of("no", 9_000_000L + i)),
+          link(user, "WATCH", depot),
+          link(invoice, "OF", depot),
+          link(i == 999 ? invoice : user, "PAID", depot));
+    }
+
+    Watched view =
+        watch(
+            invoices + " RETURN range(coalesce(max(i.no), 0) + 1, $last)",
+            Map.of("me", 1L, "last", 9_001_001L));
+
+    assertRows(view, "[[[9001000, 9001001]]]");
+  }
+
   private Watched watch(String query, Map<String, Object> arguments) {
     var view =
         new Watched(

@@ -8,6 +8,7 @@ import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.operator.Errors;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
@@ -67,6 +68,9 @@ public final class Pipeline extends ViewState {
   private long mostMemoryBytes;
 
   private boolean mayHaveChanged;
+
+  /** Of the rows that have built a value that is too large. Null until one has. */
+  private @Nullable Errors tooLarge;
 
   /** The large values that an advance which has paused still has in its row. */
   private long pausedBytes;
@@ -293,17 +297,31 @@ public final class Pipeline extends ViewState {
   /** Drops the state, and ends its watches. */
   public void clear() {
     drop();
+    tooLarge = null;
     mostMemoryBytes = 0;
   }
 
   @Override
   public void fail(Run current, QueryError error, long weight) {
-    // Whether such a value is built depends on the plan and the view's past, so it is no result.
-    if (weight > 0 && Bounds.isTooLarge(error)) {
+    if (Bounds.isTooLarge(error)) {
+      tooLarge = tooLarge == null ? new Errors() : tooLarge;
+      tooLarge.add(current, error, weight);
+    } else {
+      super.fail(current, error, weight);
+      mayHaveChanged = true;
+    }
+  }
+
+  /**
+   * Whether a value that is too large is built depends on the plan and the view's past, so it is no
+   * result. It counts only in a state that is a revision's, and not in one on the way there.
+   */
+  private void refuseTooLarge(Run current) {
+    QueryError error = tooLarge == null ? null : tooLarge.least();
+    if (error != null && isWhole() && canShare()) {
+      current.abandon();
       throw new AbreastException(ErrorCode.TOO_EXPENSIVE, requireNonNull(error.getMessage()));
     }
-    super.fail(current, error, weight);
-    mayHaveChanged = true;
   }
 
   /** What its sieves have held back is not in fullWork, so it errs on the side of following. */
@@ -375,6 +393,7 @@ public final class Pipeline extends ViewState {
         task.end(current);
       }
     }
+    refuseTooLarge(current);
     tidy();
     mayHaveChanged |= current.fromScratch || current.hasNewRows;
     mostMemoryBytes = Math.max(mostMemoryBytes, heldBytes());
