@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.check.Reachability;
 import dev.abreast.cypher.syntax.QueryLimits;
+import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.time.LocalDate;
@@ -193,6 +197,42 @@ final class RefusalTest {
   @MethodSource("oversized")
   void hugeOrDeepTextIsRefused(String query) {
     assertRefused(query, ErrorCode.TOO_LARGE, "the query has more than");
+  }
+
+  /** A test of a path's vertices is made of its start and of each step, so each level doubles. */
+  @ParameterizedTest
+  @ValueSource(strings = {"shortestPath((n)-[:R*]->(:Stop))", "(n)-[:R*]->(:Stop)"})
+  void testsOfPathsInsideOneAnotherAreRefusedOnceTheyGrowTooLarge(String path) {
+    assertThat(Cypher.parse(nestedPathTests(path, 6) + " RETURN n").columns()).hasSize(1);
+
+    String match = nestedPathTests(path, 13);
+    assertRefused(match + " RETURN n", ErrorCode.TOO_LARGE, "tests of nodes()");
+    assertThatThrownBy(() -> Cypher.parseWriting(match + " SET n.seen = true"))
+        .hasMessageContaining("tests of nodes()");
+    // A node tries the older editions on a commit that the newest refuses.
+    for (Edition edition : Edition.values()) {
+      assertThatThrownBy(() -> Cypher.parse(match + " RETURN n", edition))
+          .hasMessageContaining("tests of nodes()");
+    }
+  }
+
+  @Test
+  void aChainThatNeedsNoSearchGetsNoneThatWouldGrowTooLarge() {
+    Block query = Cypher.parse(nestedPathTests("(n)-[:R*1..9]->()", 15) + " RETURN n").shape();
+
+    Block searched = Reachability.rewrite(query, (_, _) -> true);
+
+    assertThat(Parts.of(searched).count()).isLessThan(100_000);
+  }
+
+  private static String nestedPathTests(String path, int levels) {
+    String test = "n.open";
+    for (int i = 0; i < levels; i++) {
+      test =
+          "EXISTS { MATCH p%d = %s WHERE all(v%d IN nodes(p%d) WHERE v%d.open AND %s) }"
+              .formatted(i, path, i, i, i, test);
+    }
+    return "MATCH (n:Stop) WHERE " + test;
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class Checker {
   final CompoundCalls compounds = new CompoundCalls(this);
 
   final Objections objections = new Objections();
+  final RepeatedTests repeatedTests = new RepeatedTests();
   final Trust trust;
   final Edition edition;
 
@@ -121,7 +122,7 @@ public final class Checker {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
     if (!patterns.longChains.isEmpty()) {
-      shape = Reachability.require(shape, writes, patterns.longChains, edition);
+      shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
@@ -145,7 +146,7 @@ public final class Checker {
         shape,
         body.names(),
         slots,
-        expressions.repeatedChars(),
+        expressions.repeatedChars() + repeatedTests.parts(),
         parameters.sources(),
         edition,
         typing.ordersElements,

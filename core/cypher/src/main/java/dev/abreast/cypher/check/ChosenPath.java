@@ -60,6 +60,7 @@ final class ChosenPath {
         (choice == null ? conditions : ofEnds)
             .stream().filter(each -> reads(List.of(each), hop)).toList();
     List<Expr> rest = steps.takeFrom(steering, Barrier.NONE);
+    checker.repeatedTests.add(steps, Position.of(start));
     steering.forEach(conditions::remove);
     conditions.addAll(rest);
 

@@ -37,19 +37,23 @@ public final class Reachability {
   private final Map<Variable, Patterns.LongChain> required;
 
   private final Edition edition;
+  private final RepeatedTests repeatedTests;
 
   private Reachability(
       BiPredicate<Hop, Search> isWanted,
       Map<Variable, Patterns.LongChain> required,
-      Edition edition) {
+      Edition edition,
+      RepeatedTests repeatedTests) {
     this.edition = edition;
+    this.repeatedTests = repeatedTests;
     this.isWanted = isWanted;
     this.required = required;
   }
 
   /** The same query, with a search for each chain that may have one and that the caller wants. */
   public static Block rewrite(Block query, BiPredicate<Hop, Search> isWanted) {
-    return new Reachability(isWanted, Map.of(), Edition.NEWEST).block(query, query.columns(), true);
+    return new Reachability(isWanted, Map.of(), Edition.NEWEST, new RepeatedTests())
+        .block(query, query.columns(), true);
   }
 
   /**
@@ -60,8 +64,10 @@ public final class Reachability {
       Block query,
       List<WritingQuery.Step> writes,
       Map<Variable, Patterns.LongChain> chains,
-      Edition edition) {
-    return new Reachability((hop, _) -> chains.containsKey(hop.edge()), chains, edition)
+      Edition edition,
+      RepeatedTests repeatedTests) {
+    return new Reachability(
+            (hop, _) -> chains.containsKey(hop.edge()), chains, edition, repeatedTests)
         .statement(query, writes);
   }
 
@@ -190,7 +196,7 @@ public final class Reachability {
             && avoidOthers(hop, match.hops(), steps)) {
           Search reach =
               steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
-          if (isWanted.test(hop, reach)) {
+          if (isWanted.test(hop, reach) && repeatedTests.tryAdd(steps)) {
             hops.add(hop.with(reach));
             conditions = rest;
             barrier = barrier.withFirst(steps.firstOfStart);
@@ -201,6 +207,7 @@ public final class Reachability {
       if (required.containsKey(hop.edge())) {
         StepTests steps = new StepTests(hop, match.hops());
         conditions = steps.takeFrom(byRank(conditions, barrier), barrier);
+        repeatedTests.add(steps, required.get(hop.edge()).position());
         barrier = barrier.withFirst(steps.firstOfStart);
         avoidOthers(hop, match.hops(), steps);
         hops.add(hop.with(steps.search(Search.Goal.EVERY, null, null)));

@@ -27,6 +27,9 @@ final class StepTests {
   /** What is left, for the hop's start, of the conditions that a barrier puts first. */
   final List<Expr> firstOfStart = new ArrayList<>();
 
+  /** The conditions that it has taken over, and has also left for the hop's start. */
+  final List<Expr> repeated = new ArrayList<>();
+
   private final Hop hop;
 
   /** The lists of the pattern's chains, which no test may read. */
@@ -56,6 +59,7 @@ final class StepTests {
         boolean isPermission = barrier.permissions().contains(condition);
         tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
         if (list.equals(vertices())) {
+          repeated.add(condition);
           Expr first = new Expr.ListOf(List.of(hop.left()));
           Expr start = condition.mapOperands(operand -> operand.equals(list) ? first : operand);
           rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);

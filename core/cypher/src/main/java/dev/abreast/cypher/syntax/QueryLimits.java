@@ -19,6 +19,9 @@ public final class QueryLimits {
   /** The same with constants, except those of long lists. Each takes 2 KB while it is parsed. */
   public static final int PARSED_OPERANDS = 20_000;
 
+  /** Operands and operators of the tests that searches make both of a start and of each step. */
+  public static final int REPEATED_PARTS = 50_000;
+
   /** Clauses of the tree, of which one WITH or RETURN makes up to six. */
   public static final int STAGES = 250;
 
