@@ -13,6 +13,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -114,7 +115,19 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
                 ErrorCode.BAD_REQUEST,
                 "params: $%s must be %s, and is %s".formatted(name, type, found));
           }
+          if (holdsNan(params.get(name))) {
+            throw new AbreastException(
+                ErrorCode.BAD_REQUEST,
+                "params: $%s must be %s, which allows no NaN".formatted(name, type));
+          }
         });
+  }
+
+  /** NaN compares with nothing, so it would pass a guard as a value of the wrong type does. */
+  private static boolean holdsNan(@Nullable Object value) {
+    return value instanceof List<?> list
+        ? list.stream().anyMatch(Caller::holdsNan)
+        : value instanceof Double number && number.isNaN();
   }
 
   /** Gives the caller's own text the claims that it reads. */

@@ -1,0 +1,44 @@
+package dev.abreast.live.terms;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.abreast.graph.Definitions;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.DeclaredType;
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Member;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+final class CallerTest {
+  private static final Definition ECHO =
+      new Definition.Query(
+          new Member("RETURN $end"),
+          true,
+          Map.of("end", DeclaredType.parse("FLOAT | LIST<LIST<FLOAT>>")));
+
+  /** It compares with nothing, so it would pass a guard as a value of another type does. */
+  @Test
+  void nanIsOfNoDeclaredType() {
+    for (Object end : List.of(Double.NaN, List.of(List.of(1.5, Double.NaN)))) {
+      assertThatThrownBy(() -> call(end))
+          .hasMessageContainingAll("$end must be FLOAT", "NaN")
+          .isInstanceOfSatisfying(
+              AbreastException.class,
+              refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.BAD_REQUEST));
+    }
+    for (Object end : List.of(Double.POSITIVE_INFINITY, List.of(List.of(1.5)))) {
+      assertThat(call(end).params()).containsEntry("end", end);
+    }
+  }
+
+  private static Member call(Object end) {
+    var definitions =
+        new Definitions(1, new TreeMap<>(Map.of("echo", new Definitions.Entry(ECHO, 1))));
+    return Caller.ANONYMOUS.resolve(Member.named("echo", Map.of("end", end)), definitions);
+  }
+}
