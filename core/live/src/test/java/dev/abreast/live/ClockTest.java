@@ -43,6 +43,22 @@ final class ClockTest {
     assertThat(node.revision()).isEqualTo(2);
   }
 
+  /** An advance takes the new data at the old time first, which is the state of no revision. */
+  @Test
+  void aValueThatIsTooLargeOnlyBeforeItWasWrittenEndsNothing() {
+    node.commit(due(1, 3000));
+    String stops = "MATCH (l:Load) WHERE l.due > timestamp() RETURN range(1, l.stops)";
+    screen.subscribe(1, Map.of("stops", new Member(stops)));
+    node.settle();
+    assertThat(screen.rows(1, "stops")).hasSize(1);
+
+    node.wallMillis += 5000;
+    node.commit("{'put':['Load',1],'set':{'stops':9000000}}");
+    node.pass(1000);
+
+    assertThat(screen.rows(1, "stops")).isEmpty();
+  }
+
   @Test
   void aNodeWithASlowClockGoesByTheLeaders() {
     node.cluster.slowMillis = 600_000;

@@ -216,7 +216,7 @@ final class Advance extends Latecomer {
       if (step == Step.NEW) {
         begin(view);
       }
-      while (step != Step.ENDED && view.proceed(budget)) {
+      while (step != Step.ENDED && proceed(view, budget)) {
         endStep(view);
       }
       work += view.work() - workBefore;
@@ -277,6 +277,22 @@ final class Advance extends Latecomer {
       growth = Growth.from(to, view.plan().extent());
     }
     step = twoSteps ? Step.DATA_ALONE : Step.LAST;
+  }
+
+  /**
+   * No revision has the new data at the old time, so that step is left out if it costs too much.
+   */
+  private boolean proceed(View view, long budget) {
+    try {
+      return view.proceed(budget);
+    } catch (AbreastException refusal) {
+      if (step != Step.DATA_ALONE || refusal.code() != ErrorCode.TOO_EXPENSIVE) {
+        throw refusal;
+      }
+      view.begin(to, to, to.timeMillis(), parts);
+      step = Step.LAST;
+      return false;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A view keeps its result object while the rows stay.
