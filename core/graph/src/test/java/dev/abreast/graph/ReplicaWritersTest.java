@@ -62,6 +62,20 @@ class ReplicaWritersTest {
     assertThat(backup.stats().writers()).isZero();
   }
 
+  @Test
+  void aFormerVotersOutcomesAreNotGivenToLaterWriters() throws IOException {
+    commit(trip("old", 2));
+    replica = Graphs.load(Graphs.bytes(voter.checkpoint(true)), GraphOptions.DEFAULT);
+    for (int hour = 0; hour < 29; hour++, now += 3_600_000) {
+      commit(Commit.of());
+    }
+    replica.forgetMissingOutcomes();
+    Graph recovered = Graphs.load(Graphs.bytes(replica.checkpoint(true)), GraphOptions.DEFAULT);
+
+    assertThat(recovered.apply(now, trip("new", 2))).isInstanceOf(Committed.class);
+    assertThat(Graphs.property(recovered.pinNewest(), truck(1), "trips")).isEqualTo(2L);
+  }
+
   private static Commit trip(String writer, long seq) {
     return Commit.of(Graphs.add(truck(1), "trips", 1L)).withRetryKey(new RetryKey(writer, seq));
   }

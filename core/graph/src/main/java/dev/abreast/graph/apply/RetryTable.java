@@ -194,6 +194,11 @@ public final class RetryTable {
     }
     ageMillis += Math.min(block.timeMillis() - before.timeMillis(), MAX_REPLICA_STEP_MILLIS);
     undo.beginStep();
+    // A former voter's outcomes must not outlast their names, whose cells others will get.
+    while (tail < outcomes.head()) {
+      forgetOldest();
+    }
+    outcomes.dropBefore(tail);
     names.age(ageMillis, (int) (block.lastRevision() - before.revision()));
     writers.endStep(true);
     BlockKeys.forEach(
