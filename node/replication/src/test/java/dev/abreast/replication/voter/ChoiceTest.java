@@ -56,7 +56,7 @@ class ChoiceTest {
     "abxyz|zy?, 0, |abcd?, 0, can't be compared",
     "abcd|e?, 2, |ab?, 2, can't be compared",
     "abcd|e?, 2, |a?x, 2, can't be compared",
-    "abcd|e?, 2, |ab?xyzzy, 2, can't be compared",
+    "abcd|e?, 2, |ab?xyzzy, 2, fork",
     "<abxyz|zy?, 2, |abcd?, 2, fork after revision 2", // A majority was put back.
     "|abxy?, 2, |abcd?, 2, fork after revision 2",
     "|ab?xyz, 2, |ab?c, 2, fork after revision 2", // Either may have gone on to commit.
