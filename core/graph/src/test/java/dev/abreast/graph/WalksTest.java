@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranges and limits in commits, on a label that is too large for any of them to scan. */
 final class WalksTest {
@@ -124,6 +125,19 @@ final class WalksTest {
     assertThat(store.run(claim)).containsExactly(3L);
     store.run("MATCH (j:Job {id: 80000}) SET j.x = " + wrong);
     assertThat(store.refusalOf(claim).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"size(j.name) > 3", "NOT isEmpty(j.name)", "toLower(j.state) <> 'x'"})
+  void aStatementThatCannotStopEarlyReadsOnlyItsRange(String test) {
+    store.run("MATCH (j:Job {id: 80000}) SET j.state = 7");
+    String claim =
+        "MATCH (j:Job) WHERE j.due < 1000 AND "
+            + test
+            + " WITH j ORDER BY j.name DESC LIMIT 1 SET j.seen = true RETURN j.id";
+    assertThat(store.run(claim)).containsExactly(99L);
+    store.run("MATCH (j:Job {id: 1}) SET j.state = 7, j.name = 7");
+    assertThat(store.refusalOf(claim).code()).isEqualTo(ErrorCode.QUERY_FAILED);
   }
 
   @Test

@@ -17,6 +17,7 @@ final class IndexWalk implements Pattern.Step {
   private final Spans spans;
   private final @Nullable Spans ranges;
   private final @Nullable Lookup usually;
+  private final @Nullable IndexWalk otherwise;
   private final Rest rest;
 
   IndexWalk(Move.Walk walk, Rest rest, Terms terms) {
@@ -25,6 +26,7 @@ final class IndexWalk implements Pattern.Step {
     node = new Node(walk.node());
     spans = new Spans(walk.stretch(), terms);
     ranges = walk.range() == null ? null : new Spans(walk.range(), terms);
+    otherwise = walk.otherwise() == null ? null : new IndexWalk(walk.otherwise(), rest, terms);
     usually =
         walk.usually() == null
             ? null
@@ -39,6 +41,11 @@ final class IndexWalk implements Pattern.Step {
       usually.take(matcher);
       return;
     }
+    Quota quota = walk.stops() && meetsDemands(reader) ? matcher.quota : null;
+    if (quota == null && otherwise != null) {
+      otherwise.take(matcher);
+      return;
+    }
     Span span;
     Span range;
     try {
@@ -50,13 +57,14 @@ final class IndexWalk implements Pattern.Step {
     }
     Set<Vertex> apart = new LinkedHashSet<>(matcher.exemptAt(node));
     if (span == null || range == null) {
-      bind(matcher, apart, List::of);
+      bind(matcher, quota, apart, List::of);
       return;
     }
     apart.addAll(reader.carrying(index.label()));
     walk.flags().forEach(flag -> addOdd(flag, reader, apart));
     bind(
         matcher,
+        quota,
         apart,
         ranges == null
             ? reader.walk(span)
@@ -86,9 +94,9 @@ final class IndexWalk implements Pattern.Step {
   }
 
   /** Binds all that the walk might miss, and then as many of its own as are needed. */
-  private void bind(Matcher matcher, Set<Vertex> apart, Supplier<List<Vertex>> marks) {
+  private void bind(
+      Matcher matcher, @Nullable Quota quota, Set<Vertex> apart, Supplier<List<Vertex>> marks) {
     matcher.bindEach(node, List.copyOf(apart), rest);
-    Quota quota = walk.stops() && meetsDemands(matcher.reader) ? matcher.quota : null;
     if (quota != null) {
       quota.restart();
     }

@@ -77,6 +77,7 @@ sealed interface Move {
    * @param flags ordered indexes. It also binds each vertex whose value in one is no boolean, so
    *     that its error shows
    * @param demands it stops only if the graph meets these
+   * @param otherwise walks a range in its place, if it turns out that it cannot stop
    * @param usually finds those vertices too. The index is built only once this has found many
    */
   record Walk(
@@ -86,6 +87,7 @@ sealed interface Move {
       @Nullable Stretch range,
       List<Data.Index> flags,
       List<Demand> demands,
+      @Nullable Walk otherwise,
       @Nullable Seek usually)
       implements Move {
     /** Those that it wants from the start. */
@@ -97,6 +99,9 @@ sealed interface Move {
       all.add(usually == null ? stretch.index : usually.index);
       all.addAll(flags);
       demands.forEach(demand -> all.add(demand.index()));
+      if (otherwise != null) {
+        all.addAll(otherwise.indexes());
+      }
       return all;
     }
   }

@@ -103,16 +103,20 @@ final class WalkChoice {
     String key = sortKey();
     String bounded = mostBounded();
     if (key != null && limit != null && mayStop(limit)) {
-      if (bounded == null || bounded.equals(key) || limit.isOrdered()) {
-        return walk(stretch(label, key, limit.descends()), true, null, null);
+      if (bounded == null || bounded.equals(key)) {
+        return walk(stretch(label, key, limit.descends()), true, null, null, null);
+      }
+      Move.Walk whole = walk(stretch(label, bounded, false), false, null, null, seek);
+      if (limit.isOrdered()) {
+        return walk(stretch(label, key, limit.descends()), true, null, whole, null);
       }
       if (key.equals(Entities.ID)) {
-        return walk(stretch(label, key, false), true, stretch(label, bounded, false), null);
+        return walk(stretch(label, key, false), true, whole.stretch(), whole, null);
       }
     }
     boolean groupsHelp = groups.size() > (seek == null ? 0 : 1);
     String property = bounded == null && groupsHelp ? key : bounded;
-    return property == null ? move : walk(stretch(label, property, false), false, null, seek);
+    return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);
   }
 
   /** Whether a walk could tell that the rows which it leaves out do not fail. */
@@ -130,10 +134,11 @@ final class WalkChoice {
         new Index(label, property, true, names), values, boundsOf(property), descends);
   }
 
-  private Move walk(
+  private Move.Walk walk(
       Move.Stretch stretch,
       boolean stops,
       Move.@Nullable Stretch range,
+      Move.@Nullable Walk otherwise,
       Move.@Nullable Seek usually) {
     List<Index> flags =
         (limit == null ? List.<String>of() : limit.flagsOf(node.variable()))
@@ -145,7 +150,8 @@ final class WalkChoice {
         stops && limit != null
             ? requireNonNull(limit.demandsBesideFlagsOf(node.variable()))
             : List.of();
-    return new Move.Walk(node, stretch, stops, range, flags, demands, usually);
+    return new Move.Walk(
+        node, stretch, stops, range, flags, demands, demands.isEmpty() ? null : otherwise, usually);
   }
 
   private @Nullable String sortKey() {
