@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.acceptance.Shell.Program;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Work that is too much for one commit, or for the follower to read ahead. */
@@ -72,6 +73,39 @@ class FollowLargeTest extends WithDatabase {
   }
 
   @Test
+  void aCopyOfAnEarlierReleaseWaitsForDeletesInAFullGraph() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    database.execute("CREATE TABLE docs (id int PRIMARY KEY)");
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    database.execute("INSERT INTO docs SELECT generate_series(1, 100)");
+    awaitRows(follower, DOCS, "[[100]]");
+    endAsAnEarlierRelease(follower);
+    FullGraphTest.fill(port);
+
+    follower = follow().awaitOutput("Following");
+    assertThat(follower.process().waitFor(2, TimeUnit.SECONDS)).as(follower.err()).isFalse();
+    database.execute("DELETE FROM docs WHERE id > 1");
+    awaitRows(follower, DOCS, "[[1]]");
+    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.rows[1]")).hasToString("[[1]]");
+  }
+
+  @Test
+  void longArraysOfOneRowAreReadBack() throws Exception {
+    shell
+        .start("env", "ABREAST_JAVA_OPTS=-Xmx4g", Shell.LAUNCHER, "sandbox", "--port", port)
+        .awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, a int[], b int[]);
+        INSERT INTO docs VALUES (1, array_fill(1, '{1100000}'), array_fill(1, '{1100001}'))\
+        """);
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    database.execute("UPDATE docs SET id = 2");
+    awaitRows(
+        follower, "MATCH (d:docs) RETURN d.id, size(d.a), size(d.b)", "[[2, 1100000, 1100001]]");
+  }
+
+  @Test
   void rowsThatTakeMuchOfANodesMemoryAreComparedInSmallerPages() throws Exception {
     shell
         .start("env", "ABREAST_JAVA_OPTS=-Xmx512m", Shell.LAUNCHER, "sandbox", "--port", port)
@@ -88,6 +122,24 @@ class FollowLargeTest extends WithDatabase {
 
     endAsAnEarlierRelease(follower);
     write("MATCH (d:docs {id: 1400}) SET d.minutes = [1]");
+    expectStop(follow(), "has other values");
+  }
+
+  @Test
+  void moreColumnsThanAQueryMayHaveAreCompared() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    StringBuilder table = new StringBuilder("CREATE TABLE docs (id int PRIMARY KEY");
+    for (int i = 1; i <= 1100; i++) {
+      table.append(", c%d int DEFAULT %d".formatted(i, i));
+    }
+    database.execute(table + "); INSERT INTO docs (id) VALUES (1), (2)");
+    endAsAnEarlierRelease(follow().awaitOutput("Following"));
+    database.execute("DELETE FROM docs WHERE id = 1");
+    Program follower = follow();
+    awaitRows(follower, DOCS, "[[1]]");
+
+    endAsAnEarlierRelease(follower);
+    write("MATCH (d:docs) SET d.c1100 = 0");
     expectStop(follow(), "has other values");
   }
 

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ final class GraphReader {
 
   /** So many of the longest ids fit a request. */
   static final int PAGE_IDS = 2000;
+
+  /** Well below a query's limit on columns, which a table may pass. */
+  private static final int PAGE_COLUMNS = 500;
 
   private final Client client;
   private final Client patient;
@@ -79,18 +83,25 @@ final class GraphReader {
    * reads no others, since the user's own may be large.
    */
   Map<Object, Map<?, ?>> properties(List<Object> keys, List<String> names) {
-    String list = names.stream().map(name -> "x." + quoted(name)).collect(joining(", ", "[", "]"));
+    // Each is a column, since a list or a map of them may be more than a query can build.
+    List<String> first = names.subList(0, Math.min(names.size(), PAGE_COLUMNS));
+    String columns =
+        IntStream.range(0, first.size())
+            .mapToObj(i -> ", x." + quoted(first.get(i)) + " AS p" + i)
+            .collect(joining());
+    List<String> rest = names.subList(first.size(), names.size());
+    Map<Object, Map<?, ?>> ofRest = rest.isEmpty() ? Map.of() : properties(keys, rest);
     Map<Object, Map<?, ?>> found = new HashMap<>();
-    for (var row : rowsOf(keys, "key[0], " + list)) {
-      List<?> values = (List<?>) requireNonNull(row.getLast());
-      Map<String, Object> properties = new HashMap<>();
-      for (int i = 0; i < names.size(); i++) {
-        Object value = values.get(i);
+    for (var row : rowsOf(keys, "key[0]" + columns)) {
+      Object key = keys.get(((Long) requireNonNull(row.getFirst())).intValue());
+      Map<Object, Object> properties = new HashMap<>(ofRest.getOrDefault(key, Map.of()));
+      for (int i = 0; i < first.size(); i++) {
+        Object value = row.get(i + 1);
         if (value != null) {
-          properties.put(names.get(i), value);
+          properties.put(first.get(i), value);
         }
       }
-      found.putIfAbsent(keys.get(((Long) requireNonNull(row.getFirst())).intValue()), properties);
+      found.putIfAbsent(key, properties);
     }
     return found;
   }

@@ -127,6 +127,20 @@ final class Sender implements Consumer<Change> {
     }
   }
 
+  /** Waits for all answers. If the graph was too full, it discards, and returns false. */
+  synchronized boolean awaitAllUnlessFull() {
+    try {
+      awaitAll();
+      return true;
+    } catch (RuntimeException e) {
+      if (!hasCode(e, ErrorCode.GRAPH_FULL)) {
+        throw e;
+      }
+      discard();
+      return false;
+    }
+  }
+
   /** Goes back to the last acknowledged place, once all that followed a refusal has ended too. */
   synchronized void discard() {
     inFlight.forEach(each -> each.answer().exceptionally(_ -> null).join());

@@ -49,6 +49,7 @@ final class SlotForwarder {
 
   private Batch batch;
   private long sentLsn;
+  private List<Change> unsaved = List.of();
   private @Nullable Reach reach;
 
   SlotForwarder(
@@ -101,8 +102,11 @@ final class SlotForwarder {
    * first batch also tries to where a doubt might have gone unnoticed.
    *
    * @param auditedLsn the position up to which an audit has settled all doubts, or 0
+   * @param findings those of an audit for which the graph had no room, to go with the first batch
    */
-  void run(Bookmark bookmark, long auditedLsn) throws SQLException, InterruptedException {
+  void run(Bookmark bookmark, long auditedLsn, List<Change> findings)
+      throws SQLException, InterruptedException {
+    unsaved = findings;
     boolean hasPartitions = tables.stream().anyMatch(table -> table.relation.isPartitioned());
     long backlogLsn = auditedLsn == 0 ? slot.endOfLog() : auditedLsn;
     Departures departures = new Departures(slot.connection, tables, bookmark.departures());
@@ -198,11 +202,19 @@ final class SlotForwarder {
       throws SQLException {
     Place read = decoder.place();
     if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
+      // An empty batch makes no room for the findings, so they may have to wait for a later one.
+      boolean mayWait = !unsaved.isEmpty() && batch.size() == 0 && news.isEmpty();
       news.add(Bookmark.count(slot.name, read, counts.pass(batch, this::settledGraph)));
-      pace.sending(batch.transactions(), read.lsn());
+      if (!mayWait) {
+        pace.sending(batch.transactions(), read.lsn());
+      }
+      unsaved.forEach(sender);
       batch.write(outdated, sender);
       news.forEach(sender);
       sender.finish(Bookmark.moveTo(slot.name, read), read);
+      if (!mayWait || sender.awaitAllUnlessFull()) {
+        unsaved = List.of();
+      }
       sentLsn = read.lsn();
     }
     batch = new Batch(tables, this::settledGraph);

@@ -122,9 +122,6 @@ final class Streams {
         trySaving(news, place);
         return;
       }
-      if (!unsaved.isEmpty()) {
-        sender.accept(Bookmark.set(slot.name, unsaved));
-      }
       var forwarder =
           new SlotForwarder(
               new Lookups(sessions),
@@ -143,7 +140,10 @@ final class Streams {
         notes.accept("Following from " + position + ". The graph is ready.");
         onReady.run();
       }
-      forwarder.run(bookmark, auditedLsn);
+      forwarder.run(
+          bookmark,
+          auditedLsn,
+          unsaved.isEmpty() ? List.of() : List.of(Bookmark.set(slot.name, unsaved)));
       // A batch that had to reach further than the audit needs a new one.
       auditedLsn = Math.min(auditedLsn, place.lsn());
     }
@@ -161,15 +161,9 @@ final class Streams {
   private void trySaving(List<Change.Put> findings, Place place) {
     findings.forEach(finding -> unsaved.putAll(finding.update().set()));
     unsavedLsn = place.lsn();
-    try {
-      sender.finish(Bookmark.set(slot.name, unsaved), place);
-      sender.awaitAll();
+    sender.finish(Bookmark.set(slot.name, unsaved), place);
+    if (sender.awaitAllUnlessFull()) {
       unsaved.clear();
-    } catch (RuntimeException e) {
-      if (!Sender.hasCode(e, ErrorCode.GRAPH_FULL)) {
-        throw e;
-      }
-      sender.discard();
     }
   }
 
