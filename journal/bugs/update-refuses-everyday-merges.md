@@ -20,4 +20,4 @@ The first try compared expressions as they are. That fails, since each literal b
 `BulkStatementTest.mergesThatGiveOneGraphInAnyBatchesAreTaken` and `mergesThatBatchesWouldChangeAreRefused`. `RandomUpdatesTest` draws all four forms, and near misses of them.
 
 ## Cost
-None is known.
+It let through [merges of equal numbers](update-swaps-merges-of-equal-numbers.md) that batches do change.

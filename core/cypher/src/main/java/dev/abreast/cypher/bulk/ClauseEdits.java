@@ -2,7 +2,9 @@ package dev.abreast.cypher.bulk;
 
 import dev.abreast.cypher.grammar.CypherParser;
 import dev.abreast.cypher.grammar.CypherParser.ActionContext;
+import dev.abreast.cypher.grammar.CypherParser.CallContext;
 import dev.abreast.cypher.grammar.CypherParser.FillerContext;
+import dev.abreast.cypher.grammar.CypherParser.ImportListContext;
 import dev.abreast.cypher.grammar.CypherParser.ItemContext;
 import dev.abreast.cypher.grammar.CypherParser.NodeContext;
 import dev.abreast.cypher.grammar.CypherParser.PathContext;
@@ -94,8 +96,25 @@ final class ClauseEdits {
     }
   }
 
+  /** Whether a vertex is one of some outer variables, which each CALL around it must import. */
   private static boolean isAmong(List<String> names, FillerContext vertex) {
-    return vertex.variable() != null && names.contains(Literals.name(vertex.variable()));
+    if (vertex.variable() == null) {
+      return false;
+    }
+    String name = Literals.name(vertex.variable());
+    for (ParserRuleContext part = vertex; part != null; part = part.getParent()) {
+      if (part instanceof CallContext call && !imports(call, name)) {
+        return false;
+      }
+    }
+    return names.contains(name);
+  }
+
+  private static boolean imports(CallContext call, String name) {
+    ImportListContext list = call.importList();
+    return list != null
+        && (list.STAR() != null
+            || list.variable().stream().anyMatch(each -> Literals.name(each).equals(name)));
   }
 
   private static boolean mayHaveNoEdge(List<RelationshipContext> links) {

@@ -5,6 +5,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -82,7 +83,18 @@ final class MergeKeys {
         return key;
       }
     }
-    return combined(value, this::fromKeys);
+    return computed(value);
+  }
+
+  /**
+   * A key may be an operand only where it must be a text. Other keys can be equal and still give
+   * different results, as 71 and 71.0 do.
+   */
+  private @Nullable Object computed(Expr value) {
+    boolean takesOnlyTexts =
+        value instanceof Expr.Call(var function, _)
+            && function.parameters().stream().allMatch(each -> each.isAmong(Types.STRING));
+    return combined(value, takesOnlyTexts ? this::fromKeys : this::computed);
   }
 
   /**

@@ -178,6 +178,8 @@ final class BulkStatementTest {
         "MERGE (a:C {id: t.a}) ON CREATE SET a.n = 0 MERGE (b:C {id: t.b}) ON CREATE SET b.n = 1",
         "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b})",
         "FOREACH (i IN t.a | MERGE (s:S {id: i}) ON MATCH SET s.n = 1) FOREACH (i IN t.b | MERGE (s:S {id: i}))",
+        "MERGE (a:S {cm: t.a}) ON CREATE SET a.half = t.a / 2 MERGE (b:S {cm: t.b}) ON CREATE SET b.half = t.b / 2",
+        "MERGE (a:S {id: t.a}) ON CREATE SET a.name = toString(t.a) MERGE (b:S {id: t.b}) ON CREATE SET b.name = toString(t.b)",
         "MERGE (v:J {code: t.code}) SET v.code = t.next",
         "MERGE (v:J {code: t.old}) SET t.old = t.next SET v.code = t.old",
         "UNWIND [1, 2] AS i MERGE (v:J {code: t.old}) SET v.code = t.old, t.old = t.next",
@@ -186,6 +188,17 @@ final class BulkStatementTest {
       })
   void mergesThatBatchesWouldChangeAreRefused(String writes) {
     whatBatchesWouldChangeIsRefused("MATCH (t:Trip) " + writes, "another batch");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"(), true", "'', true", "(s), true", "(t), false", "(*), false"})
+  void aNestedCallHidesBookmarksUnlessItImportsTheVertex(String imports, boolean hides) {
+    String text =
+        "MATCH (t:T)-->(s:S) WITH t, s MATCH (t) WHERE COUNT { CALL %s { MATCH (t) RETURN t AS x } RETURN x } = 2 SET t.n = 2"
+            .formatted(imports);
+    BulkPlan plan = BulkStatement.parse(text).plans().getFirst();
+    String batch = plan.batch("T", null, List.of(), Map.of()).query();
+    assertThat(batch.contains(BulkStatement.BOOKMARK_LABEL)).as(batch).isEqualTo(hides);
   }
 
   /** These are the texts that release 0.9.0 named its bookmarks after. */
