@@ -70,7 +70,8 @@ async function main() {
   await Promise.all(list(jobs, work));
   const summary = Object.entries(counts).map(([kind, count]) => `${count} ${kind}`);
   console.log(`Outcomes: ${summary.join(", ")}. The logs are in ${logs}`);
-  process.exitCode = counts.unexpected === 0 ? 0 : 1;
+  if (counts.expected === 0) console.log("No script had its expected outcome, so the run fails.");
+  process.exitCode = counts.unexpected === 0 && counts.expected > 0 ? 0 : 1;
 }
 
 main();

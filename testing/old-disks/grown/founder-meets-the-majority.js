@@ -38,6 +38,8 @@ run(async () => {
   );
   const next = await commit(a, [{ put: ["Payment", "later"] }]);
   log({ seen, next });
+  if (seen.some((answer) => !answer.code && answer.rows?.[0]?.[0] !== 20)) return false;
+  if (next.revision <= last.revision) return false;
   if ([...seen, next].some((answer) => answer.code)) throw Error("a voter did not answer");
-  return seen.every((r) => r.rows?.[0][0] === 20) && next.revision > last.revision;
+  return next.revision > last.revision;
 });

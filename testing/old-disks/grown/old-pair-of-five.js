@@ -30,6 +30,7 @@ run(async () => {
   for (const n of pair) n.start();
   const given = await tryToCommit(pair[0]);
   log("the pair acknowledged", given);
+  if (given.length > 0) return false;
   for (const n of others) n.signal("SIGCONT");
-  return (await allAgree(all, 100)) && given.length === 0;
+  return allAgree(all, 100);
 });

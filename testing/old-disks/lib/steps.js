@@ -69,11 +69,13 @@ async function allAgree(ns, count) {
     const ask = async () => (await connect(n.port)).read(query);
     const rows = await until(async () => (await ready(n, 1000)) && ask().catch(() => null));
     if (n.up && !Array.isArray(rows)) throw Error(`no answer:\n${n.tail()}`);
-    answers.add(JSON.stringify(rows ?? "exited"));
+    const answer = JSON.stringify(rows ?? "exited");
+    log(`voter ${n.i} holds`, answer);
+    answers.add(answer);
+    if (answers.size > 1 || !answer.includes(`["Payment",${count}]`) || /Phantom/.test(answer))
+      return false;
   }
-  const [answer] = answers;
-  log("the voters hold", ...answers);
-  return answers.size === 1 && answer.includes(`["Payment",${count}]`) && !/Phantom/.test(answer);
+  return true;
 }
 
 module.exports = { oldNode, up, write, writeBulk, payments, recoverable, tryToCommit, allAgree };
