@@ -11,4 +11,5 @@ module.exports = {
   ...require("./requests"),
   ...require("./stress"),
   ...require("./tenants"),
+  ...require("./thin-link"),
 };
