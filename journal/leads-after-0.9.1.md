@@ -24,6 +24,11 @@ All the testers were models. None of these has a script. Most come from reading 
 - `COUNT { MATCH (n)-->() RETURN * }`, and a lower-case `when` after a map key of that name, are refused (seen).
 - With two voters of 0.3.0 and no commit, the first definition through a new replica got `unsupported` (seen once).
 
+## Fresh seeds
+
+Twenty minutes of `scripts/fresh-seeds` on `86b0eae8` gave five failures. Three were of `TenantsTest`, and the two that we read are the open bug of a loop that tests hidden rows before its claim.
+Seed 982635803 of `OddQueriesTest` lists all undirected paths and gets `too_expensive`, as on 0.9.0. The fifth was the script's own fault, a shared temporary folder, which is mended.
+
 ## Not covered
 
 No tester of the fixes ran power cuts, cut links, the Java client on a slow link, or leaks by counting steps. The record under faults was made on 0.9.0 alone.

@@ -72,6 +72,9 @@ public final class Pipeline extends ViewState {
   /** Of the rows that have built a value that is too large. Null until one has. */
   private @Nullable Errors tooLarge;
 
+  /** The last such value since an advance has ended, even if its row has gone again. */
+  private @Nullable QueryError tooLargeInAdvance;
+
   /** The large values that an advance which has paused still has in its row. */
   private long pausedBytes;
 
@@ -261,6 +264,11 @@ public final class Pipeline extends ViewState {
   }
 
   private AbreastException tooMuchWork(Snapshot graph) {
+    QueryError likelyCause = tooLargeInAdvance;
+    if (likelyCause != null) {
+      return new AbreastException(
+          ErrorCode.TOO_EXPENSIVE, requireNonNull(likelyCause.getMessage()));
+    }
     return new AbreastException(
         ErrorCode.TOO_EXPENSIVE,
         "the query takes more than "
@@ -306,6 +314,7 @@ public final class Pipeline extends ViewState {
     if (Bounds.isTooLarge(error)) {
       tooLarge = tooLarge == null ? new Errors() : tooLarge;
       tooLarge.add(current, error, weight);
+      tooLargeInAdvance = error;
     } else {
       super.fail(current, error, weight);
       mayHaveChanged = true;
@@ -393,6 +402,7 @@ public final class Pipeline extends ViewState {
         task.end(current);
       }
     }
+    tooLargeInAdvance = null;
     refuseTooLarge(current);
     tidy();
     mayHaveChanged |= current.fromScratch || current.hasNewRows;
