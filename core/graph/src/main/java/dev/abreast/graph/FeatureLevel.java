@@ -32,11 +32,14 @@ public enum FeatureLevel {
   /** The rules of release 0.9.0. */
   EIGHT,
 
-  /** The rules from release 0.9.1. */
-  NINE;
+  /** The rules of release 0.9.1. */
+  NINE,
+
+  /** The rules from release 0.9.2. */
+  TEN;
 
   /** The highest level that this release can follow. */
-  public static final FeatureLevel NEWEST = NINE;
+  public static final FeatureLevel NEWEST = TEN;
 
   /**
    * The level with this {@link #number}.
