@@ -28,6 +28,11 @@ public record Turn(long after, long first) {
               "the leader could not decide this commit among those before it; nothing was applied")
           .retryAfter(10);
 
+  /** The position that a void commit leaves, which no entry that was planned before it names. */
+  public static long positionAfterVoid(long number, long trail) {
+    return Hashes.combine(number, trail) >>> 2;
+  }
+
   /** A <b>trail</b> is a hash of the numbers of the commits that have made a revision. */
   public static long extendTrail(long trail, long number) {
     return Hashes.combine(trail, number);

@@ -2,7 +2,6 @@ package dev.abreast.graph.apply;
 
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.graph.memory.Hashes;
 import dev.abreast.graph.store.Registers;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.model.Outcome;
@@ -54,7 +53,7 @@ final class Turns {
     }
     if (Turn.VOID.equals(outcome)) {
       isInForce = false;
-      position = Hashes.combine(position, trail) >>> 2;
+      position = Turn.positionAfterVoid(position, trail);
     } else {
       trail = madeRevision ? Turn.extendTrail(trail, position) : trail;
       position++;

@@ -337,8 +337,13 @@ public final class Writer {
   }
 
   private Outcome answerInTurn(EncodedCommit commit) {
+    if (!turns.isInForce()) {
+      return answerOutOfTurn(commit);
+    }
     long before = revision;
-    Outcome outcome = turns.isInForce() ? answer(commit) : answerOutOfTurn(commit);
+    store.edgeDuplicates.begin(turns.position(), turns.trail(), revision, digest);
+    Outcome outcome = answer(commit);
+    store.edgeDuplicates.end(commit.decision, outcome);
     turns.pass(outcome, revision != before);
     return outcome;
   }
@@ -526,7 +531,7 @@ public final class Writer {
   /** Gives a revision to the commit whose body is in these bytes, unless it has failed. */
   private Outcome conclude(@Nullable Failure failure, byte[] bytes, int from, int to) {
     if (store.edgeDuplicates.follows(failure == null)) {
-      store.edgeDuplicates.note(revision, digest, linkOf(bytes, from, to));
+      store.edgeDuplicates.note(linkOf(bytes, from, to));
     }
     return failure != null ? failure : addRevision(linkOf(bytes, from, to).after(digest));
   }

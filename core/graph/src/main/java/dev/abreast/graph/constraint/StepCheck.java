@@ -306,7 +306,7 @@ public final class StepCheck {
       return false;
     }
     if (overlooks == null) {
-      overlooks = store.edgeDuplicates.overlooksNext();
+      overlooks = store.edgeDuplicates.overlooks();
     }
     return overlooks;
   }

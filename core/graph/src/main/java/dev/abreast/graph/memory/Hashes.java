@@ -31,6 +31,14 @@ public final class Hashes {
     return HashCommon.murmurHash3((hash + 1) * GOLDEN_RATIO + value);
   }
 
+  /** The hash from which {@link #combine} makes this one with this value. */
+  public static long uncombine(long combined, long value) {
+    // These factors are the inverses of those in MurmurHash3's finalizer, and of the golden ratio.
+    long hash = (combined ^ (combined >>> 33)) * 0x9CB4B2F8129337DBL;
+    hash = (hash ^ (hash >>> 33)) * 0x4F74430C22A54005L;
+    return ((hash ^ (hash >>> 33)) - value) * 0xF1DE83E19937733DL - 1;
+  }
+
   public static long of(byte[] bytes, int from, int to) {
     long hash = (long) to - from;
     int at = from;

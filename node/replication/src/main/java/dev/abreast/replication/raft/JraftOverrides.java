@@ -281,6 +281,16 @@ final class JraftOverrides {
     return entry.isStable() && entry.getId().getIndex() <= node.getLastCommittedIndex();
   }
 
+  /**
+   * JRaft keeps the log back to the checkpoint before the last, and sends that to a voter that
+   * lags.
+   *
+   * <p>Test: {@code OverlookedDuplicatesTest.aVoterWithNoWitnessOfThemGetsThemFromTheOthers}.
+   */
+  void dropLogBeforeCheckpoint() {
+    log().clearBufferedLogs();
+  }
+
   private LogManagerImpl log() {
     return (LogManagerImpl) reach(() -> LOG_MANAGER.get(node));
   }

@@ -233,7 +233,12 @@ final class RunningRaft {
     if (voters().stream().anyMatch(this::isAway)) {
       schedule.onVoterAway();
     }
-    boolean urgent = snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
+    long ambiguousIndex = disk.witness().ambiguousIndex();
+    boolean isAmbiguous = disk.checkpointPosition().index() < ambiguousIndex;
+    if (!isAmbiguous && disk.log().getFirstLogIndex() <= ambiguousIndex) {
+      overrides.dropLogBeforeCheckpoint();
+    }
+    boolean urgent = isAmbiguous || snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
     if (schedule.begin(urgent, snapshots.isBeingFetched())) {
       node.snapshot(status -> {
         if (!status.isOk()) {

@@ -7,6 +7,7 @@ import dev.abreast.replication.storage.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the log is applied to. The calls that touch its state come one at a time. */
@@ -18,6 +19,11 @@ public interface StateMachine {
    * Gets ready to apply these again. It is not yet published, and ends in the state that it has.
    */
   default void prepareReplay(WitnessedLog log) throws IOException {}
+
+  /** Whether these entries, which led to the checkpoint just loaded, might lead elsewhere too. */
+  default boolean mayBeAmbiguous(Stream<ByteBuffer> entries) {
+    return false;
+  }
 
   /** The state, empty or just loaded, is this cluster's history and may be served. */
   void publish();

@@ -34,6 +34,7 @@ final class Witness implements Closeable {
   private volatile @Nullable MappedByteBuffer mapped;
   private int slot;
   private boolean isWhole = true;
+  private volatile long ambiguousIndex;
 
   private record Sighting(LogPosition entry, long revision, long digest) {
     ByteBuffer encode() {
@@ -78,9 +79,23 @@ final class Witness implements Closeable {
     return last.entry();
   }
 
+  /** No other voter may be sent the log up to here, since it might apply that otherwise. */
+  long ambiguousIndex() {
+    return ambiguousIndex;
+  }
+
+  void setAmbiguousIndex(long index) {
+    ambiguousIndex = index;
+  }
+
   /** The revision that it led to. */
   long revision() {
     return last.revision();
+  }
+
+  /** The digest of that revision. */
+  long digest() {
+    return last.digest();
   }
 
   /** Whether it led to this head. */

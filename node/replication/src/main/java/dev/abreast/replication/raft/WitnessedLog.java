@@ -20,16 +20,38 @@ public final class WitnessedLog {
 
   /** Shows them to a machine that holds the disk's checkpoint, if the disk has them all. */
   static void show(RaftDisk disk, StateMachine machine) throws IOException {
+    long start = disk.checkpointPosition().index();
     long last = disk.witness().entry().index();
-    if (disk.checkpointPosition().index() < last && last <= disk.position().index()) {
-      machine.prepareReplay(new WitnessedLog(disk));
+    var log = new WitnessedLog(disk);
+    if (log.mayBeAmbiguousUpTo(start, machine)) {
+      disk.witness().setAmbiguousIndex(start);
     }
+    if (start < last && last <= disk.position().index()) {
+      machine.prepareReplay(log);
+    }
+  }
+
+  private boolean mayBeAmbiguousUpTo(long checkpointIndex, StateMachine machine) {
+    try {
+      return machine.mayBeAmbiguous(entries(disk.log().getFirstLogIndex(), checkpointIndex));
+    } catch (UncheckedIOException _) {
+      // This voter doesn't need those entries, so their damage must not stop it.
+      return true;
+    }
+  }
+
+  /** Notes that only the witness tells where they led. A checkpoint then takes their place. */
+  public void markAmbiguous() {
+    disk.witness().setAmbiguousIndex(disk.witness().entry().index());
   }
 
   /** Those that are for the state machine. */
   public Stream<ByteBuffer> entries() {
-    return LongStream.rangeClosed(
-            disk.checkpointPosition().index() + 1, disk.witness().entry().index())
+    return entries(disk.checkpointPosition().index() + 1, disk.witness().entry().index());
+  }
+
+  private Stream<ByteBuffer> entries(long first, long last) {
+    return LongStream.rangeClosed(first, last)
         .mapToObj(this::read)
         .filter(entry -> !LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData()))
         .map(entry -> entry.getData().slice());
@@ -46,6 +68,11 @@ public final class WitnessedLog {
   /** The revision that they led to when they were first applied. */
   public long revision() {
     return disk.witness().revision();
+  }
+
+  /** The digest of that revision. */
+  public long digest() {
+    return disk.witness().digest();
   }
 
   /** Whether they led here when they were first applied. */

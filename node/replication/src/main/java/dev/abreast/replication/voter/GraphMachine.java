@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,6 +104,11 @@ final class GraphMachine implements StateMachine {
   @Override
   public void prepareReplay(WitnessedLog log) throws IOException {
     OverlookedDuplicates.prepare(this, log);
+  }
+
+  @Override
+  public boolean mayBeAmbiguous(Stream<ByteBuffer> entries) {
+    return graph().checksKeysOfEdges() && OverlookedDuplicates.mayBeAmong(entries, graph());
   }
 
   /** Puts an empty graph in place of one that has not been published. */
