@@ -1,6 +1,7 @@
 /** @import { Failure, Message, Operation } from "./messages.js" */
 /** @import { Session } from "./session.js" */
 /** @import { Turn } from "./writer.js" */
+import { Doubt } from "./doubts.js";
 import { AbreastError } from "./error.js";
 import { encodeWithinLimit } from "./json.js";
 import { QueryQuarantine } from "./quarantine.js";
@@ -49,19 +50,44 @@ export function call(session, request, answerOp, turn) {
     let lastRefusal;
     let moveAfterMs = MOVE_AFTER_MS;
     let inFlight = false;
-    /** Whether an attempt that is over may have been applied. */
-    let inDoubt = false;
+    /** Whether one of this call's own attempts may have applied. */
+    let leftDoubt = false;
+    let wasWithheld = false;
+    const isCommit = request.op === "commit";
+    const ownKey = isCommit && !turn ? `${request.seq} ${request.writer}` : undefined;
+    const doubt = ownKey ? session.doubts.join(ownKey) : new Doubt();
 
-    const timeout = setTimeout(() => {
+    let timeout = setTimeout(() => {
       const { cause } = session.link.state;
       const problem = inFlight ? "the node is slow" : (cause ?? "no node has answered yet");
       const message = `no answer in ${session.timeoutMs} ms: ${problem}`;
       session.fail(operation, lastRefusal ?? { code: "unavailable", message });
     }, session.timeoutMs);
 
-    /** @param {boolean} answered */
-    function finish(answered) {
+    /**
+     * Fails in a task of its own, since each failure starts the next commit of the line.
+     * @param {string} message
+     */
+    function withhold(message) {
+      wasWithheld = true;
       clearTimeout(timeout);
+      timeout = setTimeout(() => session.fail(operation, { code: "outcome_forgotten", message }));
+    }
+
+    /** @param {boolean} mayHaveApplied */
+    function endAttempt(mayHaveApplied) {
+      if (inFlight) doubt.attemptEnded(mayHaveApplied);
+      leftDoubt ||= inFlight && mayHaveApplied;
+      inFlight = false;
+    }
+
+    /**
+     * @param {boolean} answered
+     * @param {boolean} isSettled
+     */
+    function finish(answered, isSettled) {
+      clearTimeout(timeout);
+      if (ownKey) session.doubts.leave(ownKey, doubt, isSettled);
       const held = turn?.leave(answered);
       session.start(operation.next);
       session.start(held);
@@ -70,12 +96,17 @@ export function call(session, request, answerOp, turn) {
     /** @type {Operation} */
     const operation = {
       served: false,
-      quarantine: request.op === "commit" ? undefined : new QueryQuarantine(),
+      quarantine: isCommit ? undefined : new QueryQuarantine(),
       get next() {
         return turn?.after?.operation;
       },
       attempt() {
-        if (turn && !turn.take()) return undefined;
+        // A writer that the client has drawn is the same in every scope.
+        const now = { clocks: session.link.clocks, writers: ownKey && session.link.writers };
+        const obstacle = isCommit && doubt.obstacle(now);
+        if (obstacle) withhold(obstacle);
+        if (wasWithheld || (turn && !turn.take())) return undefined;
+        doubt.attemptBegan(now);
         firstSentHere ??= performance.now();
         inFlight = true;
         if (!turn || !session.link.hasFeature("follows")) return [id, text];
@@ -84,36 +115,38 @@ export function call(session, request, answerOp, turn) {
       receive(message) {
         if (message.op !== answerOp) return;
         session.remove(operation);
-        finish(true);
+        endAttempt(true);
+        finish(true, true);
         resolve(/** @type {Extract<Message, { op: Op }>} */ (message));
       },
       refused(failure) {
-        inFlight = false;
+        endAttempt(failure.code === "unknown_outcome");
         turn?.refused(failure.code === "out_of_order");
         if (failure.code === "out_of_order") return false;
-        inDoubt ||= failure.code === "unknown_outcome";
         lastRefusal = failure;
         // Moving sends every call again, which would feed an overload.
         const waitedMs = performance.now() - (firstSentHere ?? 0);
         return failure.code !== "overloaded" && waitedMs >= moveAfterMs;
       },
       disconnected() {
-        inDoubt ||= inFlight;
-        inFlight = false;
+        endAttempt(true);
         firstSentHere = undefined;
         turn?.disconnected();
         if (lastRefusal) moveAfterMs = LATER_MOVE_AFTER_MS;
       },
       failed(error, answered) {
-        finish(answered);
-        const mayApply = answered ? inDoubt && !settles(error) : inDoubt || inFlight;
-        if (request.op !== "commit" || !mayApply) return reject(error);
+        const isSettled = answered && settles(error);
+        endAttempt(!answered);
+        finish(answered, isSettled);
+        if (!isCommit || isSettled || !doubt.mayApply) return reject(error);
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
         // A refusal's own words may say that its attempt applied nothing, which would mislead.
-        const isRefusal = answered || lastRefusal !== undefined;
+        const isRefusal = !wasWithheld && (answered || lastRefusal !== undefined);
         const cause = isRefusal ? `the last attempt ended with ${error.code}` : error.message;
         const message = `${commit} may or may not apply: ${cause}`;
-        reject(new AbreastError({ code: "unknown_outcome", message }));
+        // A caller that repeats a commit until its outcome is known must learn when to stop.
+        const isFinal = error.code === "outcome_forgotten" && !leftDoubt;
+        reject(new AbreastError({ code: isFinal ? error.code : "unknown_outcome", message }));
       },
     };
     turn?.join(operation);

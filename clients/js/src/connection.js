@@ -17,7 +17,13 @@ export class Connection {
   hello;
   /** When the node last gave a sign of life. Closing the socket is one. */
   heardAt = performance.now();
-  hasSentToken = false;
+  /** How far the node's time of day is ahead of `performance.now()`, or NaN if it has named none. */
+  clockLeadMs = NaN;
+  /**
+   * Whom the last token that was sent here stands for.
+   * @type {string | undefined}
+   */
+  holder;
   isDraining = false;
   #socket;
   #onEnd;

@@ -91,6 +91,7 @@ export class Feed {
   receive(message) {
     this.served = true;
     this.#session.link.confirmWorking();
+    if (message.op === "subscribed") this.#mark ??= message.mark;
     try {
       if (message.op === "changed") {
         const { revisions, more } = message;

@@ -7,7 +7,7 @@ import { Handover } from "./handover.js";
 import { decode, encode } from "./json.js";
 import { Lookout } from "./lookout.js";
 import { Nodes } from "./nodes.js";
-import { Tokens } from "./tokens.js";
+import { holderOf, Tokens } from "./tokens.js";
 
 const PROTOCOL = 1;
 const LONGEST_KEY = 200;
@@ -119,6 +119,17 @@ export class Link {
   /** How many nodes are behind the address in use. */
   get sharedBy() {
     return this.#current?.hello?.shared_by ?? 1;
+  }
+
+  /** The time by the monotonic clock, by this device's time of day, and by the node's. */
+  get clocks() {
+    const now = performance.now();
+    return [now, Date.now(), now + (this.#current?.clockLeadMs ?? NaN)];
+  }
+
+  /** Names the scope in which the node in use looks up a writer of the caller's own. */
+  get writers() {
+    return this.#current?.holder ?? this.#current?.hello?.writers;
   }
 
   /** The addresses of all the nodes that it knows. */
@@ -319,7 +330,7 @@ export class Link {
   #present(connection = this.#current) {
     const token = this.#tokens?.current;
     if (token !== undefined && connection?.send(encode({ op: "auth", token }))) {
-      connection.hasSentToken = true;
+      connection.holder = holderOf(token);
     }
   }
 
@@ -388,7 +399,7 @@ export class Link {
   #refuse(failure) {
     const isAboutToken = failure.code === "unauthorized" && this.#tokens !== undefined;
     // A node that got no token has judged none.
-    if (isTransient(failure) || (isAboutToken && !this.#current?.hasSentToken)) {
+    if (isTransient(failure) || (isAboutToken && !this.#current?.holder)) {
       this.leave(failure);
       return;
     }
@@ -464,6 +475,7 @@ export class Link {
     this.#tokenRefusals = 0;
     this.#refusers.clear();
     connection.hello = hello;
+    connection.clockLeadMs = (hello.time ?? NaN) - performance.now();
     connection.watchSilence(SILENCE_MS);
     this.#nodes.reached(connection.node);
     this.#nodes.learn(hello.nodes);

@@ -22,6 +22,7 @@ export interface Hello {
   shared_by?: number;
   stay?: boolean;
   full?: boolean;
+  writers?: string;
   features?: string[];
   nodes?: string[];
 }
@@ -59,7 +60,7 @@ export type Message =
   | { op: "node_lag"; id?: never; ms: number }
   | { op: "stopping"; id?: never }
   | { op: "alive"; id?: never; epoch?: number; nodes?: string[] }
-  | { op: "subscribed"; id: number; revision?: number }
+  | { op: "subscribed"; id: number; revision?: number; mark?: number }
   | { op: "unsubscribed"; id: number };
 
 /** A connection that the client did not choose to end. */

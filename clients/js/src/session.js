@@ -2,6 +2,7 @@
 /** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
 import { Delay } from "./delay.js";
+import { Doubts } from "./doubts.js";
 import { AbreastError, isTransient, tell } from "./error.js";
 import { encode } from "./json.js";
 import { Link } from "./link.js";
@@ -22,6 +23,7 @@ export class Session {
   newestRevision = 0;
   /** @type {Set<(connection: ConnectionState) => void>} */
   connectionListeners = new Set();
+  doubts = new Doubts();
   delay = new Delay(() => {
     // Ending a group that doesn't exist is the cheapest request that has an answer.
     const id = this.newId();

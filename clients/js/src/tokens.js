@@ -4,6 +4,9 @@ const LEAST_WAIT_MS = 1000;
 const FETCH_TIMEOUT_MS = 10_000;
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
+/** A token that names none of these roles is a console's. */
+const ROLES = ["read", "write", "admin"];
+
 /** Keeps a valid token at hand, and fetches the next when half of its remaining life is gone. */
 export class Tokens {
   /** @type {string | undefined} */
@@ -86,10 +89,30 @@ export class Tokens {
  * @param {string} token
  */
 function expiryMs(token) {
+  return Number(claimsOf(token)?.exp) * 1000 || Infinity;
+}
+
+/**
+ * Text that differs for two tokens if their subject or role may. A node can be set to read the role
+ * from any claim.
+ * @param {string} token
+ */
+export function holderOf(token) {
+  const claims = claimsOf(token);
+  if (!claims) return token;
+  const names = Object.keys(claims).sort();
+  const roles = ROLES.map((role) => names.filter((name) => [claims[name]].flat().includes(role)));
+  return JSON.stringify([claims.iss, claims.sub, roles]);
+}
+
+/**
+ * @param {string} token
+ * @returns {Record<string, unknown> | undefined} undefined unless it is a JWT
+ */
+function claimsOf(token) {
   try {
-    const claims = (token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/");
-    return JSON.parse(atob(claims)).exp * 1000 || Infinity;
+    return JSON.parse(atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/")));
   } catch {
-    return Infinity;
+    return undefined;
   }
 }

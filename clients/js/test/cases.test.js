@@ -176,6 +176,7 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
     drop: () => socket().drop(),
     drain: () => socket().drop(1001),
     wait: (ms) => vi.advanceTimersByTimeAsync(ms),
+    sleep: (ms) => vi.setSystemTime(Date.now() + ms),
     stall(ms) {
       const now = performance.now.bind(performance);
       vi.stubGlobal("performance", { now: () => now() + ms });

@@ -150,7 +150,8 @@ final class FakeCluster implements AutoCloseable {
                 0,
                 1,
                 false,
-                false));
+                false,
+                null));
         var _ =
             context
                 .executor()

@@ -33,8 +33,13 @@ final class Call<T extends Response> extends Operation {
   private long moveAfterMillis = MOVE_AFTER_MILLIS;
   private boolean inFlight;
 
-  /** Whether an attempt that is over may have been applied. */
-  private boolean inDoubt;
+  private Doubt doubt = new Doubt(false);
+
+  /** Whether one of this call's own attempts may have applied. */
+  private boolean leftDoubt;
+
+  private boolean wasWithheld;
+  private boolean isSettled;
 
   Call(Session session, Request request, Class<T> answerType) {
     super(session, !(request instanceof Request.Commit));
@@ -49,6 +54,8 @@ final class Call<T extends Response> extends Operation {
     if (answerType == Response.Committed.class && retryKey == null) {
       turn = new OpenCommit(writer, this);
       retryKey = turn.key;
+    } else if (retryKey != null) {
+      doubt = session.doubts.join(retryKey);
     }
     timeout = session.environment.schedule(session.timeoutMillis, this::timeOut);
     session.add(this);
@@ -56,15 +63,37 @@ final class Call<T extends Response> extends Operation {
 
   @Override
   void start() {
-    if (turn != null && !turn.take()) {
+    // A writer that the client has drawn is the same in every scope.
+    Doubt.Occasion now = session.link.occasion(turn == null);
+    String obstacle = retryKey == null ? null : doubt.obstacle(now);
+    if (obstacle != null) {
+      withhold(new Failure(ErrorCode.OUTCOME_FORGOTTEN, obstacle));
+    }
+    if (wasWithheld || (turn != null && !turn.take())) {
       return;
     }
+    doubt.onAttemptBegan(now);
     if (firstSentHereMillis == null) {
       firstSentHereMillis = session.environment.monotonicMillis();
     }
     inFlight = true;
     boolean withFollows = session.link.hasFeature("follows");
     session.attempt(this, id, turn == null ? request : with(turn.fields(withFollows)));
+  }
+
+  /** Fails in a task of its own, since each failure starts the next commit of the line. */
+  private void withhold(Failure failure) {
+    wasWithheld = true;
+    timeout.cancel();
+    timeout = session.environment.schedule(0, () -> session.fail(this, failure));
+  }
+
+  private void endAttempt(boolean mayHaveApplied) {
+    if (inFlight) {
+      inFlight = false;
+      leftDoubt |= mayHaveApplied;
+      doubt.onAttemptEnded(mayHaveApplied);
+    }
   }
 
   /** The request, with these fields at its end. */
@@ -85,11 +114,13 @@ final class Call<T extends Response> extends Operation {
       Operation held = turn.leave();
       session.start(turn.next());
       session.start(held);
+    } else if (retryKey != null) {
+      session.doubts.leave(retryKey, doubt, isSettled);
     }
   }
 
-  private void noteAnswer() {
-    inFlight = false;
+  private void noteAnswer(boolean hasApplied) {
+    endAttempt(hasApplied);
     if (turn != null) {
       turn.onAnswered();
     }
@@ -105,35 +136,35 @@ final class Call<T extends Response> extends Operation {
     }
     session.remove(this);
     session.link.confirmWorking();
-    noteAnswer();
+    noteAnswer(true);
+    isSettled = true;
     finish();
     answer.complete(answerType.cast(response));
   }
 
   /** A node has refused the current attempt for good. */
   void onAnswered(Failure failure) {
-    noteAnswer();
+    noteAnswer(false);
     lastRefusal = failure;
     // These come from the log, which looks up the retry key first, so they settle every attempt.
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
-    inDoubt &=
+    isSettled =
         switch (failure.code()) {
-          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> false;
+          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> true;
           // With no revision, a node had no room to read it, or the log none to remember its
           // writer.
-          case TOO_LARGE, GRAPH_FULL -> failure.revision() == Failure.NONE;
-          default -> true;
+          case TOO_LARGE, GRAPH_FULL -> failure.revision() != Failure.NONE;
+          default -> false;
         };
   }
 
   @Override
   void onRefused(Failure failure) {
     boolean wasEarly = failure.code() == ErrorCode.OUT_OF_ORDER;
-    inFlight = false;
+    endAttempt(failure.code() == ErrorCode.UNKNOWN_OUTCOME);
     if (turn != null) {
       turn.onRefused(wasEarly);
     }
-    inDoubt |= failure.code() == ErrorCode.UNKNOWN_OUTCOME;
     if (!wasEarly) {
       lastRefusal = failure;
     }
@@ -148,8 +179,7 @@ final class Call<T extends Response> extends Operation {
 
   @Override
   void onDisconnected(String reason) {
-    inDoubt |= inFlight;
-    inFlight = false;
+    endAttempt(true);
     if (turn != null) {
       turn.onDisconnected();
     }
@@ -168,16 +198,19 @@ final class Call<T extends Response> extends Operation {
 
   @Override
   void onFailed(Failure failure) {
+    endAttempt(true);
     finish();
-    if (retryKey != null && (inDoubt || inFlight)) {
+    if (retryKey != null && !isSettled && doubt.mayApply()) {
+      // A caller that repeats a commit until its outcome is known must learn when to stop.
+      boolean isFinal = failure.code() == ErrorCode.OUTCOME_FORGOTTEN && !leftDoubt;
       // A refusal's own words may say that its attempt applied nothing, which would mislead.
       String cause =
-          lastRefusal == null
+          lastRefusal == null || wasWithheld
               ? failure.message()
               : "the last attempt ended with " + failure.code().wireName();
       failure =
           new Failure(
-              ErrorCode.UNKNOWN_OUTCOME,
+              isFinal ? failure.code() : ErrorCode.UNKNOWN_OUTCOME,
               "the commit with writer \"%s\" and seq %d may or may not apply: %s"
                   .formatted(retryKey.writer(), retryKey.seq(), cause));
     }

@@ -15,9 +15,13 @@ final class Connection implements Environment.SocketListener {
   final URI node;
   final Environment.Socket socket;
   boolean isOpen;
-  boolean hasSentToken;
   boolean isDraining;
   Response.@Nullable Hello hello;
+
+  /** Whom the last token that was sent here stands for. */
+  @Nullable String holder;
+
+  long greetedAtMillis;
 
   /** When the node last gave a sign of life. Closing the socket is one. */
   long heardAtMillis;

@@ -105,6 +105,9 @@ final class FeedCursor extends Subscription {
   @Override
   void receive(Response response) {
     markServed();
+    if (response instanceof Response.Subscribed started && mark == Protocol.NONE) {
+      mark = started.mark();
+    }
     try {
       if (response instanceof Response.Changed changed) {
         int left = changed.revisions().size();

@@ -136,6 +136,21 @@ final class Link {
     return current == null ? null : current.hello;
   }
 
+  /** That of an attempt on the node in use. It names a scope of writers only if that matters. */
+  Doubt.Occasion occasion(boolean isScoped) {
+    Connection used = Objects.requireNonNull(current);
+    Response.Hello hello = Objects.requireNonNull(used.hello);
+    long nowMillis = environment.monotonicMillis();
+    String writers = used.holder == null ? hello.writers() : used.holder;
+    return new Doubt.Occasion(
+        nowMillis,
+        environment.unixMillis(),
+        hello.timeMillis() == Protocol.NONE
+            ? Protocol.NONE
+            : hello.timeMillis() + nowMillis - used.greetedAtMillis,
+        isScoped ? writers : null);
+  }
+
   /** The addresses of all the nodes that it knows. */
   List<URI> addresses() {
     return nodes.all().toList();
@@ -289,18 +304,19 @@ final class Link {
   }
 
   private void present() {
-    if (current != null && current.isOpen && presentOn(current.socket)) {
-      current.hasSentToken = true;
+    String token = current != null && current.isOpen ? presentOn(current.socket) : null;
+    if (current != null && token != null) {
+      current.holder = Tokens.holderOf(token);
     }
   }
 
-  /** Sends the token, and says whether there is one. */
-  boolean presentOn(Environment.Socket socket) {
+  /** Sends the token, if there is one, and returns it. */
+  @Nullable String presentOn(Environment.Socket socket) {
     String token = tokens == null ? null : tokens.current();
     if (token != null) {
       socket.send(RequestJson.encode(new Request.Auth(Protocol.NO_ID, token)));
     }
-    return token != null;
+    return token;
   }
 
   private void receive(Connection connection, Response response) {
@@ -330,7 +346,7 @@ final class Link {
   private void refuse(Connection connection, Failure failure) {
     boolean isAboutToken = failure.code() == ErrorCode.UNAUTHORIZED && tokens != null;
     // A node that got no token has judged none.
-    if (failure.code().isTransient() || (isAboutToken && !connection.hasSentToken)) {
+    if (failure.code().isTransient() || (isAboutToken && connection.holder == null)) {
       move(failure);
       return;
     }
@@ -408,6 +424,7 @@ final class Link {
     tokenRefusals = 0;
     refusers.clear();
     connection.hello = hello;
+    connection.greetedAtMillis = environment.monotonicMillis();
     connection.watchSilence(SILENCE_MILLIS);
     nodes.reached(connection.node);
     nodes.learn(hello.nodes());

@@ -30,6 +30,7 @@ final class Session implements Link.Listener {
 
   final Environment environment;
   final Link link;
+  final Doubts doubts = new Doubts();
   final PushDelay delay;
   final long timeoutMillis;
 

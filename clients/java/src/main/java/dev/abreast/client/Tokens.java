@@ -2,9 +2,12 @@ package dev.abreast.client;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.protocol.ValueJson;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -15,6 +18,9 @@ final class Tokens {
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
   private static final long LEAST_WAIT_MILLIS = 1000;
   private static final long FETCH_TIMEOUT_MILLIS = 10_000;
+
+  /** A token that names none of these roles is a console's. */
+  private static final List<String> ROLES = List.of("read", "write", "admin");
 
   private final Environment environment;
   private final Supplier<? extends CompletionStage<String>> source;
@@ -103,15 +109,40 @@ final class Tokens {
 
   /** A JWT's {@code exp}. Nodes judge the token; this only times its replacement. */
   private static OptionalLong expiryMillis(String token) {
+    return claimsOf(token).get("exp") instanceof Number seconds
+        ? OptionalLong.of(seconds.longValue() * 1000)
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Text that differs for two tokens if their subject or role may. A node can be set to read the
+   * role from any claim.
+   */
+  static String holderOf(String token) {
+    Map<?, ?> claims = claimsOf(token);
+    var roles = new TreeSet<String>();
+    claims.forEach((name, value) -> {
+      for (String role : ROLES) {
+        if (value instanceof List<?> list ? list.contains(role) : role.equals(value)) {
+          roles.add(role + " " + name);
+        }
+      }
+    });
+    return claims.isEmpty()
+        ? token
+        : Arrays.asList(claims.get("iss"), claims.get("sub"), roles).toString();
+  }
+
+  /** None unless it is a JWT. */
+  private static Map<?, ?> claimsOf(String token) {
     String[] parts = token.split("\\.", -1);
     try {
       return parts.length == 3
               && ValueJson.decode(Base64.getUrlDecoder().decode(parts[1])) instanceof Map<?, ?> map
-              && map.get("exp") instanceof Number seconds
-          ? OptionalLong.of(seconds.longValue() * 1000)
-          : OptionalLong.empty();
+          ? map
+          : Map.of();
     } catch (IllegalArgumentException | AbreastException notJwt) {
-      return OptionalLong.empty();
+      return Map.of();
     }
   }
 }

@@ -48,6 +48,7 @@ final class FakeEnvironment implements Environment {
   URI turnedTo;
 
   private long nowMillis;
+  private long sleptMillis;
   private long order;
 
   FakeEnvironment(long seed) {
@@ -67,6 +68,11 @@ final class FakeEnvironment implements Environment {
   /** Time passes, and no task runs. */
   void stall(long millis) {
     nowMillis += millis;
+  }
+
+  /** Only the time of day moves on. */
+  void sleep(long millis) {
+    sleptMillis += millis;
   }
 
   void advanceUntil(BooleanSupplier condition, long mostMillis) {
@@ -138,7 +144,7 @@ final class FakeEnvironment implements Environment {
 
   @Override
   public long unixMillis() {
-    return 1_000_000_000L + nowMillis;
+    return 1_000_000_000L + nowMillis + sleptMillis;
   }
 
   @Override

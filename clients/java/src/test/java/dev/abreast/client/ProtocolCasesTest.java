@@ -214,6 +214,7 @@ class ProtocolCasesTest {
         case "drop" -> world.socket().listener.onClose((String) subject);
         case "drain" -> world.socket().listener.onDrain();
         case "stall" -> world.stall((Long) subject);
+        case "sleep" -> world.sleep((Long) subject);
         case "wait" -> world.advance((Long) subject);
         default -> expect(kind, subject, step);
       }

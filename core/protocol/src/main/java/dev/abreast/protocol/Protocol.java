@@ -30,6 +30,12 @@ public final class Protocol {
           "feed_parts",
           "placement");
 
+  /**
+   * For how long a write that may have applied can be sent again. A cluster forgets a writer that
+   * has been idle for 24 hours, and the rest allows for its clocks.
+   */
+  public static final long RESEND_MILLIS = 20 * 3_600_000L;
+
   /** The longest gap between pushes that a group may ask for. */
   public static final long MOST_EVERY_MILLIS = 60_000;
 

@@ -34,6 +34,7 @@ public sealed interface Response {
    * @param sharedBy how many nodes serve clients at this one's URL, as behind a load balancer
    * @param stay whether a new client should settle here, and not at the first of {@code nodes}
    * @param full whether this node would refuse a group
+   * @param writers names the scope of the client's own writers, if it is a console
    */
   record Hello(
       int protocol,
@@ -46,10 +47,23 @@ public sealed interface Response {
       long epoch,
       int sharedBy,
       boolean stay,
-      boolean full)
+      boolean full,
+      @Nullable String writers)
       implements Response {
     public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
-      this(protocol, cluster, node, revision, nodes, List.of(), Protocol.NONE, 0, 1, false, false);
+      this(
+          protocol,
+          cluster,
+          node,
+          revision,
+          nodes,
+          List.of(),
+          Protocol.NONE,
+          0,
+          1,
+          false,
+          false,
+          null);
     }
 
     /** Whether a refusal by this node means that no other has room either. */
@@ -90,8 +104,13 @@ public sealed interface Response {
    *
    * @param revision the node's, if a group resumes from an earlier one, and else {@link
    *     Protocol#NONE}
+   * @param mark that of the revision after which a feed starts, or {@link Protocol#NONE}
    */
-  record Subscribed(long id, long revision) implements Response {
+  record Subscribed(long id, long revision, long mark) implements Response {
+    public Subscribed(long id, long revision) {
+      this(id, revision, Protocol.NONE);
+    }
+
     public Subscribed(long id) {
       this(id, Protocol.NONE);
     }

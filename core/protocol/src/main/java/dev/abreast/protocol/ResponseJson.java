@@ -137,6 +137,9 @@ public final class ResponseJson {
       if (hello.full()) {
         out.writeBooleanProperty("full", true);
       }
+      if (hello.writers() != null) {
+        out.writeStringProperty("writers", hello.writers());
+      }
       if (!hello.features().isEmpty()) {
         JsonOutput.field(out, "features", hello.features());
       }
@@ -150,9 +153,9 @@ public final class ResponseJson {
       out.writeObjectPropertyStart("members");
       result.members().forEach((name, member) -> MemberJson.write(out.writeName(name), member));
       out.writeEndObject();
-    } else if (response instanceof Response.Subscribed started
-        && started.revision() != Protocol.NONE) {
-      out.writeNumberProperty("revision", started.revision());
+    } else if (response instanceof Response.Subscribed started) {
+      JsonOutput.optional(out, "revision", started.revision());
+      JsonOutput.optional(out, "mark", started.mark());
     } else if (response instanceof Response.Lagging lagging) {
       out.writeNumberProperty("ms", lagging.millis());
       if (lagging.member() != null) {

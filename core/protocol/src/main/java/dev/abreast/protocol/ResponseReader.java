@@ -47,6 +47,7 @@ final class ResponseReader {
   private int sharedBy = 1;
   private boolean stay;
   private boolean full;
+  private @Nullable String writers;
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -98,6 +99,7 @@ final class ResponseReader {
       case "shared_by" -> sharedBy = MemberJson.position(in);
       case "stay" -> stay = in.bool();
       case "full" -> full = in.bool();
+      case "writers" -> writers = in.string();
       case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
       case "revision" -> revision = in.natural();
@@ -146,11 +148,12 @@ final class ResponseReader {
               epoch,
               sharedBy,
               stay,
-              full);
+              full,
+              writers);
       case "alive" -> new Response.Alive(epoch, nodes);
       case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());
-      case "subscribed" -> new Response.Subscribed(id, revision);
+      case "subscribed" -> new Response.Subscribed(id, revision, mark);
       case "snapshot" ->
           new Response.Snapshot(
               id,

@@ -28,6 +28,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -69,6 +70,9 @@ final class ConnectionOptions implements Http {
       defaultValue = "10",
       description = "How long a request keeps trying (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds;
+
+  /** The time of day, which goes on while the machine sleeps. */
+  InstantSource clock = InstantSource.system();
 
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
@@ -259,8 +263,12 @@ final class ConnectionOptions implements Http {
     List<String> problems = new ArrayList<>();
     boolean mayHaveArrived = false;
     HttpClient http = builder.build();
+    long lastMillis = clock.millis() + Protocol.RESEND_MILLIS;
     try {
       for (String url : nodes) {
+        if (mayHaveArrived && clock.millis() > lastMillis) {
+          break; // The cluster may have forgotten its retry key.
+        }
         URI node =
             URI.create(
                 withScheme(url).replaceFirst("(?i)^ws", "http").replaceFirst("(/v1/ws)?/*$", path));

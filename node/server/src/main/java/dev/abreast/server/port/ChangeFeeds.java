@@ -35,8 +35,11 @@ final class ChangeFeeds {
   private static final class Feed {
     final long id;
     final long openedNanos;
-    final long mark;
     final boolean inParts;
+
+    /** That of the revision after which it starts. The client is told, if it brought none. */
+    long mark;
+
     long sent;
 
     /** Where the next revision goes on, or 0 if none of it has been sent. */
@@ -158,11 +161,13 @@ final class ChangeFeeds {
   /** Why the graph, which has reached the feed's revision, can't go on from it, or null. */
   private static @Nullable Failure checkHistory(Feed feed, Graph graph) {
     try {
-      if (feed.mark == Protocol.NONE || graph.pin(feed.sent).mark() == feed.mark) {
+      long own = graph.pin(feed.sent).mark();
+      if (feed.mark == Protocol.NONE || own == feed.mark) {
+        feed.mark = own;
         return null;
       }
     } catch (AbreastException compacted) {
-      return compacted.failure();
+      return feed.mark == Protocol.NONE ? null : compacted.failure();
     }
     return new Failure(
         ErrorCode.BAD_REQUEST,
@@ -191,7 +196,7 @@ final class ChangeFeeds {
   private void accept(Feed feed) {
     if (!feed.isAccepted) {
       feed.isAccepted = true;
-      send(new Response.Subscribed(feed.id));
+      send(new Response.Subscribed(feed.id, Protocol.NONE, feed.mark));
     }
   }
 

@@ -414,9 +414,13 @@ public final class CommitEncoder {
     if (key == null || !caller.isConfined() || RANDOM_WRITER.matcher(key.writer()).matches()) {
       return key;
     }
-    String both = grant.subject().length() + " " + grant.subject() + key.writer();
-    return new RetryKey(
-        "console-" + UUID.nameUUIDFromBytes(both.getBytes(UTF_8)), key.seq(), key.follows());
+    return new RetryKey(scoped(grant, key.writer()), key.seq(), key.follows());
+  }
+
+  /** The name by which the log knows a writer of this console. */
+  static String scoped(Grant console, String writer) {
+    String both = console.subject().length() + " " + console.subject() + writer;
+    return "console-" + UUID.nameUUIDFromBytes(both.getBytes(UTF_8));
   }
 
   byte[] bytes() {

@@ -286,7 +286,8 @@ final class Session {
                 toldEpoch,
                 backend.replication().nodesAtOwnUrl(),
                 placement.isHere() && (!isFull || others.isEmpty()),
-                isFull)));
+                isFull,
+                accepted.caller().isConfined() ? CommitEncoder.scoped(accepted, "") : null)));
     PortCounters traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();

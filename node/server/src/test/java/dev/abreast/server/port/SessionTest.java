@@ -16,6 +16,10 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Outcome;
+import dev.abreast.protocol.Protocol;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.Placement;
 import dev.abreast.server.access.Grant;
@@ -32,6 +36,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +80,29 @@ class SessionTest extends WithBackend {
     channel.runPendingTasks();
     assertThat(client.messages).filteredOn(message -> message.contains("committed")).hasSize(30);
     assertThat(session.hasRoom()).isTrue();
+  }
+
+  @Test
+  void aGreetingNamesTheScopeOfItsSubjectsWriters() {
+    for (String subject : List.of("ann", "ann", "bob")) {
+      var thread = new SocketThread(channel.eventLoop(), backend);
+      new Session(client, client, "cluster", backend, thread).accept(confined(subject));
+    }
+
+    var scopes = client.received(Response.Hello.class).map(Response.Hello::writers).toList();
+    assertThat(scopes.getFirst()).isEqualTo(scopes.get(1)).isNotEqualTo(scopes.get(2));
+  }
+
+  @Test
+  void aFeedIsToldTheMarkOfTheRevisionAfterWhichItStarts() {
+    session.accept(Grant.UNRESTRICTED);
+    var start = backend.replication().graph().pinNewest();
+
+    session.handle(
+        new Session.Decoded(new Request.Changes(1, start.revision(), Protocol.NONE, true), null));
+
+    assertThat(client.received(Response.Subscribed.class))
+        .containsExactly(new Response.Subscribed(1, Protocol.NONE, start.mark()));
   }
 
   @ParameterizedTest
@@ -175,6 +203,14 @@ class SessionTest extends WithBackend {
 
   private static final class Client implements Session.Socket, Outlet {
     final List<String> messages = new ArrayList<>();
+
+    <T extends Response> Stream<T> received(Class<T> type) {
+      return messages.stream()
+          .map(message -> message.getBytes(UTF_8))
+          .map(json -> ResponseJson.decode(json, 0, json.length))
+          .filter(type::isInstance)
+          .map(type::cast);
+    }
 
     @Override
     public void send(byte[] bytes, int offset, int length) {
