@@ -20,7 +20,6 @@ These bugs are among the known issues, and 0.10.0 has a fix to start from.
 - One tenant's negative cost fails another's search: `journal/bugs/negative-cost-fails-every-search.md` there.
 - The limits on work count hidden rows exactly, and a fixed condition in a permission's loop runs before its claim: `journal/veiled-limits.md`.
 - A forerunner takes its console's place: `journal/bugs/consoles-flapped-at-a-nearly-full-zone.md`.
-- A large voter that restarts under load copies the graph again and again: `journal/restarting-a-large-voter.md`.
 
 ## Left
 

@@ -58,6 +58,15 @@ final class ChangeGate {
     }
   }
 
+  /** The index up to which the others of these voters have acknowledged this one's appends. */
+  long heldByAll(List<Address> voters) {
+    return voters.stream()
+        .filter(voter -> !voter.equals(self))
+        .mapToLong(voter -> matched.getOrDefault(voter, LogPosition.NONE).index())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   private synchronized boolean hold(Address to, Append append) {
     if (!held.containsKey(to)) {
       if (mayGo(to, append)) {

@@ -90,6 +90,11 @@ final class Exchange implements RpcPlugin.Outbox {
     return window;
   }
 
+  /** As {@link ChangeGate#heldByAll}. */
+  long heldByAll(List<Address> voters) {
+    return gate.heldByAll(voters);
+  }
+
   /**
    * Whether this voter may be a candidate. JRaft would stand on the log and the voters that a
    * checkpoint is about to replace. A voter that is leaving may be named by no other log, so a

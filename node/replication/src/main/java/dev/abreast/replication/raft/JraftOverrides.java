@@ -24,6 +24,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 
 /**
@@ -73,6 +74,8 @@ final class JraftOverrides {
   private static final Field LOG_MANAGER = field(NodeImpl.class, "logManager");
   private static final Method CLEAR_MEMORY =
       open(() -> LogManagerImpl.class.getDeclaredMethod("clearMemoryLogs", LogId.class));
+  private static final Field LOG_LOCK = field(LogManagerImpl.class, "writeLock");
+  private static final Field LAST_CUT = field(LogManagerImpl.class, "lastSnapshotId");
   private static final Field BALLOT_BOX = field(NodeImpl.class, "ballotBox");
   private static final Field BALLOT_LISTENER = field(BallotBox.class, "waiter");
   private static final Field APPEND_DATA = field(AppendEntriesRequest.class, "data_");
@@ -249,6 +252,30 @@ final class JraftOverrides {
     // Otherwise the disk has yet to catch up with a truncation.
     if (entries.getTerm(flushed.index()) == flushed.term()) {
       reach(() -> CLEAR_MEMORY.invoke(entries, new LogId(flushed.index(), flushed.term())));
+    }
+  }
+
+  /**
+   * Has the next checkpoint drop no entry from this index on. JRaft drops those up to the
+   * checkpoint before it, so its log is told that that one was cut earlier. It still holds all
+   * entries since.
+   *
+   * <p>Test: {@code KeptLogTest}.
+   */
+  void keepLogFrom(long index) {
+    LogManagerImpl entries = log();
+    Lock lock = (Lock) reach(() -> LOG_LOCK.get(entries));
+    lock.lock();
+    try {
+      long cut = Math.max(index, entries.getFirstLogIndex()) - 1;
+      if (cut < ((LogId) reach(() -> LAST_CUT.get(entries))).getIndex()) {
+        reach(() -> {
+          LAST_CUT.set(entries, new LogId(cut, entries.getTerm(cut)));
+          return entries;
+        });
+      }
+    } finally {
+      lock.unlock();
     }
   }
 

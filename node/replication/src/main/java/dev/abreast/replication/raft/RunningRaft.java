@@ -240,12 +240,24 @@ final class RunningRaft {
     }
     boolean urgent = isAmbiguous || snapshots.isDamaged() || isOutdated(disk.checkpointPosition());
     if (schedule.begin(urgent, snapshots.isBeingFetched())) {
+      keepLogForOthers();
       node.snapshot(status -> {
         if (!status.isOk()) {
           renewal = LogPosition.NONE;
         }
         schedule.end(status.isOk());
       });
+    }
+  }
+
+  /**
+   * Has a leader's next checkpoint spare the log that another voter lacks. That one would have to
+   * copy the graph, and the log would move on again while it loaded the copy.
+   */
+  private void keepLogForOthers() {
+    if (leadingTerm != 0) {
+      long needed = changes.isAdding() ? 0 : exchange.heldByAll(voters());
+      overrides.keepLogFrom(Math.max(needed, disk.log().startOfNewest(schedule.usefulLogBytes())));
     }
   }
 

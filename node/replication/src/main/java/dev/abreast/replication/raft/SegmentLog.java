@@ -146,6 +146,20 @@ final class SegmentLog implements LogStorage {
     return segments.values().stream().mapToLong(Segment::bytes).sum();
   }
 
+  /** Where the newest segments begin that have at most so many bytes. */
+  synchronized long startOfNewest(long mostBytes) {
+    long start = Long.MAX_VALUE;
+    long bytes = 0;
+    for (Segment segment : segments.descendingMap().values()) {
+      bytes += segment.bytes();
+      if (bytes > mostBytes) {
+        break;
+      }
+      start = segment.firstIndex();
+    }
+    return start;
+  }
+
   /** Reads an entry, or returns null if the log doesn't hold it. */
   @Nullable LogEntry read(long index) throws IOException {
     Map.Entry<Long, Segment> holder;

@@ -38,6 +38,9 @@ public final class CheckpointSchedule {
    */
   private static final int OVERDUE_FACTOR = 4;
 
+  /** A log of more than this part of the state's size takes longer to apply than that to copy. */
+  private static final int STATE_BYTES_PER_KEPT_BYTE = 4;
+
   /** A voter that is back needs about this long to load its checkpoint and to copy the log. */
   private static final long RETURN_NANOS = SECONDS.toNanos(15);
 
@@ -90,6 +93,11 @@ public final class CheckpointSchedule {
    */
   public synchronized void onVoterAway() {
     unhurriedUntilNanos = System.nanoTime() + RETURN_NANOS;
+  }
+
+  /** The most log that is worth keeping for a voter that lacks it. */
+  public synchronized long usefulLogBytes() {
+    return Math.max(leastLogBytes, stateBytes / STATE_BYTES_PER_KEPT_BYTE);
   }
 
   /** Whether to begin one now. After true, {@link #end} must follow. */
