@@ -22,6 +22,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SegmentLogTest {
   @TempDir Path folder;
@@ -169,6 +171,53 @@ class SegmentLogTest {
     assertThat(damage).isNull();
     assertThat(log.read(1)).isEqualTo(real.getFirst());
     assertThat(log.last()).isEqualTo(LogPosition.of(real.getLast()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 99", "2, 1", "2, 99"})
+  void aTextInATornEntryProvesNoFlush(int before, int ahead) throws IOException {
+    reopen(LogPosition.NONE);
+    append(1, 3, 10);
+    reopen(LogPosition.NONE);
+    for (int i = 0; i < before; i++) {
+      append(1, 1, 10);
+    }
+    long index = 4L + before;
+    LogEntry forged = entry(1, index + ahead, 0);
+    LogEntry torn = entry(1, index, 1_000);
+    torn.getData()
+        .duplicate()
+        .put(LogRecord.header(forged, forged.getData(), 0))
+        .put(LogRecord.seal(index + ahead + 1));
+    assertThat(log.appendEntry(torn)).isTrue();
+    log.close();
+    Path file = Disk.list(folder, Segment.NAMES).get(1);
+    byte[] cut = Arrays.copyOf(Files.readAllBytes(file), 500);
+
+    for (byte[] content : List.of(cut, Arrays.copyOf(cut, 4_096))) {
+      new LogEnd(folder, index).close();
+      reopenOn(file, content);
+      assertThat(damage).isNull();
+      assertThat(log.last().index()).isEqualTo(index - 1);
+    }
+  }
+
+  @Test
+  void aFlippedLengthHidesNoFlushedEntryAfterAPowerCut() throws IOException {
+    reopen(LogPosition.NONE);
+    append(1, 1, 3);
+    append(1, 2, 3);
+    log.close();
+    Path file = Disk.list(folder, Segment.NAMES).getFirst();
+    byte[] good = Arrays.copyOf(Files.readAllBytes(file), 512);
+
+    for (int bit = 0; bit < Byte.SIZE * LogRecord.HEADER_BYTES; bit++) {
+      byte[] flipped = good.clone();
+      flipped[FileFormat.headerBytes(0) + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      new LogEnd(folder, 1).close();
+      reopenOn(file, flipped);
+      assertThat(damage).as("bit %d", bit).contains("3 had been written");
+    }
   }
 
   @Test
