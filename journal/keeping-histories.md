@@ -20,7 +20,7 @@ of what moves, and what is linked or copied since the node still needs it. Any f
 Files that the node gives up are renamed, one by one, into a draft. A mark in the draft says that moves have begun, and opening the data folder
 finishes them. So a kill leaves no history in two halves.
 
-A kept folder is deleted only on proof. A replica writes a `Voucher` when the leader of several voters has confirmed its history, and that
+A kept folder is deleted only on [proof that the replica's present history holds it](bugs/vouched-folder-was-the-last-copy.md). A replica also writes a `Voucher` when the leader of several voters has confirmed its history, and that
 file travels with the history. It counts while the cluster's id and epoch stay the same. Only such a folder, a former voter's log, or one from before a recovery
 gets an epoch file, since an epoch that a node has merely heard says nothing about its files.
 
@@ -37,8 +37,7 @@ None of the losers was built. They were judged by reading.
 
 ## What it costs, and what is left
 
-- The replicas of an only voter keep every folder until the operator deletes it, and stop when a copy no longer fits.
+- A replica keeps each folder with no proof until the operator deletes it, and stops when a copy no longer fits.
 - A replica that is killed between the move and the new checkpoint starts empty, and copies again.
 - A replica that is killed, or told to stop while its disk still refuses, loses what was only in memory. So does one that has stopped following because it ran out of memory or a block failed.
-- The voucher rests on the cluster's promise. If a majority of several voters is put back together with its clocks, a replica that is short of disk may delete the last copy.
 - A damaged voter still drops the files that it can't use, but only once a whole majority has admitted it.

@@ -2,17 +2,16 @@
 // nothing shows that. The replica takes a copy of the graph, on a disk that reports 100 MiB free. Needs gcc and faketime.
 // Good: `recover` gets the commits from `before-copy-1`.
 // Its scene depends on timing.
-const { keptIn, log, run, shim, sleep, snapshot, startNode } = require("../../known-issues/lib");
-const { payments, recoverable, up, write, writeBulk } = require("../lib/steps");
-
-const SHORT_DISK = `#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <sys/statvfs.h>
-#define SHORT(name) int name(const char *path, struct name *disk) { \\
-  int result = ((int (*)(const char *, struct name *))dlsym(RTLD_NEXT, #name))(path, disk); \\
-  if (!result) disk->f_bavail = (100 << 20) / disk->f_frsize; \\
-  return result; }
-SHORT(statvfs) SHORT(statvfs64)`;
+const { keptIn, log, run, sleep, snapshot, startNode } = require("../../known-issues/lib");
+const {
+  clockBehind,
+  payments,
+  recoverable,
+  shortDisk,
+  up,
+  write,
+  writeBulk,
+} = require("../lib/steps");
 
 run(async () => {
   const [voter, replica] = [startNode(0, [0]), startNode(1, [0])];
@@ -29,19 +28,14 @@ run(async () => {
   await voter.stop();
   putBack();
   const backMs = Date.now() - snapshotAt;
-  voter.env = {
-    LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
-    FAKETIME: `-${Math.round(backMs / 1000)}`,
-    FAKETIME_DONT_FAKE_MONOTONIC: "1",
-    FAKETIME_FORCE_MONOTONIC_FIX: "0",
-  };
+  voter.env = clockBehind(Math.round(backMs / 1000));
   voter.start();
   const end = Date.now() + backMs;
   await write(voter, "Later", 100);
   const c = await up(voter);
   for (let i = 0; Date.now() < end; i++, await sleep(50)) await c.must([{ put: ["Later", i] }]);
   await writeBulk(voter, 150, 1);
-  replica.env = shim(SHORT_DISK);
+  replica.env = shortDisk();
   replica.start();
   await sleep(6000);
   await up(replica);

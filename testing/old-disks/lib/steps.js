@@ -7,10 +7,31 @@ const {
   log,
   ready,
   release,
+  shim,
   sleep,
   startNode,
   until,
 } = require("../../known-issues/lib");
+
+const SHORT_DISK = `#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <sys/statvfs.h>
+#define SHORT(name) int name(const char *path, struct name *disk) { \\
+  int result = ((int (*)(const char *, struct name *))dlsym(RTLD_NEXT, #name))(path, disk); \\
+  if (!result) disk->f_bavail = (100 << 20) / disk->f_frsize; \\
+  return result; }
+SHORT(statvfs) SHORT(statvfs64)`;
+
+/** The variables that make a node's disk report 100 MiB free. */
+const shortDisk = () => shim(SHORT_DISK);
+
+/** The variables that set a node's clock back. */
+const clockBehind = (seconds) => ({
+  LD_PRELOAD: "/usr/$LIB/faketime/libfaketimeMT.so.1",
+  FAKETIME: `-${seconds}`,
+  FAKETIME_DONT_FAKE_MONOTONIC: "1",
+  FAKETIME_FORCE_MONOTONIC_FIX: "0",
+});
 
 const oldNode = (i, voters, settings) =>
   startNode(i, voters, { ...settings, launcher: release("0.7.0") });
@@ -78,4 +99,15 @@ async function allAgree(ns, count) {
   return true;
 }
 
-module.exports = { oldNode, up, write, writeBulk, payments, recoverable, tryToCommit, allAgree };
+module.exports = {
+  shortDisk,
+  clockBehind,
+  oldNode,
+  up,
+  write,
+  writeBulk,
+  payments,
+  recoverable,
+  tryToCommit,
+  allAgree,
+};

@@ -208,9 +208,6 @@ final class GraphHost implements FeedHost {
 
   @Override
   public Export export(Consumer<byte[]> chunks, Consumer<Boolean> ended) {
-    return CheckpointExport.start(
-        graph,
-        chunk -> feedThread.execute(() -> chunks.accept(chunk)),
-        complete -> feedThread.execute(() -> ended.accept(complete)));
+    return CheckpointExport.start(graph, folder.ancestry(), feedThread, chunks, ended);
   }
 }

@@ -142,6 +142,14 @@ final class ReplicaBacking implements Backing, ReplicaStore {
   }
 
   @Override
+  public void appendDigests(byte[] stretch, Runnable written) {
+    applier.execute(() -> {
+      folder.ancestry().learn(stretch);
+      network.execute(written);
+    });
+  }
+
+  @Override
   public void abandonCopy() {
     applier.execute(this::closeCopy);
   }

@@ -12,6 +12,7 @@ import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
+import dev.abreast.replication.storage.Forebears;
 import dev.abreast.replication.storage.KeepReason;
 import dev.abreast.replication.storage.StoredGraph;
 import dev.abreast.replication.storage.Voucher;
@@ -130,8 +131,18 @@ final class ReplicaFiles implements AutoCloseable {
       folder.kept().keep(KeepReason.GAP);
     }
     reached = graph.head();
+    compareKeptFolders();
     flushSoon();
     return graph;
+  }
+
+  private void compareKeptFolders() throws IOException {
+    try {
+      folder.kept().compareWith(reached);
+    } catch (IOException e) {
+      LOG.warn("Cannot note which kept folders are no longer needed: {}", e.getMessage());
+      Forebears.delete(folder);
+    }
   }
 
   /** Notes the block that the loaded graph has just applied, and how long that took. */
@@ -200,6 +211,7 @@ final class ReplicaFiles implements AutoCloseable {
   void replaceWith(CheckpointDraft copy, long copyBytes) throws IOException {
     checkpointWriter.await(() -> {});
     folder.kept().trim(copyBytes);
+    folder.ancestry().saveAll();
     logWriter.await(() -> {
       log.endSegment();
       log.flush(reached);

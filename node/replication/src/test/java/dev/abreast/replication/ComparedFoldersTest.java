@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Ports;
+import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Choice;
 import dev.abreast.replication.voter.Recovery;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery from folders of which one ends before the other's checkpoint. */
 class ComparedFoldersTest extends NodesTestBase {
@@ -41,6 +44,67 @@ class ComparedFoldersTest extends NodesTestBase {
 
   @Test
   void votersThatWerePutBackTogetherAreNotTakenToHoldWhatAReplicaHas() throws Exception {
+    putVotersBackBehindAReplica();
+
+    assertThatThrownBy(() -> recover(behind, voters.getFirst()))
+        .isInstanceOf(Choice.RefusedException.class)
+        .hasMessageContaining("fork");
+  }
+
+  @Test
+  void aCopyFromSuchVotersDoesNotMakeTheReplicasOldFilesSpare() throws Exception {
+    putVotersBackBehindAReplica();
+    for (Address voter : voters) {
+      // Clocks that were put back too leave no pause.
+      Files.delete(data(voter).resolve("pauses"));
+    }
+    copyAfresh();
+
+    assertThat(adviceOnRoom()).contains("before-copy-1");
+    assertThatThrownBy(() -> recover(behind)).isInstanceOf(Choice.RefusedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyProvesThatItHoldsTheFilesThatItReplaces(boolean keepsDigests) throws Exception {
+    startVoters(2);
+    Replication replica = start(behind);
+    awaitReady();
+    commit(replica, 5, 10);
+    awaitSameHistory();
+    stop(behind);
+    commitUntilCheckpoints();
+    stopAll();
+    long revision = copyAfresh();
+    if (!keepsDigests && Files.exists(data(behind).resolve("digests"))) {
+      Files.move(data(behind).resolve("digests"), folder.resolve("outdated"));
+    }
+
+    assertThat(adviceOnRoom()).isEmpty();
+    assertThat(recover(behind)).isGreaterThanOrEqualTo(revision);
+  }
+
+  /** Voters that restart from a checkpoint can't send the blocks from before it. */
+  private long copyAfresh() throws Exception {
+    for (Address voter : voters) {
+      start(voter);
+    }
+    Replication replica = start(behind);
+    awaitSameHistory();
+    long revision = replica.graph().revision();
+    stopAll();
+    assertThat(data(behind).resolve("before-copy-1")).exists();
+    return revision;
+  }
+
+  /** It names the folders that the replica never deletes. */
+  private String adviceOnRoom() throws Exception {
+    try (DataFolder opened = DataFolder.open(data(behind))) {
+      return opened.kept().adviceOnRoom();
+    }
+  }
+
+  private void putVotersBackBehindAReplica() throws Exception {
     startVoters(2);
     awaitReady();
     commit(nodes.get(voters.getFirst()), 1, 10);
@@ -54,6 +118,7 @@ class ComparedFoldersTest extends NodesTestBase {
     awaitReady();
     commit(replica, 5, 10);
     awaitSameHistory();
+    await(() -> Files.exists(data(behind).resolve("vouched")));
     stopAll();
     for (Address voter : voters) {
       Files.move(data(voter), folder.resolve("lost" + voter.port()));
@@ -63,10 +128,6 @@ class ComparedFoldersTest extends NodesTestBase {
     awaitReady();
     commitUntilCheckpoints();
     stopAll();
-
-    assertThatThrownBy(() -> recover(behind, voters.getFirst()))
-        .isInstanceOf(Choice.RefusedException.class)
-        .hasMessageContaining("fork");
   }
 
   private Path snapshot(Address voter) {

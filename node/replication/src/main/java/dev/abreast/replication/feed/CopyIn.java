@@ -3,6 +3,7 @@ package dev.abreast.replication.feed;
 import dev.abreast.replication.feed.Message.Chunk;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Digests;
 import java.util.function.Consumer;
 
 /** Receives a checkpoint into the replica's store. */
@@ -40,6 +41,8 @@ final class CopyIn implements Connection.Handler {
   public void onMessage(Message message) {
     if (message instanceof Chunk(byte[] bytes)) {
       store.appendCopy(bytes, () -> connection.send(new Credit(bytes.length)));
+    } else if (message instanceof Digests(byte[] bytes)) {
+      store.appendDigests(bytes, () -> connection.send(new Credit(bytes.length)));
     } else {
       complete = message instanceof CopyEnd;
       connection.close("the copy has ended");

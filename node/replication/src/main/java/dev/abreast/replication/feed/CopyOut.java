@@ -1,17 +1,21 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.replication.feed.Message.Chunk;
+import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Digests;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a checkpoint of this node's graph to a replica, as fast as the replica writes it. */
 final class CopyOut implements Connection.Handler {
   private final Feed feed;
   private final Connection connection;
+  private final Copy request;
   private FeedHost.@Nullable Export export;
 
-  CopyOut(Feed feed, Connection connection) {
+  CopyOut(Feed feed, Connection connection, Copy request) {
+    this.request = request;
     this.feed = feed;
     this.connection = connection;
     connection.handWith(this);
@@ -32,6 +36,10 @@ final class CopyOut implements Connection.Handler {
     // A replica may be accepted by two nodes at once, and gives credit only to the one it chose.
     if (export == null) {
       export = feed.host.export(chunk -> connection.send(new Chunk(chunk)), this::onEnded);
+      if (request.takesDigests()) {
+        export.addDigests(
+            request.head().revision(), stretch -> connection.send(new Digests(stretch)));
+      }
     }
     export.allow(credit.bytes());
   }

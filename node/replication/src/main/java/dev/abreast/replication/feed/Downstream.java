@@ -64,7 +64,7 @@ final class Downstream {
           public void onMessage(Message message) {
             switch (message) {
               case Follow follow -> onFollow(connection, follow);
-              case Copy copy -> onCopy(connection, copy.head());
+              case Copy copy -> onCopy(connection, copy);
               case ChangeVoter change -> VoterChangeRelay.serve(feed, connection, change);
               case Attach attach ->
                   add(new Child(feed, connection, Child.Kind.FOLLOWER, attach.voter(), null));
@@ -220,7 +220,8 @@ final class Downstream {
     return true;
   }
 
-  private void onCopy(Connection connection, Head replaced) {
+  private void onCopy(Connection connection, Copy request) {
+    Head replaced = request.head();
     // A leader of several has a follower that is up to date, and better things to do.
     boolean spared = feed.role() == Role.LEADER && feed.voters().size() > 1;
     // This node may have been put back since the replica found itself too far behind.
@@ -232,7 +233,7 @@ final class Downstream {
       connection.send(new Refuse(Reason.FULL, sources()));
     } else {
       connection.send(new Accept(true));
-      copies.add(new CopyOut(feed, connection));
+      copies.add(new CopyOut(feed, connection, request));
       copiesServed++;
     }
   }

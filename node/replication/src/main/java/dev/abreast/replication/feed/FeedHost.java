@@ -59,6 +59,9 @@ public interface FeedHost {
 
   /** A checkpoint that is being written. */
   interface Export {
+    /** Has it end with the digests that this node has from a revision on. Call it first. */
+    default void addDigests(long revision, Consumer<byte[]> stretches) {}
+
     /** Lets it produce this many more bytes. */
     void allow(int bytes);
 

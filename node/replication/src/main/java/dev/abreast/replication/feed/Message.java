@@ -41,8 +41,9 @@ sealed interface Message {
    * A replica asks for a checkpoint.
    *
    * @param head where the history that it will replace ends, or empty from 0.5.0 and earlier
+   * @param takesDigests whether it can read {@link Digests}, which 0.9.1 and earlier can't
    */
-  record Copy(Head head) implements Message {}
+  record Copy(Head head, boolean takesDigests) implements Message {}
 
   /**
    * A follower opens its way to the leader. It gets its blocks through Raft.
@@ -128,6 +129,10 @@ sealed interface Message {
 
   @SuppressWarnings("ArrayRecordComponent") // Bulk data that is handed on, and never compared.
   record Chunk(byte[] bytes) implements Message {}
+
+  /** A stretch of the history that led to a copy. It proves which older files the copy holds. */
+  @SuppressWarnings("ArrayRecordComponent") // As for a chunk.
+  record Digests(byte[] bytes) implements Message {}
 
   record CopyEnd() implements Message {}
 

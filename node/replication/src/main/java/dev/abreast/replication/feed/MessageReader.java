@@ -18,6 +18,7 @@ import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Digests;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Forward;
@@ -66,7 +67,7 @@ final class MessageReader {
     byte tag = in.get();
     return switch (tag) {
       case 'F' -> follow();
-      case 'C' -> new Copy(in.hasRemaining() ? head() : Head.EMPTY);
+      case 'C' -> new Copy(in.hasRemaining() ? head() : Head.EMPTY, in.hasRemaining() && flag());
       case 'A' -> new Attach(in.hasRemaining() ? address() : null);
       case 'V' -> new ChangeVoter(address(), flag());
       case 'v' -> new VotersChanged(list(this::address), flag() ? failure() : null);
@@ -94,6 +95,7 @@ final class MessageReader {
       case 'o' -> new Outvoted(list(this::address));
       case 's' -> overview();
       case 'c' -> new Chunk(bytes());
+      case 'g' -> new Digests(bytes());
       case 'e' -> new CopyEnd();
       default -> throw new IllegalArgumentException("a feed message has the unknown tag " + tag);
     };

@@ -15,6 +15,7 @@ import dev.abreast.replication.feed.Message.Confirmed;
 import dev.abreast.replication.feed.Message.Copy;
 import dev.abreast.replication.feed.Message.CopyEnd;
 import dev.abreast.replication.feed.Message.Credit;
+import dev.abreast.replication.feed.Message.Digests;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Follow;
 import dev.abreast.replication.feed.Message.Forward;
@@ -69,7 +70,7 @@ final class MessageWriter {
         flag(m.verified()).flag(m.asGuest()).number(m.maxDepth()).number(m.gapNanos());
         number(m.epoch()).number(m.blockBytes()).number(m.level());
       }
-      case Copy m -> tag('C').head(m.head());
+      case Copy m -> tag('C').head(m.head()).flag(m.takesDigests());
       case Attach m -> tag('A').address(Objects.requireNonNull(m.voter()));
       case ChangeVoter m -> tag('V').address(m.voter()).flag(m.votes());
       case VotersChanged(List<Address> voters, Failure failure) -> {
@@ -118,6 +119,7 @@ final class MessageWriter {
               .address(m.leader())
               .cores(m.summary());
       case Chunk m -> tag('c').bytes(m.bytes());
+      case Digests m -> tag('g').bytes(m.bytes());
       case CopyEnd _ -> tag('e');
     }
   }

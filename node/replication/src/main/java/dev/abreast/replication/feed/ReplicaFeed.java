@@ -294,7 +294,7 @@ public final class ReplicaFeed extends Feed {
     Supplier<Message> request =
         () ->
             asked == Want.COPY
-                ? new Copy(ring.head())
+                ? new Copy(ring.head(), true)
                 : new Follow(
                     options.self(),
                     ring.head(),

@@ -22,6 +22,11 @@ public interface ReplicaStore {
   /** Adds to the checkpoint that is arriving, or starts one. */
   void appendCopy(byte[] chunk, Runnable written);
 
+  /** Takes some of the digests that led to the checkpoint that is arriving. */
+  default void appendDigests(byte[] stretch, Runnable written) {
+    written.run();
+  }
+
   /** Drops what has arrived of a checkpoint. */
   void abandonCopy();
 

@@ -8,6 +8,7 @@ import dev.abreast.replication.storage.Checkpoints;
 import dev.abreast.replication.storage.DamagedFileException;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.Forebears;
 import dev.abreast.replication.storage.Voucher;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -239,6 +240,7 @@ public final class Founding {
       Files.delete(file);
     }
     Voucher.delete(folder);
+    Forebears.delete(folder);
     new BlockLog(folder).clear();
     try (VoteFile vote = RaftDisk.openVote(folder)) {
       vote.vote(LogPosition.FOUNDING.term(), "");

@@ -1,6 +1,7 @@
 package dev.abreast.replication.storage;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,26 @@ public record Ancestors(LongArrayList revisions, LongArrayList digests) {
   public @Nullable Long digestAt(long revision) {
     int at = Arrays.binarySearch(revisions.elements(), 0, size(), revision);
     return at < 0 ? null : digests.getLong(at);
+  }
+
+  public boolean has(long revision, long digest) {
+    return Long.valueOf(digest).equals(digestAt(revision));
+  }
+
+  static Ancestors decode(ByteBuffer pairs) {
+    Ancestors all = none();
+    while (pairs.hasRemaining()) {
+      all.add(pairs.getLong(), pairs.getLong());
+    }
+    return all;
+  }
+
+  ByteBuffer encode() {
+    ByteBuffer pairs = ByteBuffer.allocate(size() * 2 * Long.BYTES);
+    for (int i = 0; i < size(); i++) {
+      pairs.putLong(revisions.getLong(i)).putLong(digests.getLong(i));
+    }
+    return pairs.flip();
   }
 
   int size() {

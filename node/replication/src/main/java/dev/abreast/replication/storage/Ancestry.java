@@ -1,15 +1,23 @@
 package dev.abreast.replication.storage;
 
 import dev.abreast.graph.Block;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,28 +91,70 @@ public final class Ancestry {
 
   /** What the saved stretches prove to have come before this revision and digest. */
   public Ancestors before(long revision, long digest) throws IOException {
-    Ancestors all = Ancestors.none();
-    if (!Files.isDirectory(folder)) {
-      return all;
-    }
     Deque<Ancestors> chain = new ArrayDeque<>();
-    long oldest = revision;
-    Long oldestDigest = digest;
-    for (Path file : Disk.list(folder, NAMES).reversed()) {
-      Ancestors stretch = read(file);
-      if (oldestDigest.equals(stretch.digestAt(oldest))) {
-        long start = stretch.revisions().getLong(0);
-        oldestDigest = stretch.digests().getLong(0);
-        stretch.dropFrom(oldest);
-        oldest = start;
-        chain.addFirst(stretch);
-      }
-    }
+    walkBack(revision, digest, chain::addFirst);
+    Ancestors all = Ancestors.none();
     for (Ancestors stretch : chain) {
       all.revisions().addAll(stretch.revisions());
       all.digests().addAll(stretch.digests());
     }
     return all;
+  }
+
+  /** Gives the same, one stretch at a time, from the newest. */
+  void walkBack(long revision, long digest, Consumer<Ancestors> action) throws IOException {
+    long oldest = revision;
+    long oldestDigest = digest;
+    for (Path file : files().reversed()) {
+      Ancestors stretch = read(file);
+      if (stretch.has(oldest, oldestDigest)) {
+        long start = stretch.revisions().getLong(0);
+        oldestDigest = stretch.digests().getLong(0);
+        stretch.dropFrom(oldest);
+        oldest = start;
+        action.accept(stretch);
+      }
+    }
+  }
+
+  /** The stretches that go past a revision, saved or not, for another node to {@link #learn}. */
+  public Stream<byte[]> after(long revision) throws IOException {
+    // In this order, a stretch that is saved meanwhile is not missed.
+    SortedMap<String, Supplier<Ancestors>> stretches = new TreeMap<>();
+    inMemory().forEach(stretch -> stretches.put(nameOf(stretch), () -> stretch));
+    files().forEach(file -> stretches.putIfAbsent(file.getFileName().toString(), () -> read(file)));
+    return stretches.values().stream()
+        .map(Supplier::get)
+        .filter(stretch -> stretch.size() > 0 && stretch.revisions().topLong() > revision)
+        .map(stretch -> stretch.encode().array());
+  }
+
+  /** Notes a stretch from another node, and may wait for the disk. */
+  public void learn(byte[] stretch) {
+    Ancestors steps = Ancestors.decode(ByteBuffer.wrap(stretch));
+    LongList revisions = steps.revisions();
+    LongList digests = steps.digests();
+    for (int i = 1; i < steps.size(); i++) {
+      if (note(
+          revisions.getLong(i - 1),
+          digests.getLong(i - 1),
+          revisions.getLong(i),
+          digests.getLong(i))) {
+        saveEnded();
+      }
+    }
+  }
+
+  private synchronized List<Ancestors> inMemory() {
+    List<Ancestors> stretches = new ArrayList<>(unsaved);
+    if (open.size() > 0) {
+      stretches.add(new Ancestors(open.revisions().clone(), open.digests().clone()));
+    }
+    return stretches;
+  }
+
+  private List<Path> files() throws IOException {
+    return Files.isDirectory(folder) ? Disk.list(folder, NAMES) : List.of();
   }
 
   private synchronized void endStretch() {
@@ -116,24 +166,21 @@ public final class Ancestry {
 
   /** A replay writes its stretches under the same names again, so restarts take no more room. */
   private void write(Ancestors stretch) throws IOException {
-    ByteBuffer pairs = ByteBuffer.allocate(stretch.size() * 2 * Long.BYTES);
-    for (int i = 0; i < stretch.size(); i++) {
-      pairs.putLong(stretch.revisions().getLong(i)).putLong(stretch.digests().getLong(i));
-    }
-    String name = "%018d-%016x".formatted(pairs.getLong(0), pairs.getLong(Long.BYTES));
-    Disk.replace(Disk.createFolder(folder).resolve(name), FORMAT.withBody(pairs.flip()));
+    Path file = Disk.createFolder(folder).resolve(nameOf(stretch));
+    Disk.replace(file, FORMAT.withBody(stretch.encode()));
+  }
+
+  private static String nameOf(Ancestors stretch) {
+    return "%018d-%016x".formatted(stretch.revisions().getLong(0), stretch.digests().getLong(0));
   }
 
   private static Ancestors read(Path file) {
-    Ancestors stretch = Ancestors.none();
     try {
-      for (ByteBuffer pairs = FORMAT.readBody(file); pairs.hasRemaining(); ) {
-        stretch.add(pairs.getLong(), pairs.getLong());
-      }
+      return Ancestors.decode(FORMAT.readBody(file));
     } catch (IOException e) {
       LOG.warn("{}. Folders are compared without it.", e.getMessage());
+      return Ancestors.none();
     }
-    return stretch;
   }
 
   private void deleteOldest() throws IOException {

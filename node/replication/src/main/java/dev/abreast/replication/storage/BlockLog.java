@@ -183,13 +183,27 @@ public final class BlockLog {
    * folder that has this head holds all that these files do, however far ahead its checkpoint is.
    */
   public @Nullable Head reachedFrom(Head end) throws IOException {
-    ByteBuffer fields = readReached();
+    ByteBuffer fields = readReached(reachedFile);
     if (fields.remaining() < REACHED_BYTES) {
       return null;
     }
-    Head reached = new Head(fields.getLong(), fields.getLong(), fields.getLong());
-    Head from = new Head(fields.getLong(), fields.getLong(), fields.getLong());
+    Head reached = nextHead(fields);
+    Head from = nextHead(fields);
     return from.equals(end) && reached.revision() > end.revision() ? reached : null;
+  }
+
+  /** The furthest head that the replica of a data folder has recorded, or null if none is known. */
+  static @Nullable Head reachedIn(Path data) {
+    try {
+      ByteBuffer fields = readReached(data.resolve(REACHED_FILE));
+      return fields.remaining() < REACHED_BYTES ? null : nextHead(fields);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private static Head nextHead(ByteBuffer fields) {
+    return new Head(fields.getLong(), fields.getLong(), fields.getLong());
   }
 
   /** Closes the segment, so that the next block will start a new one. */
@@ -267,16 +281,16 @@ public final class BlockLog {
   }
 
   private long reached() throws IOException {
-    return readReached().getLong();
+    return readReached(reachedFile).getLong();
   }
 
   /** The last revision of a block that is known to have been flushed. */
   private long flushed() throws IOException {
-    ByteBuffer fields = readReached();
+    ByteBuffer fields = readReached(reachedFile);
     return fields.getLong(fields.remaining() < REACHED_BYTES ? 0 : REACHED_BYTES / 2);
   }
 
-  private ByteBuffer readReached() throws IOException {
+  private static ByteBuffer readReached(Path reachedFile) throws IOException {
     try (FileChannel channel = FileChannel.open(reachedFile)) {
       return REACHED.readHeader(reachedFile, channel, 0);
     } catch (NoSuchFileException | DamagedFileException e) {

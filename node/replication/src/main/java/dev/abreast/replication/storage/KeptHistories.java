@@ -3,6 +3,7 @@ package dev.abreast.replication.storage;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
+import dev.abreast.graph.Head;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * of them may hold the last copy of commits that an only voter has lost.
  *
  * <p>So a node replaces files only with a history that is known to go on from them, or else after
- * {@link #keep} has returned. It deletes a kept folder only if a {@link Voucher} shows that a
- * majority holds its commits. The others are the operator's. Any thread may call it.
+ * {@link #keep} has returned. It deletes a kept folder only if its present history is {@linkplain
+ * Forebears proved} to hold all of its commits. The others are the operator's. Any thread may call
+ * it.
  */
 public final class KeptHistories {
   /** Room for the log until the next checkpoint of a small graph. */
@@ -97,6 +99,11 @@ public final class KeptHistories {
     return Disk.list(root, NAMES).stream().sorted(comparingLong(KeptHistories::numberOf)).toList();
   }
 
+  /** To be called when a replica has loaded its history, which ends in this head. */
+  public void compareWith(Head head) throws IOException {
+    Forebears.update(data, head, list().stream().filter(KeptHistories::isFromCopy).toList());
+  }
+
   /** What to add to the message about a failed write: nothing, or sentences after a space. */
   public String adviceOnRoom() {
     try {
@@ -130,7 +137,7 @@ public final class KeptHistories {
         keptBytes += sizeOf(kept);
       }
       for (int i = 0; i < spare.size() && isShort(bytes, keptBytes); i++) {
-        LOG.warn("Deleting {} for its room. The voters hold its commits.", spare.get(i));
+        LOG.warn("Deleting {} for its room. This node's graph holds its commits.", spare.get(i));
         keptBytes -= sizeOf(spare.get(i));
         Disk.rename(spare.get(i), trash);
         Disk.deleteTree(trash);
@@ -160,7 +167,9 @@ public final class KeptHistories {
     }
     // An epoch that the node has merely heard of would claim a history for these files. A
     // voter's log shows by itself whether several voters wrote it.
-    if (why == KeepReason.RECOVERY || why == KeepReason.DEMOTION || isSpare(draft)) {
+    if (why == KeepReason.RECOVERY
+        || why == KeepReason.DEMOTION
+        || (why != KeepReason.DIFFERS && Voucher.covers(draft, data))) {
       data.writeEpochTo(draft);
     }
     long last =
@@ -173,11 +182,8 @@ public final class KeptHistories {
     Files.delete(kept.resolve(markOf(why).getFileName()));
     LOG.info(
         "This node's earlier files are kept in {}. They matter only if the cluster has lost"
-            + " commits. {}",
-        kept,
-        isSpare(kept)
-            ? "They are deleted when the disk is needed."
-            : "They stay until you delete them.");
+            + " commits.",
+        kept);
     return kept;
   }
 
@@ -201,11 +207,20 @@ public final class KeptHistories {
     return draftOf(why).resolve("moving-" + why);
   }
 
-  /** A folder that differs, or that a command or a node has opened, is never spare. */
+  /**
+   * A folder that a command or a node has opened is never spare. Nor is any under an only voter,
+   * which an odd epoch stands for, since so few disks then hold each commit.
+   */
   private boolean isSpare(Path kept) {
-    return Voucher.covers(kept, data)
-        && !kept.getFileName().toString().startsWith(KeepReason.DIFFERS.prefix)
+    return data.epoch() % 2 == 0
+        && isFromCopy(kept)
+        && Forebears.include(root, kept)
         && !Files.exists(kept.resolve(DataFolder.LOCK));
+  }
+
+  /** Only before a copy does a replica record exactly where its files end. */
+  private static boolean isFromCopy(Path kept) {
+    return kept.getFileName().toString().startsWith(KeepReason.COPY.prefix);
   }
 
   private boolean isShort(long wantedBytes, long keptBytes) {

@@ -2,6 +2,7 @@ package dev.abreast.replication.voter;
 
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.Disk;
+import dev.abreast.replication.storage.Forebears;
 import dev.abreast.replication.voter.Choice.RefusedException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -76,6 +77,7 @@ public final class Recovery implements Closeable {
         unreadable.add(cannotRead(source.folder().path(), e));
       }
     }
+    histories.removeIf(this::isOutlived);
     return new Survey(histories, empty, unreadable);
   }
 
@@ -122,6 +124,17 @@ public final class Recovery implements Closeable {
         folder.returnToOwner();
       }
     }
+  }
+
+  /** Whether a replica has proved that it holds this history, by digests that are gone by now. */
+  private boolean isOutlived(History kept) {
+    Source source = Objects.requireNonNull(sources.get(kept));
+    long digest = Objects.requireNonNull(kept.digests().get(kept.last()));
+    return Forebears.of(source.home().path()).has(kept.last(), digest)
+        && sources.entrySet().stream()
+            .anyMatch(other ->
+                other.getValue().folder().equals(source.home())
+                    && kept.last() < other.getKey().first());
   }
 
   private Source sourceOf(Choice choice) {

@@ -188,7 +188,7 @@ class DivergenceTest {
           @Override
           public void onClose(String reason) {}
         });
-    link.send(new Message.Copy(head));
+    link.send(new Message.Copy(head, true));
     cluster.network.run(500);
     return answers.getFirst();
   }

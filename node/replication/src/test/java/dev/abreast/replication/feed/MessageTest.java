@@ -27,7 +27,8 @@ class MessageTest {
   @Test
   void aMessageOfAnOlderNodeIsTheStartOfOurs() {
     assertExtends(new Attach(NODE), 1, new Attach(null));
-    assertExtends(new Message.Copy(HEAD), 1, new Message.Copy(Head.EMPTY));
+    assertExtends(new Message.Copy(HEAD, true), 1, new Message.Copy(Head.EMPTY, false));
+    assertExtends(new Message.Copy(HEAD, true), 25, new Message.Copy(HEAD, false));
     Confirm confirm = new Confirm(5, true, HEAD, 2, 6);
     assertExtends(confirm, 10, new Confirm(5, true, null, 0, Confirm.NO_INDEX));
     assertExtends(confirm, 42, new Confirm(5, true, HEAD, 2, Confirm.NO_INDEX));

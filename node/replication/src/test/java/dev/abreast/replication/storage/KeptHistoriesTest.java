@@ -3,6 +3,8 @@ package dev.abreast.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.abreast.graph.Head;
+import dev.abreast.replication.raft.Founding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -24,6 +26,8 @@ class KeptHistoriesTest {
   private KeptHistories histories;
   private long diskBytes = 1L << 40;
   private boolean isVouched = true;
+  private boolean isProved = true;
+  private Head head = Head.EMPTY;
 
   @BeforeEach
   void open() throws IOException {
@@ -94,6 +98,7 @@ class KeptHistoriesTest {
   @Test
   void aFullDiskCostsNoFolderThatTheVotersAreNotKnownToHold() throws IOException {
     isVouched = false;
+    isProved = false;
     for (int i = 0; i < 3; i++) {
       copy(MIB);
     }
@@ -108,20 +113,35 @@ class KeptHistoriesTest {
     assertThat(histories.list()).noneMatch(kept -> Files.exists(kept.resolve("epoch")));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFolderIsSpareNoLongerOnceTheClusterHasShrunkOrBeenRecovered(boolean hasShrunk)
-      throws IOException {
+  @Test
+  void aCopyWithNoProofMakesEveryEarlierFolderStayWhateverTheVotersConfirmed() throws IOException {
     copy(MIB);
     copy(MIB);
     assertThat(histories.adviceOnRoom()).isEmpty();
-    if (hasShrunk) {
-      folder.raiseEpoch(3);
-    } else {
-      folder.reassign("another");
+    isProved = false;
+    copy(MIB);
+    isProved = true;
+    copy(MIB);
+
+    diskBytes = 0;
+    histories.makeRoom(MIB);
+
+    assertThat(kept()).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shrunk", "recovered", "set back"})
+  void aFolderIsSpareNoLongerOnceTheClusterOrTheGraphIsAnother(String how) throws IOException {
+    copy(MIB);
+    copy(MIB);
+    assertThat(histories.adviceOnRoom()).isEmpty();
+
+    switch (how) {
+      case "shrunk" -> folder.raiseEpoch(3);
+      case "recovered" -> Founding.found(folder, channel -> channel.write(ByteBuffer.allocate(1)));
+      default -> histories.compareWith(Head.EMPTY);
     }
     diskBytes = 0;
-
     histories.makeRoom(MIB);
 
     assertThat(kept()).containsExactly("1");
@@ -166,6 +186,13 @@ class KeptHistoriesTest {
       }
       copy.commit();
     }
+    Head next = new Head(head.revision() + 1, 0, head.digest() + 7);
+    if (isProved) {
+      folder.ancestry().note(head.revision(), head.digest(), next.revision(), next.digest());
+    }
+    head = next;
+    new BlockLog(folder).flush(head);
+    histories.compareWith(head);
     if (isVouched) {
       Voucher.write(folder, 2);
     }

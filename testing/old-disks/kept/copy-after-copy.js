@@ -1,7 +1,6 @@
 // It needs root, for a disk of 300 MiB. Three sound voters hold a graph of 40 MB under heavy writes. A replica stalls as each copy arrives, so
-// that it has to copy again before the leader has confirmed it. It keeps each such copy for good, though all came from the voters of one cluster and epoch.
-// Its disk fills, and it exits, and does so at each start even when the writes have ended.
-// Good: the replica gets ready. CONTROL=1 lets it catch up after each copy, and it then deletes the old ones.
+// that it has to copy again before the leader has confirmed it.
+// Good: it deletes the old copies, and gets ready. CONTROL=1 lets it catch up after each.
 // Depends on timing.
 // Not in CI: it takes a minute or more.
 const fs = require("node:fs");
@@ -17,7 +16,7 @@ const {
   sleep,
   smallDisk,
   startNode,
-} = require("../lib");
+} = require("../../known-issues/lib");
 
 run(async () => {
   const settings = { java: jvm("512m", 2), args: ["--graph-mib", "512"] };
