@@ -14,12 +14,14 @@ The [fix for the other small files](bad-sector-in-small-file-stops-every-start.m
 
 ## Fix
 
-**None; it is still a known issue.** Taking the file for a damaged one was tried, and [lost data](passing-read-error-empties-only-voter.md). A second copy, as the epoch has, would do, and has not been tried. Staying down loses nothing.
+A node keeps `identity-copy`, and writes an unreadable `identity` again from it. Taking the file for a damaged one had been tried, and [lost data](passing-read-error-empties-only-voter.md).
+
+The copy is deleted before the identity changes, so it can't bring back an old cluster, or undo the mark of `grow`. An earlier release doesn't do that, so each start writes the copy afresh.
 
 ## Test
 
-`testing/known-issues/recovery/bad-sector-in-identity-stops-every-start.js` shows it.
+`BadSectorTest.anUnreadableIdentityIsWrittenAgainFromItsCopy` failed without the fix. `theCopyDoesNotFreeAFolderThatHasBeenGrown` guards it.
 
 ## Cost
 
-None.
+One small flush at each start. A folder has no copy until this release has run on it.

@@ -14,12 +14,12 @@ A cluster had grown from one voter to three. With its first list, a voter exited
 
 ## Fix
 
-**None; it is still a known issue.** To try: also ask the voters that those name.
+Once it has found such a file, the voter also asks those that its checkpoint and its log name, and those that any answer names. The answers alone would not do, since everyone on the list may be gone.
 
 ## Test
 
-`testing/known-issues/recovery/first-voters-list-keeps-bad-sector-fatal.js` shows it.
+`UnreadableFilesTest.soDoVotersThatOnlyItsLogNames`.
 
 ## Cost
 
-None.
+Such a start reads the log twice.

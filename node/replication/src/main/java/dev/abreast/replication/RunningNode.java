@@ -98,6 +98,7 @@ final class RunningNode implements Replication {
         new PeerNetwork("feed", config.security(), () -> assembled.join().clusterId());
     try {
       folder.mendEpoch();
+      folder.copyIdentity();
       if (votes) {
         new Strikes(folder).requireFewerThanTwo();
         if (config.voters().size() == 1) {

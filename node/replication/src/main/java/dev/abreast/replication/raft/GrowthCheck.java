@@ -3,6 +3,8 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.DataFolder;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -20,14 +22,19 @@ final class GrowthCheck {
   private static final long ANSWER_TIMEOUT_MILLIS = 2_500;
 
   private final Address self;
+  private final DataFolder folder;
   private final Transport transport;
   private final Supplier<VoterStatus> own;
   private final Consumer<Throwable> onFatal;
   private long nextAskNanos = System.nanoTime();
 
   GrowthCheck(
-      Address self, Transport transport, Supplier<VoterStatus> own, Consumer<Throwable> onFatal) {
-    this.self = self;
+      RaftConfig config,
+      Transport transport,
+      Supplier<VoterStatus> own,
+      Consumer<Throwable> onFatal) {
+    self = config.self();
+    folder = config.folder();
     this.transport = transport;
     this.own = own;
     this.onFatal = onFatal;
@@ -37,6 +44,14 @@ final class GrowthCheck {
   boolean applies() {
     VoterStatus status = own.get();
     return status.whole() && status.voters().equals(List.of(self)) && status.epoch() != 0;
+  }
+
+  /** To be called before this voter can lead, and so take an epoch. */
+  void noteLostEpoch() throws IOException {
+    VoterStatus status = own.get();
+    if (status.voters().equals(List.of(self)) && status.showsHistory() && status.epoch() == 0) {
+      folder.noteLostEpoch();
+    }
   }
 
   void onRequest(Address from) {
@@ -61,11 +76,22 @@ final class GrowthCheck {
   /** Ends this voter if the other has known it in a later cluster of several. */
   void hear(VoterStatus other) {
     if (applies() && own.get().isOutgrownBy(other) && other.voters().contains(self)) {
-      onFatal.accept(
-          new DivergedException(
-              "it is from when this was the only voter, and the cluster has since grown to "
-                  + Peers.list(other.voters()),
-              other.voters()));
+      onFatal.accept(verdictOn(other.voters()));
     }
+  }
+
+  private IOException verdictOn(List<Address> voters) {
+    if (folder.hasLostEpoch()) {
+      return new IOException(
+          ("another node counts this only voter among %s. This one once lost its epoch, so it"
+                  + " can't tell which of them is out of date, and has changed nothing. If the other"
+                  + " was removed, stop it and empty its folder. If the cluster has grown since"
+                  + " this folder was written, move %s elsewhere and start on an empty one")
+              .formatted(Peers.list(voters), folder.path()));
+    }
+    return new DivergedException(
+        "it is from when this was the only voter, and the cluster has since grown to "
+            + Peers.list(voters),
+        voters);
   }
 }

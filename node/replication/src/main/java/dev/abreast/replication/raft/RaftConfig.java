@@ -47,6 +47,15 @@ public record RaftConfig(
         CommitRoom.OF_THIS_PROCESS);
   }
 
+  /** Every other node on its lists of voters. */
+  List<Address> others() {
+    return lists().stream()
+        .flatMap(List::stream)
+        .filter(voter -> !voter.equals(self))
+        .distinct()
+        .toList();
+  }
+
   /** Each list that may name the present voters. */
   List<List<Address>> lists() {
     return List.of(voters, overruledVoters);

@@ -72,7 +72,7 @@ public final class RaftNode implements AutoCloseable {
     Supplier<VoterStatus> own = () -> status(Objects.requireNonNull(disk));
     lonePeers = new LonePeers(transport, machine, own);
     removalCheck = new RemovalCheck(config, transport, lonePeers);
-    growthCheck = new GrowthCheck(config.self(), transport, own, this::fail);
+    growthCheck = new GrowthCheck(config, transport, own, this::fail);
     setAside = new SetAsideCheck(config, transport);
   }
 
@@ -270,6 +270,7 @@ public final class RaftNode implements AutoCloseable {
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
+      growthCheck.noteLostEpoch();
       if (growthCheck.applies() && stopped.await(GrowthCheck.LISTEN_MILLIS, MILLISECONDS)) {
         return;
       }

@@ -3,7 +3,9 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.UnreadableFileException;
 import java.io.IOException;
@@ -12,11 +14,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,21 +34,15 @@ final class UnreadableFiles {
   private static final List<String> NAMES = List.of("vote", "end", "witness", "applied", "stopped");
   private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
   private static final long GAP_MILLIS = 500;
-  private static final long ANSWER_MILLIS = 2_500;
 
   private final RaftConfig config;
   private final Transport transport;
-  private final List<Address> others;
+  private final Set<Address> others;
 
   UnreadableFiles(RaftConfig config, Transport transport) {
     this.config = config;
     this.transport = transport;
-    others =
-        config.lists().stream()
-            .flatMap(List::stream)
-            .filter(voter -> !voter.equals(config.self()))
-            .distinct()
-            .toList();
+    others = new HashSet<>(config.others());
   }
 
   /**
@@ -55,6 +51,10 @@ final class UnreadableFiles {
    * @throws UnreadableFileException if the others can't make up for one
    */
   void clear(CountDownLatch stopped) throws IOException, InterruptedException {
+    if (find().isEmpty()) {
+      return;
+    }
+    addLoggedVoters();
     long startNanos = System.nanoTime();
     do {
       Map<Path, UnreadableFileException> found = find();
@@ -113,26 +113,32 @@ final class UnreadableFiles {
   }
 
   private Map<Address, VoterStatus> askOthers() {
-    Map<Address, CompletableFuture<Object>> asked = new HashMap<>();
-    for (Address voter : others) {
-      CompletableFuture<Object> answer = new CompletableFuture<>();
-      transport.call(
-          voter,
-          Transport.Channel.CONTROL,
-          RaftMessages.Ask.GLANCE,
-          ANSWER_MILLIS,
-          answer::complete);
-      // A transport that has closed answers nothing.
-      asked.put(
-          voter,
-          answer.completeOnTimeout(RaftMessages.refusal("no answer"), ANSWER_MILLIS, MILLISECONDS));
-    }
-    Map<Address, VoterStatus> heard = new HashMap<>();
-    asked.forEach((voter, answer) -> {
-      if (answer.join() instanceof VoterStatus status) {
-        heard.put(voter, status);
-      }
-    });
+    Map<Address, VoterStatus> heard = RollCall.take(transport, others, RaftMessages.Ask.GLANCE);
+    heard.values().forEach(said -> addOthers(said.voters()));
     return heard;
+  }
+
+  /** The list that this voter was started with may be outdated. */
+  private void addLoggedVoters() {
+    try (Checkpoint newest = config.folder().checkpoints().latest()) {
+      SnapshotMeta label = newest == null ? null : RaftDisk.labelOf(newest);
+      if (label != null) {
+        addOthers(Membership.of(label).everyone());
+      }
+      for (Path file : Disk.list(RaftDisk.filesOf(config.folder()), Segment.NAMES)) {
+        try (Segment segment = Segment.open(file, Segment.NONE_COVERED)) {
+          segment
+              .configurationsFound()
+              .forEach(entry -> addOthers(Membership.of(entry).everyone()));
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot read who votes: {}", e.getMessage());
+    }
+  }
+
+  private void addOthers(List<Address> voters) {
+    others.addAll(voters);
+    others.remove(config.self());
   }
 }

@@ -30,6 +30,10 @@ public final class DataFolder implements Closeable {
   /** The file that the process which uses the folder keeps open and locked. */
   public static final String LOCK = "lock";
 
+  /** It stands in for an identity that the disk can't read. It is never older than that. */
+  private static final String IDENTITY_COPY = "identity-copy";
+
+  private static final String EPOCH_LOST = "epoch-lost";
   private static final String LINEAGE = "lineage";
   private static final String PAUSES = "pauses";
   private static final String RESTORING = "restoring";
@@ -110,6 +114,7 @@ public final class DataFolder implements Closeable {
                 for (String name : HISTORY) {
                   Disk.deleteTree(path.resolve(name));
                 }
+                deleteIdentityCopy(path);
                 Files.deleteIfExists(path.resolve("identity"));
               }
             });
@@ -127,6 +132,7 @@ public final class DataFolder implements Closeable {
     FileChannel lock = FileChannel.open(Disk.createFolder(path).resolve(LOCK), CREATE, WRITE);
     try {
       if (lock.tryLock() != null) {
+        replaceUnreadableIdentity(path);
         GrownMark.requireNone(path);
         beforeReading.run();
         return new DataFolder(path, lock);
@@ -188,8 +194,44 @@ public final class DataFolder implements Closeable {
 
   /** Gives the folder to a cluster whatever it belonged to, which is how a new one is founded. */
   public synchronized void reassign(String id) throws IOException {
+    deleteIdentityCopy(path);
     Disk.replace(path.resolve("identity"), IDENTITY.header(id.getBytes(UTF_8)));
     clusterId = id;
+    copyIdentity();
+  }
+
+  /** Writes the identity's copy afresh, if the disk allows it. */
+  public synchronized void copyIdentity() {
+    String id = clusterId;
+    try {
+      if (id != null) {
+        Disk.replace(path.resolve(IDENTITY_COPY), IDENTITY.header(id.getBytes(UTF_8)));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", path.resolve(IDENTITY_COPY), e.getMessage());
+    }
+  }
+
+  /** To be called before the identity changes. */
+  static void deleteIdentityCopy(Path path) throws IOException {
+    if (Files.deleteIfExists(path.resolve(IDENTITY_COPY))) {
+      Disk.syncFolder(path);
+    }
+  }
+
+  private static void replaceUnreadableIdentity(Path path) throws IOException {
+    try {
+      var _ = GrownMark.read(path);
+    } catch (UnreadableFileException e) {
+      ByteBuffer copy = readFields(path.resolve(IDENTITY_COPY), IDENTITY);
+      if (copy == null) {
+        throw e;
+      }
+      LOG.warn("{}. It is written again from its copy. Check the disk.", e.getMessage());
+      byte[] id = new byte[copy.remaining()];
+      copy.get(id);
+      Disk.replace(path.resolve("identity"), IDENTITY.header(id));
+    }
   }
 
   /** The cluster's highest epoch that this node has heard of, or 0. */
@@ -202,6 +244,15 @@ public final class DataFolder implements Closeable {
       writeEpoch(heard);
       epoch = heard;
     }
+  }
+
+  /** Durably notes that an only voter has found no epoch, so that any which it takes is a guess. */
+  public void noteLostEpoch() throws IOException {
+    Disk.replace(path.resolve(EPOCH_LOST), ByteBuffer.allocate(0));
+  }
+
+  public boolean hasLostEpoch() {
+    return Files.exists(path.resolve(EPOCH_LOST));
   }
 
   /** Writes again any file of the epoch that is damaged or missing. */

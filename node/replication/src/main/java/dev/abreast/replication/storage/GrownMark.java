@@ -43,6 +43,7 @@ public record GrownMark(String oldClusterId, String newClusterId, Path successor
   /** Marks the folder, durably. It must be closed next. */
   public void write(DataFolder folder) throws IOException {
     String fields = String.join("\n", oldClusterId, newClusterId, successor.toString());
+    DataFolder.deleteIdentityCopy(folder.path());
     Disk.replace(fileIn(folder.path()), FORMAT.header(fields.getBytes(UTF_8)));
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +151,31 @@ class LoneVoterTest extends PlayedVotersTestBase {
     var _ = starting.send(starting.transport, RaftMessages.Ask.STATUS);
 
     assertSetAside();
+  }
+
+  @Test
+  void oneThatHasLostItsEpochHaltsAndKeepsItsData() throws Exception {
+    Played removed = play(2);
+    removed.epoch = 2;
+    folder.raiseEpoch(3);
+    leadAloneAgain();
+    node.close();
+    folder.close();
+    Files.delete(root.resolve("epoch"));
+    Files.delete(root.resolve("epoch-copy"));
+    folder = DataFolder.open(root);
+    leadAloneAgain();
+    folder.raiseEpoch(Epochs.suiting(0, 1));
+    node.close();
+    folder.close();
+    folder = DataFolder.open(root);
+    leadAloneAgain();
+
+    removed.transport.tell(self, Transport.Channel.CONTROL, removed.status());
+
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
+        .isNotInstanceOf(DivergedException.class)
+        .hasMessageContaining("was removed");
   }
 
   @Test

@@ -125,6 +125,36 @@ class BadSectorTest {
   }
 
   @Test
+  void anUnreadableIdentityIsWrittenAgainFromItsCopy() throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.adopt("first");
+      folder.reassign("second");
+    }
+    spoilIdentity();
+
+    try (DataFolder folder = DataFolder.open(path)) {
+      assertThat(folder.clusterId()).isEqualTo("second");
+    }
+    assertThat(DataFolder.readClusterId(path)).isEqualTo("second");
+  }
+
+  @Test
+  void theCopyDoesNotFreeAFolderThatHasBeenGrown() throws IOException {
+    try (DataFolder folder = DataFolder.open(path)) {
+      folder.adopt("old");
+      new GrownMark("old", "new", path.resolve("grown")).write(folder);
+    }
+    spoilIdentity();
+
+    assertThatThrownBy(() -> DataFolder.open(path).close()).hasMessageContaining("can't be read");
+  }
+
+  private void spoilIdentity() throws IOException {
+    Files.delete(path.resolve("identity"));
+    Files.createSymbolicLink(path.resolve("identity"), path.resolve("checkpoints"));
+  }
+
+  @Test
   void aClosedFileIsNotDamaged() throws IOException {
     FileChannel channel = FileChannel.open(path);
     channel.close();

@@ -31,6 +31,20 @@ class UnreadableFilesTest extends VotersTestBase {
     voters.awaitAll(voters.commit(2, 10));
   }
 
+  @Test
+  void soDoVotersThatOnlyItsLogNames() throws IOException {
+    voters.start(3);
+    voters.awaitAll(voters.commit(2, 10));
+    Node node = voters.followers().getFirst();
+    node.stop();
+    spoil(node, "vote");
+
+    node.start(List.of(node, voters.add(), voters.add()));
+
+    voters.await("the start to end", () -> node.fatal != null || node.voter.waitingFor() == null);
+    assertThat(node.fatal).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void anErrorOnEveryDiskChangesNothing(int count) throws IOException {
