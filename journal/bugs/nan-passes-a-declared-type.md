@@ -11,7 +11,7 @@ NaN is a float, and compares with nothing. So the guard found no row, as it does
 
 ## Fix
 A call gets `bad_request` if a parameter with a declared type is NaN, or a list that holds one. Constraints on stored values are as they were.
-The type `MAP` says nothing about a map's values, so those are still not checked.
+The first fix left out maps, which a tester of it noticed. They are searched too now.
 
 ## Test
 `CallerTest.nanIsOfNoDeclaredType`.

@@ -125,9 +125,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
 
   /** NaN compares with nothing, so it would pass a guard as a value of the wrong type does. */
   private static boolean holdsNan(@Nullable Object value) {
-    return value instanceof List<?> list
-        ? list.stream().anyMatch(Caller::holdsNan)
-        : value instanceof Double number && number.isNaN();
+    return switch (value) {
+      case List<?> list -> list.stream().anyMatch(Caller::holdsNan);
+      case Map<?, ?> map -> map.values().stream().anyMatch(Caller::holdsNan);
+      case Double number -> number.isNaN();
+      case null, default -> false;
+    };
   }
 
   /** Gives the caller's own text the claims that it reads. */

@@ -19,19 +19,24 @@ final class CallerTest {
       new Definition.Query(
           new Member("RETURN $end"),
           true,
-          Map.of("end", DeclaredType.parse("FLOAT | LIST<LIST<FLOAT>>")));
+          Map.of("end", DeclaredType.parse("FLOAT | LIST<LIST<FLOAT>> | MAP")));
 
   /** It compares with nothing, so it would pass a guard as a value of another type does. */
   @Test
   void nanIsOfNoDeclaredType() {
-    for (Object end : List.of(Double.NaN, List.of(List.of(1.5, Double.NaN)))) {
+    for (Object end :
+        List.of(
+            Double.NaN,
+            List.of(List.of(1.5, Double.NaN)),
+            Map.of("shifts", List.of(Map.of("end", Double.NaN))))) {
       assertThatThrownBy(() -> call(end))
           .hasMessageContainingAll("$end must be FLOAT", "NaN")
           .isInstanceOfSatisfying(
               AbreastException.class,
               refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.BAD_REQUEST));
     }
-    for (Object end : List.of(Double.POSITIVE_INFINITY, List.of(List.of(1.5)))) {
+    for (Object end :
+        List.of(Double.POSITIVE_INFINITY, List.of(List.of(1.5)), Map.of("end", 1.5))) {
       assertThat(call(end).params()).containsEntry("end", end);
     }
   }
