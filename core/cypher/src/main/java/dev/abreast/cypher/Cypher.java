@@ -53,7 +53,11 @@ public final class Cypher {
           ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
           : new WritingQuery(
               Checker.check(
-                  Syntax.parse(text), edition, policies, text.endsWith(STRICT_ENDING), isOfCommit),
+                  Syntax.parse(text, edition),
+                  edition,
+                  policies,
+                  text.endsWith(STRICT_ENDING),
+                  isOfCommit),
               List.of());
     }
 

@@ -16,6 +16,7 @@ import static dev.abreast.cypher.grammar.CypherParser.COLON;
 import static dev.abreast.cypher.grammar.CypherParser.COMMA;
 import static dev.abreast.cypher.grammar.CypherParser.CONCATENATE;
 import static dev.abreast.cypher.grammar.CypherParser.CONTAINS;
+import static dev.abreast.cypher.grammar.CypherParser.COST;
 import static dev.abreast.cypher.grammar.CypherParser.COUNT;
 import static dev.abreast.cypher.grammar.CypherParser.CREATE;
 import static dev.abreast.cypher.grammar.CypherParser.DELETE;
@@ -77,6 +78,10 @@ import static dev.abreast.cypher.grammar.CypherParser.WHERE;
 import static dev.abreast.cypher.grammar.CypherParser.WITH;
 import static dev.abreast.cypher.grammar.CypherParser.XOR;
 
+import dev.abreast.cypher.value.Edition;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -110,6 +115,9 @@ final class Keywords {
       new IntervalSet(OPEN, OPEN_BRACKET, COMMA, MATCH);
   private static final IntervalSet AFTER_DECLARED =
       new IntervalSet(COLON, CLOSE, CLOSE_BRACKET, OPEN_BRACE, STAR, IN, WHERE, EQ);
+
+  private static final IntervalSet AFTER_PROPERTIES =
+      new IntervalSet(CLOSE, CLOSE_BRACKET, WHERE, COST);
 
   /** The symbols that can follow an operand, and can start none. */
   private static final IntervalSet ONLY_AFTER =
@@ -147,18 +155,44 @@ final class Keywords {
   }
 
   /** Gives each reserved word that is a variable the type of an identifier. */
-  static void markVariables(List<CommonToken> tokens) {
+  static void markVariables(List<CommonToken> tokens, Edition edition) {
     Keywords keywords = new Keywords(tokens);
-    keywords.findDeclared();
+    keywords.findDeclared(edition.atLeast(Edition.SIXTH) ? keywords.besideMaps() : new BitSet());
     keywords.mark();
   }
 
-  private void findDeclared() {
+  /**
+   * The places of the words that look like a pattern's variable because of a map. Those are its
+   * keys, and a keyword before it, unless the map ends as a pattern's properties do.
+   */
+  private BitSet besideMaps() {
+    BitSet places = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>();
+    for (int i = 0; i < tokens.size(); i++) {
+      int type = type(i);
+      int inner = open.isEmpty() ? -1 : open.peek();
+      if (type == OPEN || type == OPEN_BRACKET || type == OPEN_BRACE) {
+        open.push(i);
+      } else if (type == CLOSE || type == CLOSE_BRACKET || type == CLOSE_BRACE) {
+        open.poll();
+        if (type == CLOSE_BRACE
+            && PREFIX.contains(type(inner - 1))
+            && !AFTER_PROPERTIES.contains(type(i + 1))) {
+          places.set(inner - 1);
+        }
+      } else if (type(inner) == OPEN_BRACE && type(i + 1) == COLON) {
+        places.set(i);
+      }
+    }
+    return places;
+  }
+
+  private void findDeclared(BitSet excluded) {
     for (int i = 0; i < tokens.size(); i++) {
       boolean declares =
           type(i - 1) == AS
               || (BEFORE_DECLARED.contains(type(i - 1)) && AFTER_DECLARED.contains(type(i + 1)));
-      if (declares && NAME.contains(type(i)) && !LITERAL.contains(type(i))) {
+      if (declares && !excluded.get(i) && NAME.contains(type(i)) && !LITERAL.contains(type(i))) {
         declared.add(tokens.get(i).getText());
       }
     }

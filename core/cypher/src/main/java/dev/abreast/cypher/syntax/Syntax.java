@@ -36,7 +36,12 @@ public final class Syntax {
    * @throws AbreastException if the text is malformed, too large, or uses what is left out
    */
   public static QueryContext parse(String text) {
-    return parse(text, Edition.NEWEST, CypherParser::query);
+    return parse(text, Edition.NEWEST);
+  }
+
+  /** The same as an edition reads it. */
+  public static QueryContext parse(String text, Edition edition) {
+    return parse(text, edition, CypherParser::query);
   }
 
   /** The same for a statement that may write. */

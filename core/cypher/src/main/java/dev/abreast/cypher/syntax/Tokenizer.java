@@ -85,7 +85,7 @@ final class Tokenizer {
       }
     } while (all.getLast().getType() != Token.EOF);
     all = withTypesJoined(all);
-    Keywords.markVariables(all);
+    Keywords.markVariables(all, edition);
     new Tokenizer(all).classify();
     return all;
   }
