@@ -13,6 +13,7 @@ import dev.abreast.cypher.syntax.Literals;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -130,6 +131,8 @@ final class BatchOverlap {
       BiPredicate<Access, Access> matters) {
     var byText = new Sharing(footprint.facts, differing, false, _ -> false);
     var byGraph = new Sharing(footprint.facts, differing, asksAboutEdges, holds);
+    var numbers =
+        new KeyNumbers(footprint, new Sharing(footprint.facts, null, false, holds), leader, holds);
     return footprint.accesses.stream()
         .filter(write -> write.action().writes)
         .filter(write ->
@@ -137,17 +140,24 @@ final class BatchOverlap {
                 .anyMatch(other ->
                     matters.test(write, other)
                         && meet(write, other, byText)
+                        && !commute(write, other, numbers)
                         && meet(write, other, byGraph)))
         .findFirst()
         .map(this::describe);
+  }
+
+  private boolean commute(Access write, Access other, KeyNumbers numbers) {
+    return write.routine() != null
+        && write.routine().equals(other.routine())
+        && footprint.sought.getOrDefault(write.routine(), Map.of()).values().stream()
+            .allMatch(numbers::areOfOneType);
   }
 
   private boolean meet(Access write, Access other, Sharing sharing) {
     Variable written = write.element();
     Variable used = other.element();
     Action use = other.action();
-    if ((write.routine() != null && write.routine().equals(other.routine()))
-        || repeats.isHarmless(written, used)
+    if (repeats.isHarmless(written, used)
         || alwaysPrecedes(write, other)
         || alwaysPrecedes(other, write)
         || leavesKey(write, other)

@@ -24,6 +24,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** All that a checked {@link BulkStatement} may read from the graph or write to it, and when. */
@@ -91,8 +93,13 @@ final class Footprint {
   /** Something that every row does alike. */
   sealed interface Routine {}
 
-  /** A clause's assignments that compute an element from itself alone. */
-  private record Recomputing(int phase, Expr subject) implements Routine {}
+  /**
+   * A clause's assignments that compute an element from itself alone.
+   *
+   * @param isOnCreate whether a MERGE makes them on creating another element. Other rows run its ON
+   *     MATCH instead, before or after
+   */
+  private record Recomputing(int phase, Expr subject, boolean isOnCreate) implements Routine {}
 
   /**
    * Merges of one vertex or one directed edge, by the same labels or type and the same keys.
@@ -104,12 +111,22 @@ final class Footprint {
       List<String> names, Set<String> keys, Map<String, ?> formulas, @Nullable Integer phase)
       implements Routine {}
 
+  /** A value that a MERGE seeks. */
+  record SoughtKey(Expr value, int phase) {}
+
   private static final int LAST_PHASE = Integer.MAX_VALUE;
 
   final Set<Access> accesses = new LinkedHashSet<>();
   final ElementFacts facts = new ElementFacts();
 
-  private final Query query;
+  final Query query;
+
+  /** What each variable is given, or is given an element of. */
+  final Map<Variable, Expr> sources = new HashMap<>();
+
+  /** For the MERGEs of each routine, what they seek under each name but the id. */
+  final Map<Routine, Map<String, List<SoughtKey>>> sought = new HashMap<>();
+
   private final Map<Variable, Held> held = new HashMap<>();
   private final Map<Variable, MergeKeys> merged = new HashMap<>();
   private Section section = Section.MATCH;
@@ -146,8 +163,8 @@ final class Footprint {
       case Clause.Match match -> match(match, false);
       case Clause.Filter filter -> filter.conditions().forEach(this::value);
       case Clause.Let let ->
-          let.bindings().forEach(each -> bind(each.variable(), value(each.value())));
-      case Clause.Unwind unwind -> bind(unwind.element(), value(unwind.list()).unwound());
+          let.bindings().forEach(each -> derive(each.variable(), each.value(), whole -> whole));
+      case Clause.Unwind unwind -> derive(unwind.element(), unwind.list(), Held::unwound);
       case Clause.Apply apply -> apply.body().clauses().forEach(this::clause);
       case Clause.Union union -> {
         for (Block branch : union.branches()) {
@@ -252,7 +269,7 @@ final class Footprint {
       case Expr.Call(var function, var arguments) ->
           arguments.isEmpty() ? Held.NOTHING : call(function, arguments);
       case Expr.Comprehension(var element, var list, var filter, var result) -> {
-        bind(element, value(list).item());
+        derive(element, list, Held::item);
         var _ = value(filter);
         yield value(result).inList();
       }
@@ -341,6 +358,9 @@ final class Footprint {
       note(Action.CREATE, value(element.variable()), null);
     }
     routine = null;
+    if (merging != null) {
+      addKeys(merging, merge.create().elements().getFirst());
+    }
     roles = rolesIn(merge, Role.SEEKS_KEY);
     merge.match().conditions().forEach(this::value);
     roles = rolesIn(merge, Role.AT_BIRTH);
@@ -354,6 +374,19 @@ final class Footprint {
     }
     roles = Map.of();
     write(merge.onMatch(), isInLoop);
+  }
+
+  private void addKeys(Merging merging, Write.Element element) {
+    Map<String, List<SoughtKey>> byName = sought.computeIfAbsent(merging, _ -> new TreeMap<>());
+    Expr.MapOf given = (Expr.MapOf) element.properties();
+    for (int i = 0; i < given.keys().size(); i++) {
+      String name = given.keys().get(i);
+      if (element instanceof Write.NewEdge || !name.equals(Entities.ID)) {
+        byName
+            .computeIfAbsent(name, _ -> new ArrayList<>())
+            .add(new SoughtKey(given.values().get(i), phase));
+      }
+    }
   }
 
   private static Map<Variable, Role> rolesIn(Write.Merge merge, Role role) {
@@ -384,7 +417,10 @@ final class Footprint {
   private void assign(Write.Assignment assignment, boolean isInLoop) {
     routine =
         !isInLoop && readsOnlyItsSubject(assignment)
-            ? new Recomputing(phase, assignment.subject())
+            ? new Recomputing(
+                phase,
+                assignment.subject(),
+                roles.containsValue(Role.AT_BIRTH) && !roles.containsKey(assignment.subject()))
             : null;
     Held subject = value(assignment.subject());
     Held given = value(assignment.value());
@@ -474,6 +510,22 @@ final class Footprint {
                     Action.REQUIRE_NO_EDGE, target, null, section, LAST_PHASE, null, Role.NONE));
       }
     }
+  }
+
+  private void derive(Variable variable, Expr source, UnaryOperator<Held> part) {
+    sources.put(variable, source);
+    bind(variable, part.apply(value(source)));
+  }
+
+  /** The vertices and edges that an expression stands for, if it can be nothing else. */
+  Set<Variable> elementsIn(Expr expr) {
+    Expr source = sources.get(expr);
+    if (source != null) {
+      return elementsIn(source);
+    }
+    return expr instanceof Variable variable && value(variable).itself().contains(variable)
+        ? Set.of(variable)
+        : Set.of();
   }
 
   private void bind(Variable variable, Variable element) {

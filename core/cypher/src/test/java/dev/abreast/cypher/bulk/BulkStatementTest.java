@@ -7,6 +7,7 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.model.AbreastException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,5 +212,59 @@ final class BulkStatementTest {
                     "MATCH (a:A) CALL (a) { MERGE (b:B {id: 1}) ON MATCH SET b.n = a.n } IN TRANSACTIONS")
                 .identity())
         .isEqualTo("MATCH (a:A)\nWITH a\nMERGE (b:B {id: 1}) ON MATCH\nSET b.n = a.n");
+  }
+
+  /** The first row decides whether a new vertex gets 71 or 71.0. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          toLower(t.b)       ~ `a`
+          t.id + 1           ~ `a`
+          coalesce(t.b, 0)   ~ `b`
+          size               ~ `sizes`
+          r.width            ~ `width`
+          $usual             ~ `usual`
+          """)
+  void twoMergesNeedKeysWithNumbersOfOneType(String key, String source) {
+    List<BulkPlan> plans = BulkStatement.parse(twoMerges(key)).plans();
+    assertThat(
+            BulkStatement.firstRight(
+                plans,
+                question ->
+                    Cypher.parse(question.page("T", 0L, 1, Map.of())).columns().size() == 3))
+        .isIn(plans);
+    assertThatThrownBy(
+            () -> BulkStatement.firstRight(plans, question -> !question.value().contains(source)))
+        .hasMessageContaining("another batch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.b * 1.0", "2 ^ t.b", "round(t.b)", "t[t.side]"})
+  void aKeyThatMayBeEitherTypeIsRefused(String key) {
+    whatBatchesWouldChangeIsRefused(twoMerges(key), "another batch");
+  }
+
+  private static String twoMerges(String key) {
+    return "MATCH (t:Trip)-[r:ON]->() UNWIND t.sizes AS size MERGE (:S {cm: t.a}) MERGE (:S {cm: %s})"
+        .formatted(key);
+  }
+
+  @Test
+  void theTwoActionsOfAMergeOnAnotherVertexNeedTheRowsInOrder() {
+    String merge =
+        "MATCH (d:Driver)-[:NEAR]->(c:Customer) SET d.seen = true MERGE (d)-[s:SERVES]->(c) ";
+    Predicate<Question> losesOrder =
+        question -> question.mostValues() == 0 && !question.value().contains("COUNT");
+    List<BulkPlan> ofOwn =
+        BulkStatement.parse(merge + "ON CREATE SET s.n = 1 ON MATCH SET s.n = s.n + 1").plans();
+    List<BulkPlan> ofOther =
+        BulkStatement.parse(merge + "ON CREATE SET c.new = true ON MATCH SET c.new = false")
+            .plans();
+
+    assertThat(BulkStatement.firstRight(ofOwn, losesOrder)).isIn(ofOwn);
+    assertThatThrownBy(() -> BulkStatement.firstRight(ofOther, losesOrder))
+        .hasMessageContaining("the order of the rows");
   }
 }
