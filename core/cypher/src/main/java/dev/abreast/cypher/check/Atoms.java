@@ -188,6 +188,7 @@ final class Atoms {
   private Loop loop(VariableContext name, ExpressionContext listSyntax, Scope scope) {
     Expr list = checker.typing.expect(value(listSyntax, scope), Types.LIST, "IN", listSyntax);
     Variable element = checker.variable(Literals.name(name), checker.typing.ofElements(list), name);
+    checker.typing.derive(element, list);
     checker.trust.deriveElement(element, list);
     return new Loop(element, list, scope.with(element.name(), element));
   }

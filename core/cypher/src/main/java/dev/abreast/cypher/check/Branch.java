@@ -186,6 +186,7 @@ final class Branch {
     String name = Literals.name(syntax.name());
     Variable element = checker.variable(name, Types.ANY, syntax);
     checker.trust.derive(element, list);
+    checker.typing.derive(element, list);
     Variable position = isOrderSeen ? checker.variable(null, Types.INTEGER, syntax) : null;
     clauses.add(new Clause.Unwind(checker.stage(syntax), list, element, position));
     scope = scope.declare(name, element, syntax.name());

@@ -44,11 +44,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks patterns, and writes each as one MATCH, and a LET for its named paths. */
 final class Patterns {
-  /** Where a chain is written, and a spare variable for the edge of one step. */
-  record LongChain(Position position, Variable step) {}
+  /** Where each chain is written that doesn't choose among its paths. */
+  final Map<Variable, RelationshipContext> chains = new HashMap<>();
 
-  /** The chains that are too long to be written out as hops. */
-  final Map<Variable, LongChain> longChains = new HashMap<>();
+  /** Whether one of those is too long to be written out as hops. */
+  boolean hasLongChain;
 
   /** Whether any pattern has such a chain, or a shortest or cheapest path. */
   boolean searches;
@@ -334,9 +334,9 @@ final class Patterns {
       } else if (detail != null) {
         addDetail(detail, edge, length != null);
       }
-      if (chosen == null && isLong) {
-        longChains.put(
-            edge, new LongChain(Position.of(link), checker.variable(null, Types.EDGE, link)));
+      if (chosen == null && length != null) {
+        chains.put(edge, link);
+        hasLongChain |= isLong;
       }
       Hop.Direction direction = Hop.Direction.EITHER;
       if ((syntax.LT() == null) != (syntax.GT() == null)) {
@@ -415,6 +415,12 @@ final class Patterns {
         scope = scope.with(name, variable);
       }
       checker.typing.expect(variable, types, "this use of " + Literals.quote(name), syntax);
+      if (checker.typing.isPlain(variable) && checker.edition.atLeast(Edition.SIXTH)) {
+        throw Position.of(syntax)
+            .bad(
+                Literals.quote(name)
+                    + " holds a plain value, which is no vertex or edge; to find a vertex by it, write (:Label {id: ...})");
+      }
       return variable;
     }
   }

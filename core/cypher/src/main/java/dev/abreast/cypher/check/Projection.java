@@ -323,6 +323,7 @@ final class Projection {
       }
     }
     Variable variable = checker.variable(name, checker.typing.of(value), at);
+    checker.typing.derive(variable, value);
     checker.trust.derive(variable, value);
     if (checker.edition.atLeast(Edition.FOURTH)) {
       checker.expressions.noteHeld(variable, value);

@@ -5,15 +5,19 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.cypher.value.ValueType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,8 @@ final class Typing {
   private final Parameters parameters;
   private final List<Types> slots = new ArrayList<>();
 
+  private final Set<Variable> plain = new HashSet<>();
+
   /** Patterns used as expressions, until something takes them as a condition. */
   private final Map<Expr, Position> barePatterns = new LinkedHashMap<>();
 
@@ -37,6 +43,38 @@ final class Typing {
 
   void declare(Variable variable, Types types) {
     slots.add(variable.slot(), types);
+  }
+
+  /** Notes that a variable holds a value, or an element of it. */
+  void derive(Variable variable, Expr source) {
+    if (isPlain(source)) {
+      plain.add(variable);
+    }
+  }
+
+  /**
+   * Whether a value is more than a null of the text, and holds no vertex or edge at any depth, as
+   * no parameter or stored property does.
+   */
+  boolean isPlain(Expr value) {
+    return switch (value) {
+      case Variable variable -> plain.contains(variable);
+      case Literal _, Parameter _ ->
+          !parameters.isConstant(value) || !ofElements(value).fits(Types.ENTITY);
+      case Expr.Property(var subject, _) -> isElement(subject) || isPlain(subject);
+      case Expr.Call(var function, var arguments) ->
+          switch (function) {
+            case RANGE, SPLIT, KEYS, LABELS, PROPERTIES -> true;
+            case INDEX, SLICE, HEAD, LAST, TAIL, REVERSE -> isPlain(arguments.getFirst());
+            default -> false;
+          };
+      case Expr.Comprehension loop -> isPlain(loop.result());
+      case Expr.ListOf _, Expr.Coalesce _, Expr.Binary _ ->
+          !value.children().stream().allMatch(parameters::isConstant)
+              && value.children().stream()
+                  .allMatch(each -> parameters.isConstant(each) || isPlain(each));
+      default -> false;
+    };
   }
 
   void noteBarePattern(Expr exists, Position position) {
@@ -58,29 +96,42 @@ final class Typing {
     }
   }
 
+  /** False only if no step can make a search fail. */
+  boolean mayFail(Search search) {
+    return search.tests().stream()
+        .anyMatch(test ->
+            !(test instanceof Expr.Tentative)
+                && mayFail(test, each -> isElement(each) || search.roles().containsKey(each)));
+  }
+
   /** False only if no row can make a condition fail. */
   boolean mayFail(Expr condition) {
+    return mayFail(condition, this::isElement);
+  }
+
+  private static boolean mayFail(Expr condition, Predicate<Expr> isElement) {
     return switch (condition) {
       case Expr.Literal _ -> false;
-      case Expr.HasLabel(var subject, _) -> !isElement(subject);
+      case Expr.HasLabel(var subject, _) -> !isElement.test(subject);
       case Expr.Binary(var operator, var left, var right) ->
-          operator.canFail() || !isSafe(left) || !isSafe(right);
+          operator.canFail() || !isSafe(left, isElement) || !isSafe(right, isElement);
       case Expr.Unary(var operator, var operand) ->
-          operator == UnaryOperator.NOT ? mayFail(operand) : !isSafe(operand);
-      case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(this::mayFail);
+          operator == UnaryOperator.NOT ? mayFail(operand, isElement) : !isSafe(operand, isElement);
+      case Expr.And _, Expr.Or _ ->
+          condition.children().stream().anyMatch(each -> mayFail(each, isElement));
       case Expr.Exists(var body) ->
           !body.clauses().stream()
               .allMatch(clause ->
                   clause instanceof Clause.Match match
                       && match.hops().stream().allMatch(hop -> hop.search() == null)
-                      && match.conditions().stream().noneMatch(this::mayFail));
+                      && match.conditions().stream().noneMatch(each -> mayFail(each, isElement)));
       default -> true;
     };
   }
 
-  private boolean isSafe(Expr value) {
+  private static boolean isSafe(Expr value, Predicate<Expr> isElement) {
     return value instanceof Expr.Property property
-        ? isElement(property.subject())
+        ? isElement.test(property.subject())
         : (value.children().isEmpty() && !(value instanceof Expr.Subquery));
   }
 
