@@ -16,11 +16,13 @@ With 640 MiB of heap, four tabs of one user each sent commits of 7 MB, and 69 of
 
 A subject gets half of the room, but at least the 16 MiB of one request. A tester of that fix, a model, showed that the largest commit is a little longer once encoded, and was refused for ever. So a subject's only commit is always admitted.
 
-**One form remains a known issue.** The share counts on each node, and the leader's room for all nodes together, so one subject with tabs on several nodes can still fill it. To try: keep a reserve for small commits in `Forwarder`.
+The share counts on each node, and the leader's room for all nodes together, so one subject with tabs on several nodes could still fill it. Since 0.9.2, commits of up to 64 KiB have 4 MiB in `Forwarder` that larger ones can't take. A batch or a flight is refused as a whole, so a large commit now travels alone.
+
+**One form remains a known issue.** Such a subject can still get the commits of over 64 KiB of others refused. To try: have the leader count each subject's pending bytes.
 
 ## Test
 
-`CommitQuotaTest.onASmallNodeASubjectLeavesRoomAndCanSendTheLargestCommit`. `testing/known-issues/tenants/one-subject-on-three-nodes.js` shows what is left.
+`CommitQuotaTest.onASmallNodeASubjectLeavesRoomAndCanSendTheLargestCommit`. `LinkRoomTest.largeCommitsLeaveRoomForSmallOnesEvenOfTheSameNode` was seen to fail without the reserve. `testing/known-issues/tenants/one-subject-on-three-nodes.js` shows what is left.
 
 ## Cost
 

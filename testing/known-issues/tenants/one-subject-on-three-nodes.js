@@ -1,4 +1,5 @@
 // One console subject with tabs on each of three voters of 640 MiB gets 16 MiB on each, and so fills the leader's 20 MiB of room.
+// Small commits have a reserve, but others' commits of over 64 KiB are refused.
 // Good: others are served (docs/security.md, A subject's share). CONTROL=1 puts all tabs on one node.
 // Depends on timing.
 const {
@@ -50,7 +51,7 @@ run(async () => {
   };
   const open = tabs.map(upload);
   for (; now() < end; await sleep(50)) {
-    open.push(others.bob.call("save", { text: "hi" }).then(note("bob")));
+    open.push(others.bob.call("save", { text: "y".repeat(setting("BOB_KB", 70) * 1000) }).then(note("bob")));
     open.push(
       others.writer
         .ask({ op: "commit", do: [{ put: ["Truck", 1], set: { at: now() } }] })

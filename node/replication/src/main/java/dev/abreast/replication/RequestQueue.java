@@ -8,6 +8,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.Feed;
 import dev.abreast.replication.peer.Errands;
+import dev.abreast.replication.raft.CommitRoom;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
  */
 final class RequestQueue {
   /** The feed's thread empties the inbox at once, so only a stall of it can reach this bound. */
-  private static final long MAX_BYTES = 128L << 20;
+  private static final long MAX_BYTES = CommitRoom.OF_THIS_PROCESS.backlogBytes();
 
   private static final int BATCH_BYTES = 64 << 10;
   private static final Failure FULL =
@@ -121,7 +122,12 @@ final class RequestQueue {
     List<byte[]> commits = new ArrayList<>();
     List<Consumer<Outcome>> answers = new ArrayList<>();
     long size = 0;
-    for (Letter letter; size < BATCH_BYTES && (letter = letters.poll()) != null; ) {
+    while (size < BATCH_BYTES && commits.size() < Feed.COMMITS_AT_ONCE) {
+      Letter letter = letters.peek();
+      if (letter == null || (size > 0 && Feed.isLarge(letter.commit()))) {
+        break;
+      }
+      letters.remove();
       commits.add(CommitFormat.withOrigin(letter.commit(), origin + letter.lane(), ++lastNumber));
       answers.add(letter::finish);
       size += letter.commit().length;

@@ -390,6 +390,7 @@ final class RunningNode implements Replication {
         Math.max(machine.maxMemory() / 8, 2L * Limits.REQUEST_BYTES),
         Math.min(machine.availableProcessors(), 3),
         machine.availableProcessors() == 1 ? ONE_CORE_BATCH_GAP_NANOS : 0,
-        CommitRoom.OF_THIS_PROCESS.pendingBytes());
+        CommitRoom.OF_THIS_PROCESS.pendingBytes(),
+        machine.maxMemory() / 8);
   }
 }

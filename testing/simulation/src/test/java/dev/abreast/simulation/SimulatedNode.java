@@ -176,7 +176,8 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
             Long.MAX_VALUE,
             1,
             batchGapNanos,
-            64L << 20);
+            64L << 20,
+            32L << 20);
     return cluster.voters.contains(address)
         ? new VoterFeed(
             process,

@@ -1,6 +1,7 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Block;
+import dev.abreast.model.Outcome;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Blocks;
 import dev.abreast.replication.feed.Message.Confirm;
@@ -26,6 +27,15 @@ final class Child implements Connection.Handler {
    */
   private static final long GAP_FOR_EACH_CHILD = 200 * Timing.MICROSECOND;
 
+  /** One link may hold this fraction of the room for unsent blocks, and of that for outcomes. */
+  private static final int SHARES = 16;
+
+  /** How long a message must have been arriving before its pace says anything. */
+  private static final long PACE_SHOWS = 2_000 * Timing.MILLISECOND;
+
+  /** A long message that has begun to arrive, when the link had carried {@code fromByte} bytes. */
+  private record Arrival(int bytes, long fromByte, long sinceNanos) {}
+
   enum Kind {
     /** A replica with a place in the tree. */
     PLACED,
@@ -43,6 +53,9 @@ final class Child implements Connection.Handler {
   private final RateLimitedAction relay;
   private long sentRevision;
   private long creditBytes;
+  private long unsentBlockBytes;
+  private long unsentOutcomeBytes;
+  private @Nullable Arrival arrival;
   private @Nullable Confirm lastAsked;
   private @Nullable Report report;
   private @Nullable Place placeSent;
@@ -118,7 +131,7 @@ final class Child implements Connection.Handler {
     }
   }
 
-  /** Sends what the child lacks, as far as its credit goes. */
+  /** Sends what the child lacks, as far as its credit and the room in its link go. */
   private void relay() {
     if (kind == Kind.FOLLOWER) {
       return;
@@ -127,7 +140,9 @@ final class Child implements Connection.Handler {
       connection.close("it fell too far behind");
       return;
     }
-    while (creditBytes > 0 && sentRevision < feed.ring.head().revision()) {
+    while (creditBytes > 0
+        && !fillsShare(unsentBlockBytes)
+        && sentRevision < feed.ring.head().revision()) {
       List<Block> blocks = feed.ring.after(sentRevision, Math.min(creditBytes, MESSAGE_BYTES));
       for (Block block : blocks) {
         if (block.bytes().length > Objects.requireNonNull(follow).mostBlockBytes()) {
@@ -137,8 +152,37 @@ final class Child implements Connection.Handler {
         creditBytes -= block.bytes().length;
       }
       sentRevision = blocks.getLast().lastRevision();
-      connection.send(new Blocks(blocks));
+      connection.send(new Blocks(blocks), this::countBlocks);
     }
+  }
+
+  private void countBlocks(long bytes) {
+    boolean wasFull = fillsShare(unsentBlockBytes);
+    unsentBlockBytes += bytes;
+    if (wasFull && creditBytes > 0) {
+      relay();
+    }
+  }
+
+  private boolean fillsShare(long unsentBytes) {
+    return unsentBytes >= feed.options.unsentBytes() / SHARES;
+  }
+
+  long unsentOutcomeBytes() {
+    return unsentOutcomeBytes;
+  }
+
+  private void sendOutcomes(long id, List<Outcome> outcomes) {
+    feed.downstream.makeRoomForOutcomes();
+    connection.send(new Outcomes(id, outcomes), bytes -> unsentOutcomeBytes += bytes);
+  }
+
+  /** Whether the long message that it is sending will, at this pace, be given up before its end. */
+  boolean isArrivingTooSlowly() {
+    Arrival message = Objects.requireNonNull(arrival);
+    long nanos = feed.environment.nanoTime() - message.sinceNanos();
+    double part = (double) (connection.receivedBytes() - message.fromByte()) / message.bytes();
+    return nanos >= PACE_SHOWS && nanos > part * Forwarder.FLIGHT_TIMEOUT;
   }
 
   /** Sends the place if it is news, or if the child has heard nothing for a while. */
@@ -151,12 +195,13 @@ final class Child implements Connection.Handler {
 
   @Override
   public boolean reserve(int bytes) {
+    arrival = new Arrival(bytes, connection.receivedBytes(), feed.environment.nanoTime());
     return feed.forwarder.reserve(this, bytes);
   }
 
   @Override
   public void onSkipped(long id, int commits) {
-    connection.send(new Outcomes(id, feed.forwarder.refuse(commits)));
+    sendOutcomes(id, feed.forwarder.refuse(commits));
   }
 
   @Override
@@ -164,10 +209,12 @@ final class Child implements Connection.Handler {
     feed.forwarder.release(this);
     switch (message) {
       case Forward(long id, List<byte[]> commits) -> {
-        if (isServed()) {
-          feed.forwarder.submit(commits, outcomes -> connection.send(new Outcomes(id, outcomes)));
+        if (!isServed()) {
+          sendOutcomes(id, Forwarder.unavailable(commits.size()));
+        } else if (fillsShare(unsentOutcomeBytes)) {
+          sendOutcomes(id, feed.forwarder.refuse(commits.size()));
         } else {
-          connection.send(new Outcomes(id, Forwarder.unavailable(commits.size())));
+          feed.forwarder.submit(commits, outcomes -> sendOutcomes(id, outcomes));
         }
       }
       case Confirm request -> {
@@ -187,6 +234,7 @@ final class Child implements Connection.Handler {
 
   @Override
   public void onClose(String reason) {
+    creditBytes = 0;
     feed.forwarder.release(this);
     feed.downstream.remove(this);
   }

@@ -3,6 +3,7 @@ package dev.abreast.replication.feed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,22 @@ final class Connection implements Link.Listener {
   void send(Message message) {
     sentNanos = environment.nanoTime();
     link.send(MessageWriter.encode(message));
+  }
+
+  /**
+   * The same for bulk, whose sender keeps count. {@code tally} is given the message's length now,
+   * and its negative once the message has left the link or been dropped.
+   */
+  void send(Message message, LongConsumer tally) {
+    sentNanos = environment.nanoTime();
+    byte[][] parts = MessageWriter.encode(message);
+    long bytes = Link.length(parts);
+    tally.accept(bytes);
+    link.send(parts, () -> tally.accept(-bytes));
+  }
+
+  long receivedBytes() {
+    return link.receivedBytes();
   }
 
   /** Closes it, and tells the handler before returning. */

@@ -14,6 +14,8 @@ import dev.abreast.replication.feed.Message.Reason;
 import dev.abreast.replication.feed.Message.Refuse;
 import dev.abreast.replication.peer.Address;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,6 +91,19 @@ final class Downstream {
       }
     }
     List.copyOf(copies).forEach(CopyOut::onTick);
+  }
+
+  /**
+   * What a commit returns is not known when it is let in. So if the unsent outcomes fill their room
+   * after all, the link with the most is closed, and its commits have an unknown outcome.
+   */
+  void makeRoomForOutcomes() {
+    while (children.stream().mapToLong(Child::unsentOutcomeBytes).sum()
+        > feed.options.unsentBytes()) {
+      Collections.max(children, Comparator.comparingLong(Child::unsentOutcomeBytes))
+          .connection()
+          .close("too many outcomes were waiting to be sent to it");
+    }
   }
 
   /** Keeps each child told where this node stands. */

@@ -34,6 +34,14 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
   /** Given in place of a revision that this node, or the leader, has not applied in time. */
   public static final long BEHIND = -2;
 
+  /**
+   * Commits that are submitted together are answered in one message, and each may return rows. So
+   * they should be no more than this.
+   */
+  public static final int COMMITS_AT_ONCE = 256;
+
+  private static final int MOST_SMALL_BYTES = 64 << 10;
+
   /** How long commits in flight on a route that has been replaced may take to land. */
   private static final long DRAIN = 300 * Timing.MILLISECOND;
 
@@ -106,6 +114,11 @@ public abstract sealed class Feed permits VoterFeed, ReplicaFeed {
     } else {
       forwarder.submit(commits, answer);
     }
+  }
+
+  /** Large commits are refused sooner than others, so each should be submitted alone. */
+  public static boolean isLarge(byte[] commit) {
+    return commit.length > MOST_SMALL_BYTES;
   }
 
   /** Makes an empty commit, unless the last one is still on its way. */

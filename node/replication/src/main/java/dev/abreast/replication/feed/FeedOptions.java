@@ -17,6 +17,8 @@ import java.util.List;
  * @param batchGapNanos the least time between batches of blocks that a replica asks of its parent.
  *     A block that comes after a longer pause is not held.
  * @param pendingBytes with this much waiting for the leader, further commits are refused
+ * @param unsentBytes for the outcomes that wait in the links to all children together, and again
+ *     for the blocks
  */
 public record FeedOptions(
     String name,
@@ -29,7 +31,8 @@ public record FeedOptions(
     long blockBytes,
     int copies,
     long batchGapNanos,
-    long pendingBytes) {
+    long pendingBytes,
+    long unsentBytes) {
   /** With three voters, 12 replicas fit at depth 1, 132 within depth 2, and 1,332 within 3. */
   public static final int VOTER_FAN_OUT = 4;
 

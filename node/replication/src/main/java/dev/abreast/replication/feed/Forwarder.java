@@ -7,7 +7,6 @@ import dev.abreast.replication.peer.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +29,15 @@ final class Forwarder {
    */
   static final int MAX_PENDING_COMMITS = 1 << 16;
 
+  /** Commits that are not large always have this much room, whatever large ones have taken. */
+  private static final long RESERVED_BYTES = 4L << 20;
+
   /** A flight stays whole in one log entry, and consoles see nothing of an entry until its end. */
   private static final long FLIGHT_BYTES = 128 << 10;
 
   private static final long FLIGHT_GAP = 250 * Timing.MICROSECOND;
   private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
-  private static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
+  static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
 
   /** Still within the minute for which a commit that is sent again gets its first outcome. */
   private static final long BUSY_FLIGHT_TIMEOUT = 45_000 * Timing.MILLISECOND;
@@ -59,22 +61,41 @@ final class Forwarder {
               + " writer and seq");
 
   private record Batch(
-      List<byte[]> commits, long bytes, long arrivedNanos, Consumer<List<Outcome>> answer) {}
+      List<byte[]> commits,
+      long bytes,
+      boolean isLarge,
+      long arrivedNanos,
+      Consumer<List<Outcome>> answer) {}
 
-  private record Flight(List<Batch> batches, long sentNanos) {}
+  private static final class Flight {
+    final List<Batch> batches = new ArrayList<>();
+    final long sentNanos;
+    long bytes;
+    boolean isInLink = true;
+    boolean isGivenUp;
+
+    Flight(long sentNanos) {
+      this.sentNanos = sentNanos;
+    }
+  }
 
   private final Environment environment;
   private final long maxPendingBytes;
   private final RateLimitedAction pacer;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
-  private final Map<Child, Long> arriving = new HashMap<>();
+  private final Map<Child, Long> arriving = new LinkedHashMap<>();
   private @Nullable Upstream upstream;
   private @Nullable Upstream routeOfFlights;
   private long routeChangedNanos;
   private long nextId;
   private long pendingCommits;
   private long pendingBytes;
+  private long pendingSmallBytes;
+
+  /** Of the flights that have been given up, and that a link still holds. */
+  private long abandonedBytes;
+
   private long refused;
   private long unknown;
 
@@ -87,10 +108,11 @@ final class Forwarder {
 
   /**
    * Makes room for long commits that a child has begun to send, if there is any. Only other long
-   * ones have to leave that free, since the child may stall.
+   * ones have to leave that free, since the child may stall. One that needs the room takes it from
+   * a child that is too slow to get an outcome anyway.
    */
   boolean reserve(Child sender, long bytes) {
-    boolean fits = hasRoomFor(bytes);
+    boolean fits = makeRoomFor(bytes, true);
     if (fits) {
       arriving.put(sender, bytes);
     }
@@ -102,10 +124,26 @@ final class Forwarder {
     arriving.remove(sender);
   }
 
-  private boolean hasRoomFor(long bytes) {
-    long reserved =
-        bytes < Link.LONG_MESSAGE_BYTES ? 0 : arriving.values().stream().reduce(0L, Long::sum);
-    return pendingCommits < MAX_PENDING_COMMITS && pendingBytes + reserved < maxPendingBytes;
+  private boolean makeRoomFor(long bytes, boolean isLarge) {
+    if (pendingCommits >= MAX_PENDING_COMMITS) {
+      return false;
+    }
+    if (pendingBytes() >= maxPendingBytes) {
+      return !isLarge && pendingSmallBytes + abandonedBytes < RESERVED_BYTES;
+    }
+    if (bytes < Link.LONG_MESSAGE_BYTES) {
+      return true;
+    }
+    for (Child sender : List.copyOf(arriving.keySet())) {
+      if (!hasUnreservedRoom() && sender.isArrivingTooSlowly()) {
+        sender.connection().close("its long commit came too slowly, and another needed the room");
+      }
+    }
+    return hasUnreservedRoom();
+  }
+
+  private boolean hasUnreservedRoom() {
+    return arriving.values().stream().reduce(pendingBytes(), Long::sum) < maxPendingBytes;
   }
 
   List<Outcome> refuse(int commits) {
@@ -115,16 +153,19 @@ final class Forwarder {
 
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
     long bytes = 0;
+    boolean isLarge = false;
     for (byte[] commit : commits) {
+      isLarge |= Feed.isLarge(commit);
       bytes += commit.length;
     }
-    if (!hasRoomFor(bytes)) {
+    if (!makeRoomFor(bytes, isLarge)) {
       answer.accept(refuse(commits.size()));
       return;
     }
     pendingCommits += commits.size();
     pendingBytes += bytes;
-    queue.add(new Batch(commits, bytes, environment.nanoTime(), answer));
+    pendingSmallBytes += isLarge ? 0 : bytes;
+    queue.add(new Batch(commits, bytes, isLarge, environment.nanoTime(), answer));
     // Raft batches by itself, and a call to it costs no packet.
     pacer.request(upstream instanceof Parent ? FLIGHT_GAP : 0);
   }
@@ -142,7 +183,7 @@ final class Forwarder {
       return;
     }
     int from = 0;
-    for (Batch batch : flight.batches()) {
+    for (Batch batch : flight.batches) {
       int to = from + batch.commits().size();
       finish(batch, outcomes.subList(from, to));
       from = to;
@@ -179,7 +220,7 @@ final class Forwarder {
   }
 
   long pendingBytes() {
-    return pendingBytes;
+    return pendingBytes + abandonedBytes;
   }
 
   long refused() {
@@ -194,27 +235,42 @@ final class Forwarder {
     while (upstream != null
         && !queue.isEmpty()
         && (flights.isEmpty() || upstream.equals(routeOfFlights))) {
-      List<Batch> batches = new ArrayList<>();
+      Flight flight = new Flight(environment.nanoTime());
       List<byte[]> commits = new ArrayList<>();
-      for (long bytes = 0; bytes < FLIGHT_BYTES && !queue.isEmpty(); ) {
+      // A flight is refused as a whole, so large commits travel alone.
+      boolean isLarge = queue.element().isLarge();
+      do {
         Batch batch = queue.remove();
-        batches.add(batch);
+        flight.batches.add(batch);
+        flight.bytes += batch.bytes();
         commits.addAll(batch.commits());
-        bytes += batch.bytes();
-      }
+      } while (!isLarge
+          && flight.bytes < FLIGHT_BYTES
+          && commits.size() < Feed.COMMITS_AT_ONCE
+          && !queue.isEmpty()
+          && !queue.element().isLarge());
       routeOfFlights = upstream;
-      flights.put(++nextId, new Flight(batches, environment.nanoTime()));
-      upstream.forward(nextId, commits);
+      flights.put(++nextId, flight);
+      upstream.forward(nextId, commits, () -> onGone(flight));
     }
+  }
+
+  private void onGone(Flight flight) {
+    flight.isInLink = false;
+    abandonedBytes -= flight.isGivenUp ? flight.bytes : 0;
   }
 
   private void giveUpFlights(long ageNanos) {
     long now = environment.nanoTime();
-    while (!flights.isEmpty() && now - flights.firstEntry().getValue().sentNanos() >= ageNanos) {
-      for (Batch batch : flights.pollFirstEntry().getValue().batches()) {
+    while (!flights.isEmpty() && now - flights.firstEntry().getValue().sentNanos >= ageNanos) {
+      Flight flight = flights.pollFirstEntry().getValue();
+      flight.isGivenUp = true;
+      abandonedBytes += flight.isInLink ? flight.bytes : 0;
+      for (Batch batch : flight.batches) {
         unknown += batch.commits().size();
         finish(batch, Collections.nCopies(batch.commits().size(), UNKNOWN));
       }
+      flight.batches.clear();
     }
     flush();
   }
@@ -235,6 +291,7 @@ final class Forwarder {
   private void finish(Batch batch, List<Outcome> outcomes) {
     pendingCommits -= batch.commits().size();
     pendingBytes -= batch.bytes();
+    pendingSmallBytes -= batch.isLarge() ? 0 : batch.bytes();
     batch.answer().accept(outcomes);
   }
 }

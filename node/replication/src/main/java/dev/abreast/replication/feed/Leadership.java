@@ -74,7 +74,8 @@ final class Leadership implements Upstream {
   }
 
   @Override
-  public void forward(long id, List<byte[]> commits) {
+  public void forward(long id, List<byte[]> commits, Runnable gone) {
+    gone.run();
     consensus.submit(commits, outcomes -> feed.forwarder.onOutcomes(id, outcomes));
   }
 

@@ -48,8 +48,14 @@ final class Parent implements Upstream, Connection.Handler {
   }
 
   @Override
-  public void forward(long id, List<byte[]> commits) {
-    connection.send(new Forward(id, commits));
+  public void forward(long id, List<byte[]> commits, Runnable gone) {
+    connection.send(
+        new Forward(id, commits),
+        bytes -> {
+          if (bytes < 0) {
+            gone.run();
+          }
+        });
   }
 
   @Override

@@ -12,7 +12,8 @@ interface Upstream {
     return true;
   }
 
-  void forward(long id, List<byte[]> commits);
+  /** {@code gone} runs once no link of this node holds the commits any longer. */
+  void forward(long id, List<byte[]> commits, Runnable gone);
 
   void confirm(long id, boolean urgent);
 }

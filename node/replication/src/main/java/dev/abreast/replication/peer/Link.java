@@ -13,7 +13,10 @@ public interface Link {
   /** How much is kept of one that is not read. */
   int KEPT_BYTES = 32;
 
-  /** A link with this much still unsent when another message is added is closed. */
+  /**
+   * A link with this much still unsent when another message is added is closed. That is a last
+   * resort: whoever sends in bulk keeps to a share of the heap.
+   */
   long MAX_QUEUED_BYTES = 256L << 20;
 
   /**
@@ -22,6 +25,21 @@ public interface Link {
    * must not change the arrays afterwards.
    */
   void send(byte[]... parts);
+
+  /**
+   * The same, for a sender that bounds what it has waiting here. {@code gone} runs on the network's
+   * thread, never inside this call, once the socket has taken the message or it has been dropped.
+   */
+  void send(byte[][] parts, Runnable gone);
+
+  /** The length of a message with these parts. */
+  static long length(byte[][] parts) {
+    long length = 0;
+    for (byte[] part : parts) {
+      length += part.length;
+    }
+    return length;
+  }
 
   /** Whether both ends have proved themselves, and the link has not closed since. */
   boolean isOpen();

@@ -1,5 +1,7 @@
 package dev.abreast.replication.peer;
 
+import static dev.abreast.replication.peer.Link.length;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -38,12 +40,16 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private static final long OPEN_TIMEOUT_MILLIS = 5_000;
 
+
+  @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
+  private record Unsent(byte[][] frame, Runnable gone) {}
+
   private final PeerNetwork network;
   private final boolean dialling;
   private final String remote;
   private final Function<Link, Listener> listenerOnOpen;
   private final FrameReader frames = new FrameReader(this::reserve);
-  private final Queue<byte[][]> unsent = new ConcurrentLinkedQueue<>();
+  private final Queue<Unsent> unsent = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean writeScheduled = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong receivedBytes = new AtomicLong();
@@ -102,14 +108,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public synchronized void send(byte[]... parts) {
-    if (closed) {
-      return;
-    }
-    long length = length(parts);
-    if (length > MAX_MESSAGE_BYTES || queuedBytes.get() > MAX_QUEUED_BYTES) {
-      // Nothing may follow a message that was dropped.
-      closed = true;
-      network.execute(() -> fail("too much was waiting to be sent to it"));
+    if (!takes(parts)) {
       return;
     }
     byte[][] frame = frame(parts);
@@ -120,12 +119,41 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
       frame = new byte[][] {shared.write(frame)};
     }
     if (length(frame) > 0) {
-      queuedBytes.addAndGet(length(frame));
-      unsent.add(frame);
-      if (!writeScheduled.getAndSet(true)) {
-        network.execute(this::writeUnsent);
-      }
+      enqueue(frame, () -> {});
     }
+  }
+
+  @Override
+  public synchronized void send(byte[][] parts, Runnable gone) {
+    Runnable later = () -> network.execute(gone);
+    if (takes(parts)) {
+      enqueue(frame(parts), later);
+    } else {
+      later.run();
+    }
+  }
+
+  private boolean takes(byte[][] parts) {
+    if (!closed && (length(parts) > MAX_MESSAGE_BYTES || queuedBytes.get() > MAX_QUEUED_BYTES)) {
+      // Nothing may follow a message that was dropped.
+      closed = true;
+      network.execute(() -> fail("too much was waiting to be sent to it"));
+    }
+    return !closed;
+  }
+
+  private void enqueue(byte[][] frame, Runnable gone) {
+    queuedBytes.addAndGet(length(frame));
+    unsent.add(new Unsent(frame, gone));
+    if (!writeScheduled.getAndSet(true)) {
+      network.execute(this::writeUnsent);
+    }
+  }
+
+  private synchronized void dropUnsent() {
+    closed = true;
+    unsent.forEach(dropped -> dropped.gone().run());
+    unsent.clear();
   }
 
   @Override
@@ -214,8 +242,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   /** Closes the link and tells its listener, unless that has been done. */
   void fail(String reason) {
-    closed = true;
-    unsent.clear();
+    dropUnsent();
     if (channel != null) {
       channel.close();
     }
@@ -237,7 +264,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
             message -> {
               byte[][] frame = frame(message);
               queuedBytes.addAndGet(length(frame));
-              write(frame);
+              write(frame, () -> {});
               context.flush();
             });
   }
@@ -279,19 +306,21 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (!open || channel == null || isWritingLongFrame) {
       return;
     }
-    for (byte[][] frame = unsent.poll(); frame != null; frame = unsent.poll()) {
+    for (Unsent next = unsent.poll(); next != null; next = unsent.poll()) {
+      byte[][] frame = next.frame();
       if (length(frame) > LONG_FRAME_BYTES) {
         isWritingLongFrame = true;
-        writePiece(Arrays.stream(frame).map(ByteBuffer::wrap).toArray(ByteBuffer[]::new));
+        writePiece(
+            Arrays.stream(frame).map(ByteBuffer::wrap).toArray(ByteBuffer[]::new), next.gone());
         return;
       }
-      write(frame);
+      write(frame, next.gone());
     }
     channel.flush();
   }
 
   /** Each piece waits for the last, since a copy of the whole for each link might not fit. */
-  private void writePiece(ByteBuffer[] frame) {
+  private void writePiece(ByteBuffer[] frame, Runnable gone) {
     ByteBuf piece = Objects.requireNonNull(channel).alloc().ioBuffer(PIECE_BYTES, PIECE_BYTES);
     for (ByteBuffer part : frame) {
       int count = Math.min(part.remaining(), piece.writableBytes());
@@ -304,23 +333,30 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
         .addListener(written -> {
           queuedBytes.addAndGet(-length);
           if (!written.isSuccess()) {
+            gone.run();
             fail("it could not be written to");
           } else if (Arrays.stream(frame).anyMatch(ByteBuffer::hasRemaining)) {
-            network.execute(() -> writePiece(frame));
+            network.execute(() -> writePiece(frame, gone));
           } else {
+            gone.run();
             isWritingLongFrame = false;
             network.execute(this::writeUnsent);
           }
         });
   }
 
-  private void write(byte[][] frame) {
+  private void write(byte[][] frame, Runnable gone) {
     int length = (int) length(frame);
     ByteBuf bytes = Objects.requireNonNull(channel).alloc().ioBuffer(length);
     for (byte[] part : frame) {
       bytes.writeBytes(part);
     }
-    channel.write(bytes).addListener(_ -> queuedBytes.addAndGet(-length));
+    channel
+        .write(bytes)
+        .addListener(_ -> {
+          queuedBytes.addAndGet(-length);
+          gone.run();
+        });
   }
 
   private synchronized void share() {
@@ -343,13 +379,5 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     frame[0] = ByteBuffer.allocate(Integer.BYTES).putInt((int) length(parts)).array();
     System.arraycopy(parts, 0, frame, 1, parts.length);
     return frame;
-  }
-
-  private static long length(byte[][] parts) {
-    long length = 0;
-    for (byte[] part : parts) {
-      length += part.length;
-    }
-    return length;
   }
 }

@@ -207,6 +207,12 @@ class FeedTest {
     replica.feed.submit(List.of(new byte[1]), answers::addAll);
     replica.feed.submit(List.of(new byte[24 << 20]), answers::addAll);
     assertThat(answers).isEmpty();
+    replica.feed.submit(List.of(new byte[65 << 10]), answers::addAll);
+    assertThat(answers)
+        .extracting(answer -> ((Failure) answer).code())
+        .containsExactly(ErrorCode.OVERLOADED);
+    replica.feed.submit(Collections.nCopies(64, new byte[64 << 10]), answers::addAll);
+    assertThat(answers).hasSize(1);
     assertThat(cluster.clients.commit(replica).failedWith(ErrorCode.OVERLOADED)).isTrue();
   }
 

@@ -20,10 +20,14 @@ final class SimCluster implements AutoCloseable {
   /** The mean time between commits, each on a random node; and a fresh read after each. */
   long commitGapMillis = 20;
 
+  /** Whether a test submits commits of its own, so that the clients can no longer check the log. */
+  boolean hasOtherWriters;
+
   long ringBytes = 1 << 20;
   int voterFanOut = FeedOptions.VOTER_FAN_OUT;
   long blockBytes = Long.MAX_VALUE;
   long pendingBytes = 64L << 20;
+  long unsentBytes = 32L << 20;
   int replicaFanOut = FeedOptions.REPLICA_FAN_OUT;
 
   /** The voters that replicas are started with, or null for all of them. */
@@ -35,7 +39,15 @@ final class SimCluster implements AutoCloseable {
     network = new SimNetwork(seed);
     clients = new SimClients(network);
     voters = IntStream.range(0, voterCount).mapToObj(SimCluster::address).toList();
-    raft = new SimRaft(network, voters, clients::onApplied);
+    raft =
+        new SimRaft(
+            network,
+            voters,
+            entry -> {
+              if (!hasOtherWriters) {
+                clients.onApplied(entry);
+              }
+            });
     network.schedule(1_000 * MILLISECOND, this::work);
   }
 
@@ -160,7 +172,8 @@ final class SimCluster implements AutoCloseable {
         blockBytes,
         1,
         network.random.nextInt(2) * 4L * MILLISECOND,
-        pendingBytes);
+        pendingBytes,
+        unsentBytes);
   }
 
   private static Address address(int number) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class SimNetwork {
 
   /** Names that lead to another node's address, for the links that are dialled from now on. */
   final Map<Address, Address> misdirected = new HashMap<>();
+
+  /** The nodes whose links each carry only 125 bytes in a millisecond away from them. */
+  final Set<Address> slowSenders = new HashSet<>();
 
   int skippedMessages;
   private long now;
@@ -102,6 +106,11 @@ public final class SimNetwork {
       return dead;
     }
 
+    /** What waits in its slow links. */
+    long unsentBytes() {
+      return ends.stream().mapToLong(end -> end.unsentBytes).sum();
+    }
+
     public void kill() {
       dead = true;
       List.copyOf(ends).forEach(End::close);
@@ -168,12 +177,18 @@ public final class SimNetwork {
 
   /** One end of a link. What it sends is delayed and may be stalled, but keeps its order. */
   private final class End implements Link {
+    private static final int PIECE_BYTES = 12_500;
+    private static final long NANOS_PER_SLOW_BYTE = 8_000;
+
     private final Program owner;
+    private final ArrayDeque<Runnable> slowMessages = new ArrayDeque<>();
     private final ArrayDeque<Packet> inTransit = new ArrayDeque<>();
     private End other;
     private Listener listener;
     private long lastDueNanos;
     private long receivedBytes;
+    private long unsentBytes;
+    private boolean isSkipping;
     private boolean closed;
 
     End(Program owner) {
@@ -183,10 +198,47 @@ public final class SimNetwork {
 
     @Override
     public void send(byte[]... parts) {
+      send(parts, () -> {});
+    }
+
+    @Override
+    public void send(byte[][] parts, Runnable gone) {
       if (!closed && other != null) {
         owner.messagesSent++;
-        transmit(() -> other.receive(join(parts)));
+        if (slowSenders.contains(owner.address) || !slowMessages.isEmpty()) {
+          sendSlowly(join(parts), gone);
+          return;
+        }
+        transmit(() -> {
+          byte[] message = join(parts);
+          other.receive(message, 0, message.length);
+        });
       }
+      owner.schedule(0, gone);
+    }
+
+    private void sendSlowly(byte[] message, Runnable gone) {
+      unsentBytes += message.length;
+      slowMessages.add(() -> trickle(message, 0, gone));
+      if (slowMessages.size() == 1) {
+        slowMessages.element().run();
+      }
+    }
+
+    private void trickle(byte[] message, int from, Runnable gone) {
+      if (closed || from == message.length) {
+        unsentBytes -= message.length;
+        slowMessages.remove();
+        owner.schedule(0, gone);
+        if (!slowMessages.isEmpty()) {
+          schedule(0, slowMessages.element());
+        }
+        return;
+      }
+      int to = Math.min(message.length, from + PIECE_BYTES);
+      transmit(() -> other.receive(message, from, to));
+      long nanos = slowSenders.contains(owner.address) ? (to - from) * NANOS_PER_SLOW_BYTE : 0;
+      schedule(nanos, () -> trickle(message, to, gone));
     }
 
     @Override
@@ -215,15 +267,19 @@ public final class SimNetwork {
       return "simulated";
     }
 
-    private void receive(byte[] message) {
-      if (!closed) {
-        receivedBytes += message.length;
-        if (message.length < LONG_MESSAGE_BYTES || listener.reserve(message.length)) {
-          listener.onMessage(this, message);
-        } else {
-          skippedMessages++;
-          listener.onSkipped(Arrays.copyOf(message, KEPT_BYTES));
-        }
+    private void receive(byte[] message, int from, int to) {
+      if (closed) {
+        return;
+      }
+      receivedBytes += to - from;
+      if (from == 0) {
+        isSkipping = message.length >= LONG_MESSAGE_BYTES && !listener.reserve(message.length);
+      }
+      if (to == message.length && isSkipping) {
+        skippedMessages++;
+        listener.onSkipped(Arrays.copyOf(message, KEPT_BYTES));
+      } else if (to == message.length) {
+        listener.onMessage(this, message);
       }
     }
 

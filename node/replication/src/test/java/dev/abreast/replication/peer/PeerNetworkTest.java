@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +86,27 @@ class PeerNetworkTest {
     for (byte[] message : sent) {
       assertThat(events.take()).isEqualTo(message);
     }
+  }
+
+  @Test
+  void aSenderHearsOfEachMessageThatHasBeenWrittenOrDropped() throws Exception {
+    Link link = dial(SECRET, "a", echo(SECRET, "a"));
+    Semaphore gone = new Semaphore(0);
+    link.send(new byte[1][1], gone::release);
+    link.send(new byte[1][5 << 20], gone::release);
+    gone.acquire(2);
+
+    var mayRead = new CompletableFuture<Void>();
+    networks.getFirst().execute(mayRead::join);
+    for (int mebibytes = 1; mebibytes <= 8; mebibytes++) {
+      link.send(new byte[1][mebibytes << 20], gone::release);
+    }
+    link.close();
+    link.send(new byte[1][1], gone::release);
+    gone.acquire(9);
+    mayRead.complete(null);
+    networks.getLast().close();
+    assertThat(gone.availablePermits()).isZero();
   }
 
   @Test
