@@ -7,6 +7,7 @@ import dev.abreast.model.Cache;
 import dev.abreast.model.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and checks queries. Any thread may call it. */
@@ -34,6 +35,14 @@ public final class Cypher {
     /** The characters of text that take as much memory as a variable of a policy does. */
     private static final int CHARS_PER_SLOT = 16;
 
+    private static final int CHARS_PER_NAME = 128;
+
+    /** A short name for each recent text of policies. One that comes back gets a new name. */
+    private static final Cache<String, String> policyNames =
+        new Cache<>(Runtime.getRuntime().maxMemory() / 32);
+
+    private static final AtomicLong policiesNamed = new AtomicLong();
+
     public Source(Member member, boolean mayWrite, Edition edition) {
       this(member.query(), Policies.parameterOf(member), mayWrite, edition);
     }
@@ -59,6 +68,22 @@ public final class Cypher {
                   text.endsWith(STRICT_ENDING),
                   isOfCommit),
               List.of());
+    }
+
+    /**
+     * What stands for it in a cache, and must not be checked. The policies may be far longer than
+     * the text, and each commit brings its own copy of them, so a key has only their name.
+     */
+    public Source key() {
+      if (policies == null) {
+        return this;
+      }
+      String name = policyNames.get(policies);
+      if (name == null) {
+        name = Long.toString(policiesNamed.incrementAndGet());
+        policyNames.put(policies, name, CHARS_PER_NAME + policies.length());
+      }
+      return new Source(text, name, mayWrite, edition);
     }
 
     /** What its query weighs in a cache, in characters. */
@@ -100,10 +125,10 @@ public final class Cypher {
   }
 
   private static Query cached(Source source) {
-    Query query = recent.get(source);
+    Query query = recent.get(source.key());
     if (query == null) {
       query = source.check().reads();
-      recent.put(source, query, source.weight(query));
+      recent.put(source.key(), query, source.weight(query));
     }
     return query;
   }

@@ -36,10 +36,10 @@ final class Programs {
 
   static Program of(Member member, boolean mayWrite, Edition edition) {
     Source source = new Source(member, mayWrite, edition);
-    Program program = byText.get(source);
+    Program program = byText.get(source.key());
     if (program == null) {
       program = make(source);
-      byText.put(source, program, source.weight(program.query));
+      byText.put(source.key(), program, source.weight(program.query));
     }
     return program;
   }
