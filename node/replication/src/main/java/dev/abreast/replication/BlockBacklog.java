@@ -12,8 +12,8 @@ import java.util.List;
  * recovery can use no block that follows a gap. One thread at a time may use it.
  */
 final class BlockBacklog {
-  /** The heap that a block takes beside its bytes, at most. */
-  private static final int BLOCK_OVERHEAD = 128;
+  /** The heap that a block takes beside its bytes, at most, with a list and a task of its own. */
+  private static final int BLOCK_OVERHEAD = 256;
 
   private static final List<Block> END_OF_SEGMENT = List.of();
 
@@ -82,7 +82,7 @@ final class BlockBacklog {
     awaitsRetry = false;
   }
 
-  private static long weigh(List<Block> blocks) {
+  static long weigh(List<Block> blocks) {
     return blocks.stream().mapToLong(block -> block.bytes().length + BLOCK_OVERHEAD).sum();
   }
 }

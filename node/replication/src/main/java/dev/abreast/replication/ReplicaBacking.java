@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaBacking implements Backing, ReplicaStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaBacking.class);
-  private static final long REFUSED_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int ATTEMPTS_PER_MESSAGE = 60;
 
@@ -65,7 +65,13 @@ final class ReplicaBacking implements Backing, ReplicaStore {
     graphOptions = config.graphOptions();
     clusterId = folder.clusterId();
     room = new ReplicaRoom(graphOptions, spareBytes);
-    files = new ReplicaFiles(folder, graphOptions, REFUSED_BYTES, this::whileFollowing);
+    files =
+        new ReplicaFiles(
+            folder,
+            graphOptions,
+            Runtime.getRuntime().maxMemory(),
+            new Worker("replica-log"),
+            this::whileFollowing);
     feed = new ReplicaFeed(new SocketEnvironment(network), host, options, this);
     applier.execute(this::load);
   }

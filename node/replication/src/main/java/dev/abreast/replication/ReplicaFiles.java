@@ -43,8 +43,13 @@ import org.slf4j.LoggerFactory;
 final class ReplicaFiles implements AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
 
-  /** While this much waits for the disk, blocks are not logged, until the next checkpoint. */
-  private static final long MAX_UNWRITTEN_BYTES = 64L << 20;
+  /**
+   * While this part of the heap waits for the disk, blocks are not logged until the next
+   * checkpoint.
+   */
+  private static final int UNWRITTEN_SHARE = 8;
+
+  private static final int REFUSED_SHARE = 32;
 
   private static final Executor SOON =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
@@ -56,7 +61,8 @@ final class ReplicaFiles implements AutoCloseable {
   private final Executor applyThread;
   private final BlockLog log;
   private final BlockBacklog backlog;
-  private final Worker logWriter = new Worker("replica-log");
+  private final long mostUnwrittenBytes;
+  private final Worker logWriter;
   private final Worker checkpointWriter = new Worker("replica-checkpoint");
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private final AtomicBoolean isFlushDue = new AtomicBoolean();
@@ -75,16 +81,24 @@ final class ReplicaFiles implements AutoCloseable {
   /**
    * Opens the files.
    *
-   * @param refusedBytes how much heap the blocks that the disk has refused may take
+   * @param heapBytes the heap, of which the blocks that wait for the disk may take a share
+   * @param logWriter writes the blocks, and is closed with the files
    * @param applyThread runs a task between blocks, if the loaded graph is still whole and open
    */
-  ReplicaFiles(DataFolder folder, GraphOptions options, long refusedBytes, Executor applyThread)
+  ReplicaFiles(
+      DataFolder folder,
+      GraphOptions options,
+      long heapBytes,
+      Worker logWriter,
+      Executor applyThread)
       throws IOException {
+    mostUnwrittenBytes = heapBytes / UNWRITTEN_SHARE;
+    this.logWriter = logWriter;
     this.applyThread = applyThread;
     this.folder = folder;
     this.options = options;
     log = new BlockLog(folder);
-    backlog = new BlockBacklog(log, refusedBytes, () -> hasGap = true);
+    backlog = new BlockBacklog(log, heapBytes / REFUSED_SHARE, () -> hasGap = true);
     schedule =
         new CheckpointSchedule(
             folder.checkpoints(),
@@ -280,13 +294,13 @@ final class ReplicaFiles implements AutoCloseable {
 
   private void append() {
     List<Block> blocks = batch;
-    long bytes = batchBytes;
+    long bytes = BlockBacklog.weigh(blocks);
     batch = new ArrayList<>();
     batchBytes = 0;
     if (blocks.isEmpty()) {
       return;
     }
-    if (unwrittenBytes.get() >= MAX_UNWRITTEN_BYTES) {
+    if (unwrittenBytes.get() > mostUnwrittenBytes) {
       hasGap = true;
       return;
     }
@@ -294,10 +308,13 @@ final class ReplicaFiles implements AutoCloseable {
     write(
         logWriter,
         () -> {
-          unwrittenBytes.addAndGet(-bytes);
           // After a stall, the flush that was due when these came may be over already.
           flushSoon();
-          backlog.append(blocks);
+          try {
+            backlog.append(blocks);
+          } finally {
+            unwrittenBytes.addAndGet(-bytes);
+          }
         });
   }
 

@@ -11,14 +11,19 @@ import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -26,7 +31,43 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaFilesTest {
+  private static final int HEAP_BYTES = 32 << 20;
+
   @TempDir Path path;
+
+  @Test
+  void onlyAShareOfTheHeapWaitsForADiskThatHangsAndNothingIsLost() throws IOException {
+    Worker logWriter = new Worker("log");
+    var diskAnswers = new CompletableFuture<Void>();
+    Update text = Update.setting(Map.of("text", "x".repeat(500_000)));
+    byte[] commit = CommitCodec.encode(Commit.of(new Change.Put(new VertexId("A", 1), text)));
+    List<WeakReference<Block>> blocks = new ArrayList<>();
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph()) {
+      folder.adopt("cluster");
+      try (var files =
+              new ReplicaFiles(folder, GraphOptions.DEFAULT, HEAP_BYTES, logWriter, _ -> {});
+          Graph graph = files.load(_ -> {})) {
+        logWriter.execute(diskAnswers::join);
+        for (int i = 0; i < 40; i++) {
+          Block block = voter.apply(0, List.of(commit)).block();
+          graph.replay(block);
+          files.record(block, 0);
+          blocks.add(new WeakReference<>(block));
+        }
+        System.gc();
+        blocks.removeIf(block -> block.refersTo(null));
+        diskAnswers.complete(null);
+
+        assertThat(blocks).hasSizeBetween(8, 12);
+        files.complete();
+      }
+      try (var files = open(folder);
+          Graph graph = files.load(_ -> {})) {
+        assertThat(graph.head()).isEqualTo(voter.head());
+      }
+    }
+  }
 
   @Test
   void aStartStopsInBlocksThatThereIsNoMemoryForAndKeepsThem() throws IOException {
@@ -98,7 +139,8 @@ class ReplicaFilesTest {
     var applyThread = new LinkedBlockingQueue<Runnable>();
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, applyThread::add);
+        var files =
+            new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, new Worker("log"), applyThread::add);
         Graph graph = files.load(_ -> {})) {
       folder.adopt("cluster");
       Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
@@ -152,7 +194,7 @@ class ReplicaFilesTest {
   }
 
   private static ReplicaFiles open(DataFolder folder) throws IOException {
-    return new ReplicaFiles(folder, GraphOptions.DEFAULT, 1 << 20, _ -> {});
+    return new ReplicaFiles(folder, GraphOptions.DEFAULT, HEAP_BYTES, new Worker("log"), _ -> {});
   }
 
   private static void awaitAllIn(DataFolder folder, Graph voter) throws Exception {
@@ -184,7 +226,8 @@ class ReplicaFilesTest {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph()) {
       folder.adopt("cluster");
-      try (var files = new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, _ -> {});
+      try (var files =
+              new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, new Worker("log"), _ -> {});
           Graph graph = files.load(_ -> {})) {
         Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
         Files.delete(path.resolve("checkpoints"));

@@ -40,7 +40,6 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   private static final long OPEN_TIMEOUT_MILLIS = 5_000;
 
-
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
   private record Unsent(byte[][] frame, Runnable gone) {}
 

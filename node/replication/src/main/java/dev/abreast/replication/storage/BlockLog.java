@@ -147,16 +147,16 @@ public final class BlockLog {
     if (segment == null) {
       flushBlocks();
     }
-    ByteBuffer records = records(ByteBuffer.allocate(0), blocks);
+    long bytes = bytesOf(blocks);
     try {
       FileChannel channel = segment != null ? segment : begin(blocks.getFirst().firstRevision());
-      Disk.write(channel, records, channel.size());
+      write(blocks, channel);
     } catch (IOException e) {
       // The segment may end in a torn record, which would hide anything added to it.
       endSegment();
       throw e;
     }
-    unflushedBytes += records.limit();
+    unflushedBytes += bytes;
     if (unflushedBytes >= MAX_UNFLUSHED_BYTES) {
       // If this fails, the caller appends these blocks again.
       flushBlocks();
@@ -273,9 +273,35 @@ public final class BlockLog {
     unflushed.clear();
   }
 
+  /**
+   * Short blocks are joined for one call. A long one is not, since the heap may lack room for a
+   * copy.
+   */
+  private static void write(List<Block> blocks, FileChannel channel) throws IOException {
+    int from = 0;
+    for (int i = 0; i < blocks.size(); i++) {
+      byte[] bytes = blocks.get(i).bytes();
+      if (bytes.length > MAX_UNFLUSHED_BYTES) {
+        Disk.write(
+            channel, records(ByteBuffer.allocate(0), blocks.subList(from, i)), channel.size());
+        Disk.write(
+            channel, ByteBuffer.allocate(Integer.BYTES).putInt(0, bytes.length), channel.size());
+        Disk.write(channel, ByteBuffer.wrap(bytes), channel.size());
+        from = i + 1;
+      }
+    }
+    Disk.write(
+        channel,
+        records(ByteBuffer.allocate(0), blocks.subList(from, blocks.size())),
+        channel.size());
+  }
+
+  private static int bytesOf(Collection<Block> blocks) {
+    return blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum();
+  }
+
   private static ByteBuffer records(ByteBuffer header, Collection<Block> blocks) {
-    int bytes = blocks.stream().mapToInt(block -> Integer.BYTES + block.bytes().length).sum();
-    ByteBuffer records = ByteBuffer.allocate(header.remaining() + bytes).put(header);
+    ByteBuffer records = ByteBuffer.allocate(header.remaining() + bytesOf(blocks)).put(header);
     blocks.forEach(block -> records.putInt(block.bytes().length).put(block.bytes()));
     return records.flip();
   }

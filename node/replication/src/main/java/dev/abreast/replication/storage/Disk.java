@@ -28,7 +28,9 @@ public final class Disk {
   private static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
-  /** The JDK copies what it writes from the heap to native memory, which the thread then keeps. */
+  /**
+   * The JDK copies between the heap and a file through native memory, which the thread then keeps.
+   */
   private static final int COPY_BYTES = 1 << 20;
 
   /** Every flush on the disk waits while space is freed, so that is done in small steps. */
@@ -56,7 +58,7 @@ public final class Disk {
     for (long at = position; into.hasRemaining(); ) {
       int count;
       try {
-        count = channel.read(into, at);
+        count = channel.read(into.slice(into.position(), lengthAtOnce(into)), at);
       } catch (ClosedChannelException e) {
         throw e;
       } catch (IOException e) {
@@ -65,6 +67,7 @@ public final class Disk {
       if (count < 0) {
         throw new DamagedFileException(file, "it ends early, at byte " + at);
       }
+      into.position(into.position() + count);
       at += count;
     }
     return into.flip();
@@ -92,11 +95,15 @@ public final class Disk {
   public static void write(FileChannel channel, ByteBuffer bytes, long position)
       throws IOException {
     for (long at = position; bytes.hasRemaining(); ) {
-      int length = Math.min(bytes.remaining(), bytes.isDirect() ? Integer.MAX_VALUE : COPY_BYTES);
-      int count = channel.write(bytes.slice(bytes.position(), length), at);
+
+      int count = channel.write(bytes.slice(bytes.position(), lengthAtOnce(bytes)), at);
       bytes.position(bytes.position() + count);
       at += count;
     }
+  }
+
+  private static int lengthAtOnce(ByteBuffer bytes) {
+    return Math.min(bytes.remaining(), bytes.isDirect() ? Integer.MAX_VALUE : COPY_BYTES);
   }
 
   /** Gives {@code file} this content, durably, and all or nothing. */
