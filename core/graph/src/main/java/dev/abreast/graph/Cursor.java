@@ -7,7 +7,7 @@ import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
-import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.ReusedProperties;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
@@ -31,7 +31,7 @@ public final class Cursor {
   private final Entity record = new Entity();
   private final EdgeLists lists = new EdgeLists(record);
 
-  private final Properties properties = new Properties();
+  private final ReusedProperties properties = new ReusedProperties();
   private Source source = Source.ONE_TREE;
   private @Nullable StoreSnapshot snapshot;
   private int vertex;

@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.Cypher;
@@ -21,7 +22,7 @@ final class CachedQueriesTest {
     var policies = new Policies(Map.of("Load", "this.depot = 'north'"), Map.of());
     List<WeakReference<String>> copies = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
-      String copy = new StringBuilder(policies.parameter(Policies.Use.OWN)).toString();
+      String copy = new String(requireNonNull(policies.parameter(Policies.Use.OWN)).toCharArray());
       var member = new Member("MATCH (l:Load) RETURN " + i, Map.of(Policies.PARAMETER, copy));
       var again = policies.applyTo(new Member(member.query()), Policies.Use.OWN);
       assertThat(Program.parse(member, false)).isSameAs(Program.parse(again, false));

@@ -22,6 +22,7 @@ import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.LocalDate;
 import java.util.AbstractList;
@@ -254,8 +255,23 @@ class CostTest {
     List<String> body = Collections.nCopies(7500, "é".repeat(1000));
     List<VertexId> trucks = List.of(truck(0), truck(1), truck(2), truck(3));
     trucks.forEach(truck -> apply(put(truck, "body", body)));
-    var _ = allocatedToWeigh(truck(0));
-    assertThat(trucks.stream().mapToLong(this::allocatedToWeigh).sum()).isLessThan(1 << 20);
+    long collections;
+    long allocated;
+    int tries = 0;
+    // The collector may take that place, so a pass that it has spoiled is repeated.
+    do {
+      System.gc();
+      collections = collectionsSoFar();
+      var _ = allocatedToWeigh(truck(0));
+      allocated = trucks.stream().mapToLong(this::allocatedToWeigh).sum();
+    } while (collectionsSoFar() != collections && allocated >= 1 << 20 && ++tries < 5);
+    assertThat(allocated).isLessThan(1 << 20);
+  }
+
+  private static long collectionsSoFar() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
   }
 
   /** The heap that it takes to find a vertex's body too long for a commit's first run. */

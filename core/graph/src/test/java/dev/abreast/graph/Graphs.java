@@ -15,6 +15,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -131,5 +132,11 @@ final class Graphs {
 
   static Graph load(byte[] checkpoint, GraphOptions options) throws IOException {
     return Graph.read(Channels.newChannel(new ByteArrayInputStream(checkpoint)), options);
+  }
+
+  /** What the heap holds after a collection. */
+  static long liveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 }

@@ -23,6 +23,10 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   final Sequencer sequencer;
   long nowMillis = 1_000_000;
   long limitBytes = Stamp.NO_LIMIT;
+  long heapBytes = Stamp.NO_LIMIT;
+
+  /** It is paused for this long after it next reads its steady clock. */
+  long pauseMillis;
 
   private final SplittableRandom random;
   private long submitted;
@@ -35,7 +39,7 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   }
 
   Stamp stampOf(PlannedEntry entry) {
-    return new Stamp(FeatureLevel.NEWEST, entry.timeMillis(), nowMillis, limitBytes);
+    return new Stamp(FeatureLevel.NEWEST, entry.timeMillis(), nowMillis, limitBytes, heapBytes);
   }
 
   /** The list gets the outcome once there is one. */
@@ -90,6 +94,8 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   @Override
   public long steadyMillis() {
     steadyMillis = Math.max(steadyMillis, nowMillis);
+    nowMillis += pauseMillis;
+    pauseMillis = 0;
     return steadyMillis;
   }
 

@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import static dev.abreast.graph.Graphs.liveBytes;
 import static dev.abreast.graph.Graphs.put;
 import static dev.abreast.graph.Graphs.truck;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,7 +19,6 @@ import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.transaction.Data;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -369,6 +369,25 @@ final class SequencerTest {
   }
 
   @Test
+  void aPauseInALongStatementThatReadsTheClockIsNotWaitedOutAgain() {
+    List<Outcome> slow =
+        leader.submit(
+            cypher("UNWIND range(1, 20000) AS a WITH count(a) AS n RETURN timestamp()"), 1);
+    leader.tasks.removeFirst().run();
+    leader.nowMillis += 2;
+    leader.submit(Commit.of(), 2);
+    leader.logSettled();
+    leader.pauseMillis = 8_000;
+    long resumedMillis = leader.nowMillis + leader.pauseMillis;
+    leader.finish();
+
+    assertThat(((Committed) slow.getFirst()).timeMillis())
+        .isEqualTo(returned(slow))
+        .isBetween(resumedMillis, leader.nowMillis);
+    assertThat(leader.nowMillis).isLessThan(resumedMillis + 1_000);
+  }
+
+  @Test
   void commitsThatHaveWaitedForALargeOneGoBackToTheWorkers() {
     leader.submit(Commit.of(put(truck(1), "note", "x".repeat(100_000))));
     List<List<Outcome>> answers = new ArrayList<>();
@@ -537,11 +556,6 @@ final class SequencerTest {
 
     assertThat(leader.graph.revision()).isEqualTo(5001);
     assertThat(liveBytes() - before).isLessThan(30 << 20);
-  }
-
-  private static long liveBytes() {
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   @Test

@@ -3,9 +3,7 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.transaction.Data.Index;
-import dev.abreast.transaction.Data.Vertex;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +30,6 @@ public record Span(
   public boolean hasInGroup(int position, @Nullable Object value) {
     Object wanted = group.get(position);
     return wanted == null ? value == null : Logic.accepts(Equality.equal(wanted, value));
-  }
-
-  /** The mark of a vertex with these properties, or null if it lies outside. */
-  public @Nullable Mark markOf(Vertex vertex, Function<String, @Nullable Object> properties) {
-    for (int i = 0; i < group.size(); i++) {
-      if (!hasInGroup(i, properties.apply(index.groups().get(i)))) {
-        return null;
-      }
-    }
-    Mark mark = index.markOf(vertex, properties);
-    return contains(mark) ? mark : null;
   }
 
   public Span between(Mark newFirst, Mark newLast) {

@@ -21,6 +21,9 @@ final class Attempt {
   /** Whether it waits for a worker, or is with one. The sequencer's lock guards it. */
   boolean isRunning;
 
+  /** Whether a worker had no room for its ruling. It then runs at its turn. */
+  boolean isPutOff;
+
   /** Whether its queries are the leader's to run. */
   boolean isDecidedHere;
 
@@ -76,6 +79,11 @@ final class Attempt {
 
   boolean needsItsTime;
 
+  /** Where its worker's ruling is counted, and with how much. */
+  private @Nullable HeapShare room;
+
+  private long countedBytes;
+
   Attempt(Submission submission, int index, byte[] sent, int voids) {
     this.submission = submission;
     this.index = index;
@@ -127,10 +135,21 @@ final class Attempt {
     }
   }
 
+  /** Counts its ruling until that is dropped. */
+  void countIn(HeapShare rulings) {
+    long bytes = ruling == null ? 0 : ruling.heapBytes();
+    rulings.add(bytes - countedBytes);
+    countedBytes = bytes;
+    room = rulings;
+  }
+
   void dropRuling() {
     withdraw();
     ruling = null;
     premises = Premises.NONE;
+    if (room != null) {
+      countIn(room);
+    }
   }
 
   /** Takes its last ruling, if it has any, and lets go of all that the log doesn't need. */

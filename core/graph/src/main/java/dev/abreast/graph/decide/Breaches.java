@@ -42,7 +42,7 @@ final class Breaches {
 
     @Override
     public @Nullable Object property(Name name, boolean isWhole) {
-      return isWhole ? layer.property(entity, name.text()) : layer.outline(entity, name.text());
+      return isWhole ? layer.paidProperty(entity, name.text()) : layer.outline(entity, name.text());
     }
 
     @Override

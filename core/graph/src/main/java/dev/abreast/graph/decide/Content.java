@@ -1,13 +1,18 @@
 package dev.abreast.graph.decide;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.abreast.graph.apply.CommitParts;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Stage;
+import dev.abreast.model.Update;
+import dev.abreast.transaction.HeapBytes;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,9 @@ record Content(
   /** Going through a longer commit would take longer than waiting for it. */
   private static final int MOST_BYTES = Scale.of(64 << 10, 400);
 
+  /** About what a change or a guard takes with its ids and keys, besides its properties. */
+  private static final int PART_BYTES = 256;
+
   private static final LongArrayList NO_KEYS = new LongArrayList(0);
 
   static final Content REFUSED =
@@ -40,6 +48,24 @@ record Content(
 
   static boolean isTooLong(byte[] logged) {
     return logged.length > MOST_BYTES;
+  }
+
+  /** About what it takes beyond the length of its commit. */
+  long heapBytes() {
+    long bytes = 0;
+    for (Change change : requireNonNullElse(changes, List.<Change>of())) {
+      bytes += PART_BYTES;
+      Update update = Draft.updateOf(change);
+      bytes += bytesOf(update.set()) + bytesOf(update.add()) + bytesOf(update.labels());
+    }
+    for (Guard guard : guards) {
+      bytes += PART_BYTES + (guard instanceof Guard.Exists exists ? bytesOf(exists.with()) : 0);
+    }
+    return bytes;
+  }
+
+  private static long bytesOf(Map<String, ?> properties) {
+    return properties.isEmpty() ? 0 : HeapBytes.deep(properties);
   }
 
   /** That of a plain commit, or of a decided one that is not refused. */

@@ -158,7 +158,7 @@ final class Draft implements Data {
     layer.chargeTo(budget);
   }
 
-  private static Update updateOf(Change change) {
+  static Update updateOf(Change change) {
     if (change instanceof Change.Put put) {
       return put.update();
     }

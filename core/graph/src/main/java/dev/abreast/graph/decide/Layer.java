@@ -157,7 +157,11 @@ final class Layer implements Source {
       update.labels().forEach((label, isAdded) -> relabel(edit, label, isAdded));
     }
     if (!byValue.isEmpty()) {
-      byValue.forEach((index, filed) -> file(edit, index, filed));
+      byValue.forEach((index, filed) -> {
+        if (RecentPuts.namesAny(update, List.of(index.property()))) {
+          file(edit, index, filed);
+        }
+      });
     }
   }
 
@@ -179,7 +183,7 @@ final class Layer implements Source {
       Entity entity =
           edit instanceof VertexEdit own ? vertexOf(own) : edgeOf((EdgeEdits.Edit) edit);
       String name = addends.nameAt(i);
-      edit.set(name, Sums.of(property(entity, name), addends.valueAt(i), name));
+      edit.set(name, Sums.of(outline(entity, name), addends.valueAt(i), name));
     }
   }
 
@@ -555,6 +559,18 @@ final class Layer implements Source {
   public @Nullable Object property(Entity entity, String name, long mostBytes) {
     Object own = own(entity, name);
     return isUntouched(own) ? base.property(entity, name, mostBytes) : own;
+  }
+
+  @Override
+  public @Nullable Object startOf(Entity entity, String name) {
+    Object own = own(entity, name);
+    return isUntouched(own) ? base.startOf(entity, name) : own;
+  }
+
+  @Override
+  public @Nullable Object paidProperty(Entity entity, String name) {
+    Object own = own(entity, name);
+    return isUntouched(own) ? base.paidProperty(entity, name) : own;
   }
 
   @Override

@@ -92,8 +92,8 @@ final class LayerOrder {
 
   private Entry entryOf(Vertex vertex) {
     List<@Nullable Object> group = new ArrayList<>();
-    index.groups().forEach(name -> group.add(layer.property(vertex, name)));
-    Mark mark = index.markOf(vertex, name -> layer.property(vertex, name));
+    index.groups().forEach(name -> group.add(layer.paidProperty(vertex, name)));
+    Mark mark = index.markOf(vertex, name -> layer.startOf(vertex, name));
     return new Entry(Keys.hashOfGroup(group), mark, vertex.handle(), vertex);
   }
 

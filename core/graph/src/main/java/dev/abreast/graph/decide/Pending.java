@@ -38,6 +38,7 @@ final class Pending {
     final long number;
     byte[] logged = {};
     @Nullable Content content;
+    long contentBytes;
     long timeMillis;
 
     /** What the trail is expected to be when this commit's turn comes. */
@@ -56,6 +57,10 @@ final class Pending {
 
   private final Graph graph;
   private final Turn opening;
+
+  /** Of the unapplied commits. While it is full, further ones are waited for and not followed. */
+  private final HeapShare contents;
+
   private final CommitParts parts = new CommitParts();
   private final Breaches breaches = new Breaches();
   private final RecentWrites writes = new RecentWrites();
@@ -90,6 +95,7 @@ final class Pending {
   Pending(Graph graph, Turn opening) {
     this.graph = graph;
     this.opening = opening;
+    contents = new HeapShare(graph);
     standing = graph.standing();
     end = opening.first();
     empty = new Place(end);
@@ -120,11 +126,18 @@ final class Pending {
   /** Adds the next commit. Its content may be left to be found out. */
   void add(byte[] logged, @Nullable Content content, long timeMillis) {
     empty.logged = logged;
-    empty.content = content;
+    if (content != null) {
+      keep(empty, content);
+    }
     empty.timeMillis = timeMillis;
     empty.next = new Place(empty.number + 1);
     empty = empty.next;
     end = empty.number;
+  }
+
+  /** Whether it would keep no changes of another commit. */
+  boolean isFull() {
+    return contents.isFull();
   }
 
   /** Sees how far the graph has come, and returns whether it is still in this sequence. */
@@ -139,6 +152,7 @@ final class Pending {
       applied = null;
     }
     for (; unapplied.number < number; unapplied = unapplied.next()) {
+      contents.add(-unapplied.contentBytes);
       keptBytes += unapplied.logged.length;
       overlayExcess += 2L * unapplied.logged.length;
     }
@@ -162,7 +176,8 @@ final class Pending {
    */
   long trim(boolean isRunningAny) {
     follow();
-    if (!isRunningAny && unnoted.number < unapplied.number) {
+    boolean mayForget = !isRunningAny || keptBytes > contents.mostBytes();
+    if (mayForget && unnoted.number < unapplied.number) {
       unnoted = unapplied;
       writes.forgetBelow(unnoted.number);
     }
@@ -197,6 +212,11 @@ final class Pending {
       Content content = contentOf(unnoted);
       writes.add(unnoted.number, content);
       puts.add(unnoted.number, requireNonNullElse(content.changes(), List.of()));
+      if (unnoted.number < unapplied.number && keptBytes > KEPT_BYTES) {
+        // Many commits may have passed a long run, which needs only their keys.
+        writes.release(unnoted.number);
+        unnoted.content = null;
+      }
     }
     return writes.between(number, end);
   }
@@ -331,9 +351,15 @@ final class Pending {
   }
 
   private Content contentOf(Place place) {
-    if (place.content == null) {
-      place.content = contentOf(place.logged);
-    }
+    return place.content != null ? place.content : keep(place, contentOf(place.logged));
+  }
+
+  private Content keep(Place place, Content content) {
+    long bytes = place.number < unapplied.number ? 0 : content.heapBytes();
+    boolean fits = bytes == 0 || !isFull();
+    place.content = fits ? content : Content.OPAQUE;
+    place.contentBytes = fits ? bytes : 0;
+    contents.add(place.contentBytes);
     return place.content;
   }
 

@@ -248,9 +248,14 @@ final class Plan {
    */
   long appoint(Aside aside, long nowMillis) {
     Attempt attempt = aside.attempts.getFirst();
-    if (!attempt.hasReadClock() || mayKeepItsTime(attempt, nowMillis)) {
-      return 0;
-    }
+    return !attempt.hasReadClock() || mayKeepItsTime(attempt, nowMillis)
+        ? 0
+        : appointAnew(aside, nowMillis);
+  }
+
+  /** The same, whatever time it has. */
+  long appointAnew(Aside aside, long nowMillis) {
+    Attempt attempt = aside.attempts.getFirst();
     long leadMillis = attempt.tookMillis * 3 / 2 + TICK_MILLIS;
     attempt.timeMillis = Math.max(nowMillis + leadMillis, timeMillis);
     aside.hasAppointment = true;

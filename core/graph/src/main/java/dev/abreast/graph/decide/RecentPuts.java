@@ -277,7 +277,10 @@ final class RecentPuts {
       probe.readVertex(put.vertex, true);
       probe.readProperty(vertex, track.names.get(i));
       if (!isProbeWrittenFrom(Math.min(put.number, dataEnd))) {
-        put.learn(i, data.property(vertex, track.names.get(i)));
+        String name = track.names.get(i);
+        put.learn(
+            i,
+            i < put.groups.length ? data.paidProperty(vertex, name) : data.startOf(vertex, name));
       }
     }
   }

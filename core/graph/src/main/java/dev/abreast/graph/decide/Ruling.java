@@ -26,6 +26,12 @@ record Ruling(
     int[] guardEnds,
     int trailAt,
     OptionalLong timeMillis) {
+  long heapBytes() {
+    long keys = reads == null ? 0 : reads.size();
+    // A span keeps the id of each vertex that it has met.
+    return 2L * logged.length + content.heapBytes() + keys * (spans.isEmpty() ? Long.BYTES : 64);
+  }
+
   /** Where the keys of one of those guards start. */
   int startOf(int guard) {
     return guard == 0 ? 0 : guardEnds[guard - 1];

@@ -21,6 +21,9 @@ final class Runner {
   private final Pending pending;
   private final Decider.Shared shared;
 
+  /** Of the commits that have run and have yet to be settled. */
+  private final HeapShare rulings;
+
   /** It is kept only while conflicts are frequent, since it costs every worker something. */
   volatile @Nullable Forecast forecast;
 
@@ -28,9 +31,10 @@ final class Runner {
     this.graph = graph;
     this.pending = pending;
     this.shared = shared;
+    rulings = new HeapShare(graph);
   }
 
-  /** Runs each of these commits on the newest snapshot. */
+  /** Runs each of these commits on the newest snapshot, or puts it off for lack of room. */
   void run(List<Attempt> attempts) {
     Shift shift = new Shift();
     Forecast hints = forecast;
@@ -38,7 +42,12 @@ final class Runner {
     for (Attempt attempt : attempts) {
       attempt.forecast = hints;
       attempt.forecastMark = mark;
-      shift.run(attempt);
+      attempt.isPutOff = rulings.isFull();
+      if (attempt.isPutOff) {
+        attempt.snapshotEnd = -1;
+      } else {
+        shift.run(attempt);
+      }
     }
     // By now, the workers with earlier commits have probably announced theirs.
     for (int i = 0; hints != null && i < attempts.size(); i++) {
@@ -46,7 +55,13 @@ final class Runner {
     }
   }
 
-  /** The same for a commit that needs its whole budget. */
+  /** Runs a commit that was put off, and whose turn has come. */
+  void runAtTurn(Attempt attempt) {
+    attempt.isPutOff = false;
+    new Shift().run(attempt);
+  }
+
+  /** Runs a commit that needs its whole budget. */
   void runLong(Attempt attempt) {
     Standing standing = graph.standing();
     attempt.snapshotEnd = pending.numberAt(standing);
@@ -86,12 +101,16 @@ final class Runner {
         Decider judge =
             attempt.isHeldBack ? new Decider(shared.with(QueryShare.usedUp())) : decider;
         attempt.setRuling(judge.decide(attempt.sent, footing, attempt.timeMillis, true));
+        attempt.countIn(rulings);
       }
     }
 
     /** Runs a commit again, on a snapshot and the few changes that it seems to have missed. */
     void runOnPremises(Attempt attempt, Forecast hints) {
-      Slice slice = attempt.mayGuess() ? hints.before(attempt, attempt.snapshotEnd) : null;
+      Slice slice =
+          attempt.mayGuess() && !attempt.isPutOff
+              ? hints.before(attempt, attempt.snapshotEnd)
+              : null;
       if (slice == null || !widen(slice, attempt)) {
         return;
       }
@@ -122,6 +141,7 @@ final class Runner {
       attempt.snapshotEnd = snapshotEnd;
       attempt.premises = new Premises(slice.keys(), changes);
       attempt.setRuling(ruling);
+      attempt.countIn(rulings);
       return true;
     }
 

@@ -52,6 +52,9 @@ public final class Sequencer {
 
   private static final int MOST_FOR_A_WORKER = Scale.of(16, 2);
 
+  /** A long commit that would wait this much longer than two runs take gets an earlier time. */
+  private static final long MOST_IDLE_MILLIS = 100;
+
   /** A commit that has been void so often is given back to its client. */
   private static final int MOST_VOIDS = 16;
 
@@ -396,9 +399,7 @@ public final class Sequencer {
     // One that is known to read the clock gets its time first.
     boolean runsFirst = !attempt.hasReadClock();
     if (runsFirst) {
-      long startMillis = host.steadyMillis();
-      settler.runLong(attempt);
-      attempt.tookMillis = host.steadyMillis() - startMillis;
+      runTimed(settler, attempt);
     }
     long nowMillis = host.clockMillis();
     long leadMillis;
@@ -409,10 +410,30 @@ public final class Sequencer {
       rejoin(of, aside, true);
       return;
     }
+    long waitMillis = runAhead(settler, attempt, leadMillis);
+    // The lead goes by the last run, which a pause of the process may have stretched.
+    while (waitMillis > 2 * attempt.tookMillis + MOST_IDLE_MILLIS) {
+      nowMillis = host.clockMillis();
+      synchronized (this) {
+        leadMillis = of.appointAnew(aside, nowMillis);
+      }
+      waitMillis = runAhead(settler, attempt, leadMillis);
+    }
+    host.schedule(waitMillis, () -> rejoin(of, aside, false));
+  }
+
+  /** Runs a long commit whose time lies ahead, and returns how much of that lead is left. */
+  private long runAhead(Settler settler, Attempt attempt, long leadMillis) {
     // Both clocks round down, and no commit may have a time that is yet to come.
     long dueMillis = host.steadyMillis() + leadMillis + 1;
+    runTimed(settler, attempt);
+    return Math.max(0, dueMillis - host.steadyMillis());
+  }
+
+  private void runTimed(Settler settler, Attempt attempt) {
+    long startMillis = host.steadyMillis();
     settler.runLong(attempt);
-    host.schedule(Math.max(0, dueMillis - host.steadyMillis()), () -> rejoin(of, aside, false));
+    attempt.tookMillis = host.steadyMillis() - startMillis;
   }
 
   private void rejoin(Plan of, Aside aside, boolean isWorker) {

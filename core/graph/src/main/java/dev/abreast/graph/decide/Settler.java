@@ -104,6 +104,9 @@ final class Settler {
    * {@linkplain Attempt#givesWay gives way}, or else must wait until {@link #isQuiet}.
    */
   boolean settle(Attempt attempt) {
+    if (attempt.isPutOff) {
+      runner.runAtTurn(attempt);
+    }
     Ruling ruling = null;
     // What is left undecided is logged as it is, and the log finds it void.
     if (attempt.isDecidedHere && pending.follow()) {
@@ -132,6 +135,10 @@ final class Settler {
     Forecast hints = runner.forecast;
     if (hints != null) {
       hints.noteSettled(attempt, end());
+    }
+    if (pending.isFull()) {
+      // The forecast would keep the changes that there is no room for.
+      attempt.withdraw();
     }
     attempt.settleWith(ruling);
     pending.add(attempt.logged, content, attempt.timeMillis);

@@ -12,12 +12,14 @@ import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.model.TextRanks;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Budget;
 import dev.abreast.transaction.Data;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
+import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
 import java.util.Comparator;
@@ -35,6 +37,14 @@ final class SnapshotSource implements Source {
   private static final int FEW_TYPES = 500;
 
   private static final int RECORD_BYTES_PER_STEP = 256;
+  private static final int VALUE_BYTES_PER_STEP = 256;
+
+  /** Comparing a value costs this many times less than a query pays for going through it. */
+  private static final int CHEAPER_TO_COMPARE = 16;
+
+  /** More than the characters of a mark can take. */
+  private static final int MARK_BYTES = 4 * TextRanks.MOST_CHARS;
+
   private static final int LABELS_PER_STEP = 4;
   private static final long STEPS_TO_SORT = 3;
   private static final int KNOWN_NAMES = 32;
@@ -155,8 +165,26 @@ final class SnapshotSource implements Source {
   }
 
   private @Nullable Filed filed(Vertex vertex, Span span) {
-    Mark mark = span.markOf(vertex, name -> property(vertex, name));
-    return mark == null ? null : new Filed(vertex, mark);
+    for (int i = 0; i < span.group().size(); i++) {
+      if (!isInGroup(vertex, span, i)) {
+        return null;
+      }
+    }
+    Mark mark = span.index().markOf(vertex, name -> startOf(vertex, name));
+    return span.contains(mark) ? new Filed(vertex, mark) : null;
+  }
+
+  /** It decodes no value that is much longer than the one that it must equal. */
+  private boolean isInGroup(Vertex vertex, Span span, int position) {
+    String name = span.index().groups().get(position);
+    Object wanted = span.group().get(position);
+    if (!(wanted instanceof String || wanted instanceof List)) {
+      return span.hasInGroup(position, outline(vertex, name));
+    }
+    charge(Budget.stepsFor(wanted) / CHEAPER_TO_COMPARE);
+    // On the heap, a value takes more than a byte for each element, and for every two of UTF-8.
+    return !hasMoreElements(vertex, name, HeapBytes.deep(wanted), 2)
+        && span.hasInGroup(position, property(vertex, name));
   }
 
   private boolean visitVertices(Predicate<Vertex> visitor) {
@@ -261,6 +289,21 @@ final class SnapshotSource implements Source {
   public @Nullable Object outline(Entity entity, String name) {
     int number = numberOf(name);
     return number < 0 || !visit(entity) ? null : stored(entity).outline(number);
+  }
+
+  @Override
+  public @Nullable Object startOf(Entity entity, String name) {
+    int number = numberOf(name);
+    return number < 0 || !visit(entity) ? null : stored(entity).outline(number, MARK_BYTES);
+  }
+
+  @Override
+  public @Nullable Object paidProperty(Entity entity, String name) {
+    int number = numberOf(name);
+    if (number >= 0 && visit(entity)) {
+      charge(stored(entity).lengthApart(number) / VALUE_BYTES_PER_STEP);
+    }
+    return property(entity, name);
   }
 
   /** A plan asks with the same string each time, so the last few are known by identity. */

@@ -51,6 +51,12 @@ interface Source {
       @Nullable Vertex far,
       Predicate<Edge> visitor);
 
+  /** A value with the {@link Mark} of a property. The time doesn't depend on that one's length. */
+  @Nullable Object startOf(Entity entity, String name);
+
+  /** A property that no query has asked for, and so must be paid for here if it is long. */
+  @Nullable Object paidProperty(Entity entity, String name);
+
   // The rest are as in Data.
 
   long countMany(Vertex near, @Nullable String type, boolean outgoing, @Nullable String label);

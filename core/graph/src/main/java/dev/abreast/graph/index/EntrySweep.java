@@ -1,5 +1,6 @@
 package dev.abreast.graph.index;
 
+import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.store.StoreSnapshot;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -56,6 +57,8 @@ final class EntrySweep {
   private @Nullable Object weigh(@Nullable Object value) {
     if (value instanceof String text) {
       stepsForValues += text.length() / CHARS_PER_STEP;
+    } else if (value instanceof LongValue known) {
+      stepsForValues += known.length() / CHARS_PER_STEP;
     } else if (value instanceof List<?> list) {
       stepsForValues += list.size() / ELEMENTS_PER_STEP;
       list.forEach(this::weigh);

@@ -38,6 +38,11 @@ public final class LongValue {
     sample = shorten(whole);
   }
 
+  /** How many bytes it takes in the graph. */
+  public int length() {
+    return parts.lengthOf(cell);
+  }
+
   /** As {@link Keys#hashOfValue(Object, long)}. */
   public long hash(long seed) {
     return seed == KeyedHash.KEY ? keyedHash : Keys.hashOfValue(whole(), seed);

@@ -1,5 +1,7 @@
 package dev.abreast.graph.layout;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.graph.ValueSink;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.version.Cells;
@@ -142,7 +144,7 @@ public final class Properties {
     return root;
   }
 
-  /** For the writer: the length of a property that is in a tree, without copying it; else 0. */
+  /** The length of a property that is in a tree, without copying it; else 0. */
   public int lengthApart(int number) {
     if (root == 0) {
       return 0;
@@ -189,14 +191,24 @@ public final class Properties {
 
   /** The same, but a text or a list is empty, so that the time doesn't depend on its length. */
   public @Nullable Object outline(int number) {
+    return outline(number, 0);
+  }
+
+  /** The same, but a text keeps this many bytes, which may end within a character. */
+  public @Nullable Object outline(int number, int textBytes) {
     if (root != 0) {
       PropertyTree found = inTree(number, number);
-      return found.next() ? found.readStart(2 * MOST_ELEMENT_BYTES).outline(number) : null;
+      return found.next()
+          ? found.readStart(2 * MOST_ELEMENT_BYTES + textBytes).outline(number, textBytes)
+          : null;
     }
     int tag = seek(number);
     return switch (tag) {
       case Values.NULL -> null;
-      case Values.STRING -> "";
+      case Values.STRING -> {
+        int length = Math.min(bytes.readVarint(), textBytes);
+        yield length == 0 ? "" : new String(bytes.data, bytes.at, length, UTF_8);
+      }
       case Values.LIST -> List.of();
       default -> Values.read(tag, bytes);
     };

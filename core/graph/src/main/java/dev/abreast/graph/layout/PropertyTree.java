@@ -1,5 +1,6 @@
 package dev.abreast.graph.layout;
 
+import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
@@ -9,6 +10,9 @@ import dev.abreast.graph.version.Cells;
  * the others: a B-tree whose keys are their names' numbers, and whose fields hold one each.
  */
 final class PropertyTree {
+  /** Enough for a number, or for the length of any other value. */
+  private static final int START_BYTES = 32;
+
   final Cells parts;
 
   private final TreeWalk walk = new TreeWalk();
@@ -38,9 +42,15 @@ final class PropertyTree {
     return TreeNode.high(walk.key());
   }
 
-  /** For the writer: the current property's length. */
+  /** The current property's length. It copies no more than its start. */
   int length() {
-    return Properties.lengthOfField(walk.field(), parts);
+    if (position == Cells.NEWEST || cell() == 0) {
+      return Properties.lengthOfField(walk.field(), parts);
+    }
+    // By now the cell may hold something else, so its own length says nothing.
+    Bytes in = readStart(START_BYTES).first();
+    Properties.skipOne(in);
+    return in.at;
   }
 
   /** The cell that holds the current property, or 0 if it is short. */

@@ -3,6 +3,7 @@ package dev.abreast.graph.store;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.ReusedProperties;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
 import dev.abreast.graph.tree.TreeWalk;
@@ -23,7 +24,7 @@ final class Scratch {
 
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
 
-  final Properties edgeProperties = new Properties();
+  final ReusedProperties edgeProperties = new ReusedProperties();
   final TreeWalk edgeWalk = new TreeWalk();
   final TreeWalk estimateWalk = new TreeWalk();
   final EdgeEnds ends = new EdgeEnds();
@@ -68,13 +69,12 @@ final class Scratch {
 
   /** A copy's properties have been opened. */
   @SuppressWarnings("ReferenceEquality") // A copy is equal only to itself.
-  void noteOpened(VertexCopy copy) {
-    if (copy.properties.length() > BULKY_BYTES && copy != bulky) {
-      if (bulky != null) {
-        copy.properties.inheritRoom(bulky.properties);
+  void noteOpened(VertexCopy copy, Properties opened) {
+    if (opened.length() > BULKY_BYTES && copy != bulky) {
+      Properties discarded = bulky == null ? null : bulky.properties.discard();
+      if (discarded != null) {
+        opened.inheritRoom(discarded);
       }
-      Arrays.setAll(copies, i -> copies[i] == bulky ? new VertexCopy() : copies[i]);
-      spare = spare == bulky ? new VertexCopy() : spare;
       bulky = copy;
     }
   }

@@ -21,6 +21,7 @@ import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.ReusedProperties;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.CacheWarmer;
@@ -506,19 +507,19 @@ public final class StoreSnapshot implements Snapshot {
   }
 
   /** A property of the edge that {@code walk} is at, in an outgoing list. */
-  public @Nullable Object edgeProperty(TreeWalk walk, Name property, Properties scratch) {
+  public @Nullable Object edgeProperty(TreeWalk walk, Name property, ReusedProperties scratch) {
     int number = numberOf(property);
-    return number < 0 ? null : walk.properties(store.parts, position, scratch).get(number);
+    return number < 0 ? null : propertiesAt(walk, scratch).get(number);
   }
 
   /** The same, into a slot. */
   public void readEdgeProperty(
-      TreeWalk walk, Name property, Properties scratch, ValueSink sink, int slot) {
+      TreeWalk walk, Name property, ReusedProperties scratch, ValueSink sink, int slot) {
     int number = numberOf(property);
     if (number < 0) {
       sink.set(slot, null);
     } else {
-      walk.properties(store.parts, position, scratch).read(number, sink, slot);
+      propertiesAt(walk, scratch).read(number, sink, slot);
     }
   }
 
@@ -625,24 +626,31 @@ public final class StoreSnapshot implements Snapshot {
   public Properties propertiesOfVertex(int vertex) {
     Scratch scratch = Scratch.ofThread();
     VertexCopy copy = load(vertex, scratch);
-    if (!copy.hasProperties) {
-      if (copy.record.isVertex()) {
-        copy.properties.open(copy.record.body(), store.parts, position);
-      } else {
-        copy.properties.clear();
-      }
-      copy.hasProperties = true;
-      scratch.noteOpened(copy);
+    Properties known = copy.hasProperties ? copy.properties.last() : null;
+    if (known != null) {
+      return known;
     }
-    return copy.properties;
+    copy.hasProperties = false;
+    Properties view = copy.properties.take();
+    copy.properties.keep(
+        copy.record.isVertex()
+            ? view.open(copy.record.body(), store.parts, position)
+            : view.clear());
+    copy.hasProperties = true;
+    scratch.noteOpened(copy, view);
+    return view;
   }
 
   /** As {@link #propertiesOfVertex}. */
   public Properties propertiesOfEdge(long edge) {
     Scratch scratch = Scratch.ofThread();
     return seekEdge(edge, scratch)
-        ? scratch.edgeWalk.properties(store.parts, position, scratch.edgeProperties)
-        : scratch.edgeProperties.clear();
+        ? propertiesAt(scratch.edgeWalk, scratch.edgeProperties)
+        : scratch.edgeProperties.take().clear();
+  }
+
+  private Properties propertiesAt(TreeWalk walk, ReusedProperties reused) {
+    return reused.keep(walk.properties(store.parts, position, reused.take()));
   }
 
   private EdgeEnds ends(long edge) {

@@ -3,12 +3,12 @@ package dev.abreast.graph.store;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Entity;
-import dev.abreast.graph.layout.Properties;
+import dev.abreast.graph.layout.ReusedProperties;
 
 /** A thread's reusable copy of one vertex, as of one position in one store. */
 final class VertexCopy {
   final Entity record = new Entity();
-  final Properties properties = new Properties();
+  final ReusedProperties properties = new ReusedProperties();
   private final EdgeLists lists = new EdgeLists(record);
 
   /** Whether {@link #properties} views those of the record. */
