@@ -58,15 +58,12 @@ public final class Cypher {
     }
 
     private WritingQuery check(boolean isOfCommit) {
+      boolean isStrict = text.endsWith(STRICT_ENDING) && edition.atLeast(Edition.SIXTH);
+      String written = isStrict ? text.substring(0, text.length() - STRICT_ENDING.length()) : text;
       return mayWrite
           ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
           : new WritingQuery(
-              Checker.check(
-                  Syntax.parse(text, edition),
-                  edition,
-                  policies,
-                  text.endsWith(STRICT_ENDING),
-                  isOfCommit),
+Checker.check(Syntax.parse(written, edition), edition, policies, isStrict, isOfCommit),
               List.of());
     }
 

@@ -47,12 +47,17 @@ public record Verdicts(long revision, List<@Nullable Failure> objections, boolea
 
   /** Why a guard whose query has this result refuses a commit, or null if it holds. */
   public static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
+    String reason;
     if (result instanceof Failure failure
         && (failure.code() != ErrorCode.TOO_MANY_ROWS || guard instanceof Guard.Unchanged)) {
-      return failure;
+      reason = Transaction.objection(guard, failure);
+      if (reason == null) {
+        return failure;
+      }
+    } else {
+      boolean hasRows = !(result instanceof Rows rows && rows.rows().isEmpty());
+      reason = Transaction.objection(guard, hasRows, () -> (Rows) result);
     }
-    boolean hasRows = !(result instanceof Rows rows && rows.rows().isEmpty());
-    String reason = Transaction.objection(guard, hasRows, () -> (Rows) result);
     return reason == null ? null : new Failure(ErrorCode.GUARD_FAILED, reason);
   }
 

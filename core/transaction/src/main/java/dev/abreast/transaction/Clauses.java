@@ -164,7 +164,6 @@ final class Clauses {
         }
       } catch (QueryError error) {
         if (condition.test().rejectsOnFailure()) {
-          run.hasDoubtfulRow = true;
           return false;
         }
         pending = error.atStage(stage).least(pending);

@@ -40,8 +40,7 @@ record Limit(
     Map<Variable, String> labels,
     boolean isOpen) {
   /** The one that follows a match, or null. */
-  static @Nullable Limit after(
-      Clause.Match match, List<Clause> later, boolean isStatement, boolean readsClaims) {
+  static @Nullable Limit after(Clause.Match match, List<Clause> later, boolean readsClaims) {
     List<Clause> between =
         later.stream()
             .takeWhile(each -> !(each instanceof Clause.Slice || each instanceof Clause.Aggregate))
@@ -63,7 +62,7 @@ record Limit(
             !errors.varies(part)
                 && !isCostly(part)
                 && (!readsClaims || Parts.freeVariables(part).isEmpty());
-    Risks risks = errors.risks(!isStatement);
+    Risks risks = errors.risks();
     List<Expr> parts = risks.parts.stream().map(new Inlining(between)::apply).toList();
     return new Limit(
         between,

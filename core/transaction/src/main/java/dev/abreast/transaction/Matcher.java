@@ -40,8 +40,7 @@ final class Matcher {
   final @Nullable Quota quota;
 
   /**
-   * Whether that one may be sought in any order. The editions of old logs pay for the first by id,
-   * and a doubt would depend on which rows were tried.
+   * Whether that one may be sought in any order. The editions of old logs pay for the first by id.
    */
   final boolean takesAny;
 
@@ -66,9 +65,6 @@ final class Matcher {
    */
   private @Nullable QueryError pending;
 
-  /** Whether a permission has rejected the row by failing, and a policy may still hide it. */
-  private boolean awaitsPolicies;
-
   Matcher(Run run, Pattern pattern, @Nullable Sink found, boolean wantsOne, @Nullable Quota quota) {
     this.run = run;
     this.reader = run.reader;
@@ -76,7 +72,7 @@ final class Matcher {
     this.found = found;
     this.wantsOne = wantsOne;
     this.quota = quota;
-    takesAny = wantsOne && run.edition.atLeast(Edition.SIXTH) && !run.seeksDoubt;
+    takesAny = wantsOne && run.edition.atLeast(Edition.SIXTH);
   }
 
   void matchEach(List<Row> rows) {
@@ -167,19 +163,17 @@ final class Matcher {
       return;
     }
     QueryError before = pending;
-    boolean awaitedBefore = awaitsPolicies;
     if (error != null) {
       postpone(error);
     }
     if (acceptsAll(rest.conditions())) {
       if (rest.step() != null) {
         rest.step().take(this);
-      } else if (!endsInDoubt()) {
+      } else {
         finish();
       }
     }
     pending = before;
-    awaitsPolicies = awaitedBefore;
   }
 
   private void finish() {
@@ -192,29 +186,18 @@ final class Matcher {
 
   private boolean acceptsAll(Condition[] conditions) {
     for (Condition condition : conditions) {
-      Move.Test test = condition.test();
       try {
-        if ((!test.maySeeHidden() && endsInDoubt()) || !condition.holds(run, row)) {
+        if (!condition.holds(run, row)) {
           return false;
         }
       } catch (QueryError error) {
-        if (!test.rejectsOnFailure()) {
-          postpone(error);
-        } else if (run.seeksDoubt && test.leavesDoubt() && test.maySeeHidden()) {
-          awaitsPolicies = true;
-        } else {
-          run.hasDoubtfulRow |= test.leavesDoubt();
+        if (condition.test().rejectsOnFailure()) {
           return false;
         }
+        postpone(error);
       }
     }
     return true;
-  }
-
-  /** For a row that has passed all of its policies. */
-  private boolean endsInDoubt() {
-    run.hasDoubtfulRow |= awaitsPolicies;
-    return awaitsPolicies;
   }
 
   private void postpone(QueryError error) {

@@ -15,18 +15,11 @@ import org.jspecify.annotations.Nullable;
 sealed interface Move {
   /**
    * Tests a condition, all of whose variables are bound by now. A permission rejects its row if it
-   * fails. That leaves the row in doubt, unless it is a declared policy, which simply hides it.
-   *
-   * @param maySeeHidden whether it may come before a policy that hides its row
+   * fails.
    */
-  record Test(Expr condition, boolean rejectsOnFailure, boolean leavesDoubt, boolean maySeeHidden)
-      implements Move {
+  record Test(Expr condition, boolean rejectsOnFailure) implements Move {
     Test(Expr condition, Barrier barrier) {
-      this(
-          condition,
-          barrier.permissions().contains(condition),
-          !barrier.policies().contains(condition),
-          !barrier.sealed().isEmpty() && barrier.rank(condition) == 0);
+      this(condition, barrier.permissions().contains(condition));
     }
   }
 

@@ -11,6 +11,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -300,6 +301,14 @@ final class MoveOrder {
   private Move binding(PatternVertex node, Move move) {
     var choice = new WalkChoice(node, this::isKey, barrier, limit);
     usableConditions().forEach(choice::add);
+    Set<Variable> later = left();
+    later.remove(node.variable());
+    if (barrier.hidesAny() && barrier.awaited(later).isEmpty()) {
+      choice.addFilters(
+          conditions.stream()
+              .filter(each -> Collections.disjoint(Parts.freeVariables(each), later))
+              .toList());
+    }
     unbound.remove(node.variable());
     return edition.atLeast(Edition.SIXTH) ? choice.improve(move) : move;
   }

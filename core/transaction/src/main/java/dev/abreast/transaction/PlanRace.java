@@ -102,13 +102,11 @@ final class PlanRace implements Pattern.Step {
   private static @Nullable List<Row> attempt(Runner runner, Matcher matcher, int steps) {
     Run run = matcher.run;
     QueryError least = run.least;
-    boolean hasDoubtfulRow = run.hasDoubtfulRow;
     List<Row> rows = new ArrayList<>(1);
     if (run.budget.fitsIn(steps, () -> matcher.into(rows).goOn(runner.steps))) {
       return rows;
     }
     run.least = least;
-    run.hasDoubtfulRow = hasDoubtfulRow;
     return null;
   }
 }

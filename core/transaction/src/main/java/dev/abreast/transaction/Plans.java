@@ -138,7 +138,7 @@ final class Plans {
       return;
     }
     List<Clause> later = clauses.subList(1, clauses.size());
-    Limit limit = Limit.after(match, later, !writes.isEmpty(), readsClaims());
+    Limit limit = Limit.after(match, later, readsClaims());
     List<List<Move>> written = MoveOrder.plansOf(match, limit, edition);
     Narrowing narrow = Narrowing.of(match, written.getFirst(), later, edition);
     if (narrow == null) {

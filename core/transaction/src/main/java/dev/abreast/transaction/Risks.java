@@ -39,15 +39,8 @@ final class Risks {
   /** The variables that surely hold a vertex, an edge or null. */
   private final Set<Expr> elements = new HashSet<>();
 
-  private final boolean countsDoubts;
-
-  /**
-   * For the rows of a match.
-   *
-   * @param countsDoubts whether it matters that a permission fails, which only rejects its row
-   */
-  Risks(Clause.Match match, boolean countsDoubts) {
-    this.countsDoubts = countsDoubts;
+  /** For the rows of a match. */
+  Risks(Clause.Match match) {
     addElements(match);
   }
 
@@ -84,7 +77,7 @@ final class Risks {
   }
 
   private void add(Move.Test test) {
-    if (!test.rejectsOnFailure() || (countsDoubts && test.leavesDoubt())) {
+    if (!test.rejectsOnFailure()) {
       addTest(test.condition());
     }
   }

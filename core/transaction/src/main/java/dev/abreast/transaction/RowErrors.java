@@ -62,18 +62,18 @@ final class RowErrors {
   }
 
   boolean areAlike() {
-    return risks(true).isEmpty();
+    return risks().isEmpty();
   }
 
   boolean neverFails(Expr test) {
-    var risks = new Risks(match, true);
+    var risks = new Risks(match);
     risks.addTest(test);
     return risks.isEmpty();
   }
 
   /** How one of the rows may fail where the first did not. */
-  Risks risks(boolean countsDoubts) {
-    var risks = new Risks(match, countsDoubts);
+  Risks risks() {
+    var risks = new Risks(match);
     risks.add(match.mapConditions(this::varyingPart));
     for (Clause clause : later) {
       switch (clause) {

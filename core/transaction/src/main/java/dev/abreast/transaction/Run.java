@@ -29,15 +29,6 @@ final class Run {
   /** The least error of the clause that is running. */
   @Nullable QueryError least;
 
-  /** Whether a row was rejected only because a permission failed for it. */
-  boolean hasDoubtfulRow;
-
-  /**
-   * Whether that matters. An element for which a loop's permission fails then goes on to the loop
-   * itself, which fails unless it skips that element.
-   */
-  boolean seeksDoubt;
-
   private @Nullable Map<String, @Nullable Regex> regexes;
 
   Run(Program program, Map<String, @Nullable Object> parameters, Transaction transaction) {

@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.value.Edition;
@@ -11,6 +12,8 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
@@ -29,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  * AbreastException} that refuses the commit.
  */
 public final class Transaction {
-  /** Why a {@code none} guard fails. That row may be the very booking or ban that it looks for. */
-  public static final String DOUBTFUL_ROW =
-      "a condition fails for a row, so the query may have one, and must have none";
-
   /** Parsing is charged whether or not this node has the text in its cache. */
   private static final int STEPS_PER_CHAR = 2;
 
@@ -94,14 +93,17 @@ public final class Transaction {
   /**
    * Plans a query, which must come before the commit's first change.
    *
+   * @param wantsNoRow whether it is that of a {@code none} guard
    * @param indexes is told of each index that would serve, now or once a query runs, and may make
    *     the data have it
    */
-  public Program prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
+  public Program prepare(
+      Member member, boolean mayWrite, boolean wantsNoRow, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
     reader.onWanted = indexes;
 
-    Program program = Programs.of(member, mayWrite, edition);
+    boolean isStrict = wantsNoRow && edition.atLeast(Edition.SIXTH);
+    Program program = Programs.of(isStrict ? strictly(member) : member, mayWrite, edition);
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -115,20 +117,34 @@ public final class Transaction {
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard, Program prepared) {
     Run run = new Run(prepared, guard.query().params(), this);
-    run.seeksDoubt = guard instanceof Guard.None;
     try {
       List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
       boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : prepared.hasRows(run);
-      if (run.seeksDoubt && !hasRows && run.hasDoubtfulRow) {
-        return DOUBTFUL_ROW;
-      }
       return objection(guard, hasRows, () -> export(run, rows));
     } catch (QueryError error) {
-      if (Policies.isMarked(guard)) {
-        return "the query fails on the data";
+      String reason = objection(guard, error.failure());
+      if (reason == null) {
+        throw new AbreastException(error.failure());
       }
-      throw new AbreastException(error.failure());
+      return reason;
     }
+  }
+
+  /** The query of a {@code none} guard as it has to run: see {@link Cypher#strictly}. */
+  public static Member strictly(Member query) {
+    return query.params().keySet().stream().anyMatch(Query::isClaim)
+        ? new Member(Cypher.strictly(query.query()), query.params())
+        : query;
+  }
+
+  /** Why a guard whose query has failed just doesn't hold, or null if its caller gets the error. */
+  public static @Nullable String objection(Guard.ByQuery guard, Failure error) {
+    if (error.equals(QueryError.DOUBT.failure())) {
+      return error.message();
+    }
+    return error.code() == ErrorCode.QUERY_FAILED && Policies.isMarked(guard)
+        ? "the query fails on the data"
+        : null;
   }
 
   /** As {@link #check}, for a query that has been evaluated elsewhere. */

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -41,6 +42,11 @@ final class WalkChoice {
   private final @Nullable Limit limit;
   private final Map<String, @Nullable Expr> groups = new LinkedHashMap<>();
   private final List<Move.Bound> bounds = new ArrayList<>();
+
+  /** The condition that gives each of the groups. */
+  private final Map<String, Expr> grouped = new LinkedHashMap<>();
+
+  private boolean findsOnlyAllowed;
 
   WalkChoice(PatternVertex node, Predicate<Expr> isKnown, Barrier barrier, @Nullable Limit limit) {
     this.node = node;
@@ -84,12 +90,36 @@ final class WalkChoice {
     if (sought instanceof Expr.Property(Variable subject, String name)
         && subject.equals(node.variable())
         && (value == null || isKnown.test(value))
-        && (name.equals(Entities.ID) || !barrier.hides(subject) || barrier.rank(condition) == 0)) {
+        && (name.equals(Entities.ID)
+            || !barrier.hides(subject)
+            || barrier.rank(condition) == 0
+            || (findsOnlyAllowed
+                && operator == BinaryOperator.EQUAL
+                && !groups.containsKey(name)))) {
       if (operator != BinaryOperator.EQUAL) {
         bounds.add(new Move.Bound(name, operator, requireNonNull(value)));
       } else if (!name.equals(Entities.ID) && groups.size() < MOST_GROUPS) {
         groups.put(name, value);
+        grouped.put(name, condition);
       }
+    }
+  }
+
+  /**
+   * Lets the equalities among the filters join the groups, if those are the whole permission. The
+   * index then finds no hidden vertex, whatever value the caller gives.
+   */
+  void addFilters(List<Expr> untested) {
+    findsOnlyAllowed =
+        barrier.sealed().contains(node.variable())
+            && !groups.isEmpty()
+            && untested.stream()
+                .allMatch(
+                    each -> barrier.rank(each) == Barrier.LAST || grouped.containsValue(each));
+    if (findsOnlyAllowed) {
+      untested.stream()
+          .filter(each -> barrier.rank(each) > 0 && Forms.isEquality(each))
+          .forEach(this::add);
     }
   }
 
@@ -116,6 +146,11 @@ final class WalkChoice {
     }
     boolean groupsHelp = groups.size() > (seek == null ? 0 : 1);
     String property = bounded == null && groupsHelp ? key : bounded;
+    if (property == null
+        && grouped.values().stream()
+            .anyMatch(each -> !barrier.allowsIndex(each, node.variable()))) {
+      property = Entities.ID;
+    }
     return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);
   }
 

@@ -7,7 +7,9 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -127,6 +129,33 @@ final class CheapPermissionTest {
     try (Graph graph = depots()) {
       assertThat(bytesOf(query(match.replace("NAME", "d")), graph))
           .isLessThan(bytesOf(query(match.replace("NAME", "")), graph) * 5 / 4);
+    }
+  }
+
+  @Test
+  void aWriteFindsOneOfATenantsManyRowsByAValue() {
+    try (Graph graph = new Graph()) {
+      long now = 0;
+      for (int first = 0; first < 300_000; first += EACH) {
+        List<Change> loads = new ArrayList<>();
+        for (int id = first; id < first + EACH; id++) {
+          Update values = Update.setting(Map.of("carrier", "bolt", "ref", "R" + id));
+          loads.add(new Change.Put(new VertexId("Load", id), values));
+        }
+        graph.apply(now++, new Commit(List.of(), loads));
+      }
+      Member write = query("MATCH (l:Load {ref: 'R7', carrier: $auth.sub}) SET l.seen = true");
+      Outcome outcome;
+      do {
+        now += 10_000;
+        outcome = graph.apply(now, Commit.of(new Change.Cypher(write)));
+      } while (outcome instanceof Failure failure
+          && failure.code().isTransient()
+          && now < 10_000_000);
+      assertThat(outcome)
+          .isInstanceOfSatisfying(
+              Committed.class,
+              done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(1L)));
     }
   }
 

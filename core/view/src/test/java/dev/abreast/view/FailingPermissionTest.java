@@ -73,11 +73,37 @@ final class FailingPermissionTest {
         "MATCH (l:Load {carrier: $auth.carrier}) WITH l WHERE l.price / l.km = 1",
         "MATCH (u:User {id: $auth.sub}) WHERE $least / u.zero > 1",
         "MATCH (:User {id: $auth.sub})-->(c {id: $carrier})-[:OWNS]->(l) WHERE l.price / l.km > 1",
-        "MATCH (:User {id: $auth.sub})-->(c) MATCH (c)-[o:OWNS]->(l) WHERE l.price / o.zero > 1"
+        "MATCH (:User {id: $auth.sub})-->(c) MATCH (c)-[o:OWNS]->(l) WHERE l.price / o.zero > 1",
+        "MATCH (l:Load {carrier: $auth.carrier}) WITH l WHERE l.owner = $auth.sub OR l.price / l.km > $least",
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price / $least > 1 OR l.owner = $auth.sub",
+        "MATCH (:User {id: $auth.sub})-->()-[:OWNS]->(l) WHERE l.owner = $auth.sub OR l.price / l.km > 1",
+        "MATCH (l:Load) WHERE (l.price / l.km > 1 AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
+        "MATCH (l:Load) WHERE any(c IN [$auth.carrier] WHERE c = l.carrier AND l.price / l.km > 1)",
+        "MATCH (l:Load) WHERE size([c IN [$auth.carrier] WHERE c = l.carrier AND l.price / l.km > 1]) > 0",
+        "MATCH (l:Load) WHERE CASE WHEN l.carrier = $auth.carrier THEN l.price / l.km > $least END",
+        "MATCH (l:Load) WHERE EXISTS { (l)<-[:OWNS]-({id: $auth.carrier}) WHERE l.price / l.km > $least }"
       })
   void anErrorOnARowThatIsAllowedStillCounts(String clauses) {
     assertThat(answers(FeatureLevel.SEVEN, member(clauses + " RETURN 1 AS found", 0)))
         .containsOnly(ErrorCode.QUERY_FAILED);
+  }
+
+  /** Such an error would tell whether a row that the caller may not see passes the bound. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.owner = $auth.sub OR l.price / l.km > 1",
+        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR l.code = 1 / $least)",
+        "(l.price / l.km > 1 AND l.owner = $auth.sub) OR $auth.sub = 'root'",
+        "(l.carrier <> $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'",
+        "any(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
+        "single(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
+        "(l.carrier IN $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'"
+      })
+  void anErrorInsideAPermissionDoesNotCountForARowThatNothingHasAllowed(String permission) {
+    String query = "MATCH (l:Load) WHERE l.price > $least AND (" + permission + ") RETURN 1";
+    assertThat(answers(FeatureLevel.SEVEN, member(query, 0)))
+        .containsExactly(0, 0, ErrorCode.GUARD_FAILED);
   }
 
   @ParameterizedTest

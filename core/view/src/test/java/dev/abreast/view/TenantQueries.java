@@ -180,6 +180,13 @@ final class TenantQueries {
           "(this)-[:AT]->(:Depot)<-[:MAY_SEE]-(:User {id: $auth.sub})",
           "$auth.sub = 'root' OR EXISTS { (this)-[:FOR]->(c) WHERE c.active }");
 
+  /** Each accepts the tenant's own loads, and fails for the other's. */
+  private static final List<String> FAILING =
+      List.of(
+          "this.carrier IN CASE this.carrier WHEN 'bolt' THEN $auth.carriers ELSE $auth.sub END",
+          "1 / size(replace(this.carrier, 'acme', '')) < size($auth.sub)",
+          "EXISTS { (this)<-[:OWNS]-(c) WHERE c.active OR toBoolean(size($auth.sub) / 0) }");
+
   private static final List<String> UNPROTECTED =
       List.of(
           "MATCH LOAD",
@@ -260,15 +267,49 @@ final class TenantQueries {
    * Queries with no permission of their own, each under some policy that hides the other's loads.
    */
   static List<Member> underPolicies(long seed) {
+    return under(POLICIES, 4, seed);
+  }
+
+  /** The same under policies that fail for those loads. */
+  static List<Member> underFailingPolicies(long seed) {
+    return under(FAILING, 1, seed);
+  }
+
+  /** Queries whose own permission fails for those loads. */
+  static List<Member> withFailingPermissions(long seed) {
+    var queries = new TenantQueries(seed);
+    // An AND inside a loop goes on after an error, as it would inside a policy.
+ return UNPROTECTED.stream().filter(match -> !match.contains(" all("))
+        .map(match -> new Form(match, queries.pick(FAILING).replace("this", "l")))
+        .map(queries::withSought)
+        .toList();
+  }
+
+  /** Some of the forms, each with a filter that an index could answer. */
+  static List<Member> sought(long seed) {
+    var queries = new TenantQueries(seed);
+    return FORMS.stream()
+        .filter(_ -> queries.random.nextInt(3) == 0)
+        .map(queries::withSought)
+        .toList();
+  }
+
+  private Member withSought(Form form) {
+    String sought = pick(SOUGHT.subList(2, SOUGHT.size()));
+    return query(
+        new Form(form.match, form.test.isEmpty() ? sought : sought + " AND " + form.test), false);
+  }
+
+  private static List<Member> under(List<String> conditions, int times, long seed) {
     var queries = new TenantQueries(seed);
     List<Member> all = new ArrayList<>();
     for (String match : UNPROTECTED) {
       // An odd seed takes each vertex for a hub. In a search, the waits for their copies would use
-      // up
-      // the limit, so its policy has no subquery.
+      // up the limit, so its policy has no subquery.
+      boolean isPlain = seed % 2 == 1 && match.contains(" ANY ");
       List<String> choice =
-          (seed % 2 == 1 && match.contains(" ANY ")) ? POLICIES.subList(0, 3) : POLICIES;
-      for (int i = 0; i < 4; i++) {
+          conditions.stream().filter(each -> !(isPlain && each.contains("(this)"))).toList();
+      for (int i = 0; i < times; i++) {
         var policies = new Policies(Map.of("Load", queries.pick(choice)), Map.of());
         Member query = queries.query(new Form(match, queries.pick(SOUGHT)), false);
         all.add(

@@ -11,6 +11,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
@@ -60,10 +61,14 @@ final class TenantsTest {
 
   /** Each query as it is if consoles may run it, and else under a policy for its label. */
   private static List<Member> served(long seed) {
-    // Those under policies come first, since a range that the others look up may warm other hubs.
-    return Stream.concat(
-            TenantQueries.underPolicies(seed).stream(),
-            TenantQueries.of(seed).stream().map(TenantsTest::served))
+    return Stream.of(
+            TenantQueries.underPolicies(seed),
+            TenantQueries.of(seed),
+            TenantQueries.sought(seed),
+            TenantQueries.underFailingPolicies(seed),
+            TenantQueries.withFailingPermissions(seed))
+        .flatMap(List::stream)
+        .map(TenantsTest::served)
         .toList();
   }
 
@@ -108,6 +113,102 @@ final class TenantsTest {
           same(query, one, other, world -> world.stepsLeftAfter(query));
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aGuardThatWantsNoRowHasOneVerdictInBothGraphsAndAtAnyLength(long seed) {
+    try (World one = new World(seed, false);
+        World other = new World(seed, true)) {
+      for (Member query : served(seed)) {
+        if (query.query().contains(" CHEAPEST ")) {
+          continue;
+        }
+        Object verdict = one.verdict(query);
+        Object ofView = one.verdictOfView(query);
+        assertThat(List.of(other.verdict(query), other.verdictOfView(query)))
+            .as(query.query())
+            .containsExactly(verdict, ofView);
+        // Commits and views have different limits.
+        if (verdict != ErrorCode.OVERLOADED && !ofView.equals(ErrorCode.TOO_EXPENSIVE.name())) {
+          assertThat(ofView).as(query.query()).isEqualTo(verdict);
+        }
+      }
+    }
+  }
+
+  /**
+   * {@code ME} is the user, and {@code SAVED} joins it to a vertex with values that it has stored.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // An index could answer a value, a range or an order.
+        "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
+        "MATCH (l:Load {price: $free, carrier: $auth.sub})",
+        "MATCH (l:Load) WHERE l.price > $least AND l.carrier CONTAINS $auth.sub",
+        "MATCH (l:Load) WHERE l.carrier CONTAINS $auth.sub WITH l ORDER BY l.price LIMIT 3",
+        "MATCH (l:Load)-[e:IN {bay: $least}]->() WHERE l.carrier CONTAINS $auth.sub",
+        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub",
+        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WITH l WHERE l.carrier = $auth.sub",
+        // The permission is a comparison too.
+        "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
+        "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = s.carrier",
+        "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
+        "MATCH SAVED, (u)-[:WATCHES]->(l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
+        // A further permission follows the edge from the user.
+        "MATCH ME-[:WATCHES]->(l) WHERE l.price > $least AND NOT (l)-[:AT]->({id: 'acme'})",
+        "MATCH ME-[:WATCHES]->(l) WHERE l.price * 2 > $least WITH l WHERE NOT (l)-[:AT]->({id: 'acme'})",
+        "MATCH ME-[:WATCHES]->(l) WITH l WHERE l.price * 2 > $least WITH l WHERE l.carrier = $auth.sub",
+        "MATCH ME-[:WATCHES]->(l) WHERE l.price * 2 > $least MATCH (l)<-[:OWNS]-({id: $auth.sub})",
+        "MATCH ME-[:WATCHES]->(k) WHERE k.price * 2 > $least WITH k AS l WHERE l.carrier = $auth.sub",
+        // There is no parameter, or one that picks the row through its neighbour.
+        "MATCH (l:Load) WHERE l.note CONTAINS 'y' AND toLower(l.carrier) = $auth.sub",
+        "MATCH (l:Load) WHERE l.note < 'y' AND EXISTS { (l)<--(c:Carrier) WHERE c.name CONTAINS $auth.sub }",
+        "MATCH (:Depot {id: $depot})<-[:AT]-(l) WHERE l.late AND toLower(l.carrier) = $auth.sub"
+      })
+  void aWrittenPermissionHidesValuesAsAPolicyDoes(String clauses) {
+    String text =
+        clauses.replace("SAVED", "ME-[:KEEPS]->(s)").replace("ME", "(u:User {id: $auth.sub})");
+    var query =
+        new Member(
+            text + " RETURN l.id",
+            Map.of("auth.sub", "bolt", "least", 50L, "free", "free", "depot", "acme"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      for (World world : List.of(one, other)) {
+        world.write(
+            List.of(
+                World.put("Search", 1L, Map.of("price", "free", "late", true, "carrier", "bolt")),
+                World.link("User", "bolt", "KEEPS", "Search", 1L, Map.of())));
+        world.addManyHiddenLoads();
+      }
+      same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+      same(query, one, other, world -> world.watch(query));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH collect(l) AS ls UNWIND [l IN ls WHERE l.note =~ '.*x' AND l.carrier = $auth.sub] AS l",
+        "WITH collect(l) AS ls UNWIND [l IN ls WHERE l.note =~ '.*x' AND l.agent = $auth.sub] AS l",
+        "WHERE any(c IN [$auth.sub] WHERE l.note =~ '.*x' AND l.carrier = c)",
+        "WHERE NOT all(c IN [$auth.sub] WHERE l.note =~ '.*x' OR l.carrier <> c)",
+        "WHERE (l.note =~ '.*x' AND l.carrier = $auth.sub) OR $auth.sub = 'root'"
+      })
+  void aFixedConditionInsideAPermissionWaitsForTheClaim(String clauses) {
+    var query =
+        new Member(
+            "MATCH (l:Load {id: $id}) " + clauses + " RETURN l.id",
+            Map.of("auth.sub", "bolt", "id", "acme-1"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      // A view decodes all that one condition reads, as it does for a policy, so its work differs.
+      same(query, one, other, world -> world.watch(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
 
@@ -324,7 +425,7 @@ final class TenantsTest {
   }
 
   @Test
-  void anIndexAnswersOnlyTheBoundsOfItsProperty() {
+  void noIndexAnswersTheCallersBounds() {
     var query =
         new Member(
             "MATCH (l:Load) WHERE l.price >= $least AND toLower(l.carrier) CONTAINS $auth.sub"
@@ -332,7 +433,7 @@ final class TenantsTest {
             Map.of("auth.sub", "bolt", "least", 0L));
     try (World one = new World(0, false);
         World other = new World(0, true)) {
-      assertThat(one.explain(query)).contains("range of price");
+      assertThat(one.explain(query)).doesNotContain("range of price");
       same(query, one, other, world -> world.read(query));
     }
   }
@@ -546,21 +647,37 @@ final class TenantsTest {
       write(changes);
     }
 
-    /** The answer, and the work unless an index of values is asked, which tells how many it has. */
+    /** The answer and the work. */
     Object read(Member query) {
       View view = planner.read(planner.key(query), graph.pinNewest());
-      if (Policies.parameterOf(query) != null) {
-        Watched.buildIndexes(view, graph);
-      }
+      Watched.buildIndexes(view, graph);
       Object answer =
           attempt(() -> {
             view.begin(null, graph.pinNewest(), now, Map.of());
             while (!view.proceed(1000)) {}
             return checked(query, view.result());
           });
-      return (Policies.parameterOf(query) == null && explain(query).contains("range of"))
-          ? answer
-          : List.of(answer, view.work());
+      return List.of(answer, view.work());
+    }
+
+    /** Why a guard that wants no row refuses a commit, if a view decides it. */
+    Object verdictOfView(Member query) {
+      var guard = new Guard.None(query);
+      var key = planner.key(new Member(Cypher.strictly(query.query()), query.params()));
+      return attempt(() ->
+          Verdicts.objection(guard, Watched.read(planner, key, graph.pinNewest()).toMemberResult())
+                  instanceof Failure failure
+              ? failure.code()
+              : List.of());
+    }
+
+    /** The same if the commit runs it. */
+    Object verdict(Member query) {
+      now += 2000;
+      return graph.apply(now, new Commit(List.of(new Guard.None(query)), List.of()))
+              instanceof Failure failure
+          ? failure.code()
+          : List.of();
     }
 
     Object watch(Member query) {
@@ -624,6 +741,15 @@ final class TenantsTest {
       } catch (AbreastException refused) {
         return refused.code().name();
       }
+    }
+
+    /** Enough of them for plans to prefer an index. */
+    void addManyHiddenLoads() {
+      List<Change> changes = new ArrayList<>();
+      for (int i = LOADS; i < 1500; i++) {
+        changes.addAll(load("acme", i));
+      }
+      write(changes);
     }
 
     private List<Change> load(String tenant, int number) {

@@ -2,8 +2,6 @@ package dev.abreast.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.live.LiveEngine;
@@ -147,27 +145,12 @@ final class GuardConsole implements GuardViews, Outlet {
     return members;
   }
 
-  /** A row that a permission fails for may be the very one that a {@code none} looks for. */
-  private static boolean isStrict(Guard.ByQuery guard) {
-    return guard instanceof Guard.None && readsClaims(guard);
-  }
-
   private static boolean readsClaims(Guard.ByQuery guard) {
     return guard.query().params().keySet().stream().anyMatch(Query::isClaim);
   }
 
   private static Member watched(Guard.ByQuery guard) {
-    Member query = guard.query();
-    return isStrict(guard) ? new Member(Cypher.strictly(query.query()), query.params()) : query;
-  }
-
-  /** A strict view's error may quote a row that the caller may not see, so it is not passed on. */
-  private static @Nullable Failure objection(Guard.ByQuery guard, MemberResult result) {
-    return (isStrict(guard) || Policies.isMarked(guard))
-            && result instanceof Failure error
-            && error.code() == ErrorCode.QUERY_FAILED
-        ? new Failure(ErrorCode.GUARD_FAILED, Transaction.DOUBTFUL_ROW)
-        : Verdicts.objection(guard, result);
+    return guard instanceof Guard.None ? Transaction.strictly(guard.query()) : guard.query();
   }
 
   /** Whether the guards so far decide the commit: one of them objects, or there are no more. */
@@ -292,7 +275,7 @@ final class GuardConsole implements GuardViews, Outlet {
   private void update(String name, MemberResult result) {
     Guard.ByQuery guard = requireNonNull(guards.get(name));
     results.put(name, neededOf(result, guard));
-    objections.put(name, objection(guard, result));
+    objections.put(name, Verdicts.objection(guard, result));
   }
 
   /** Only an {@code unchanged} guard reads its rows. For the others, a delta needs their number. */
@@ -307,7 +290,7 @@ final class GuardConsole implements GuardViews, Outlet {
       Guard.ByQuery guard = requireNonNull(guards.get(name));
       reports.put(name, neededOf(result, guard));
       objectors.remove(name);
-      if (objection(guard, result) != null) {
+      if (Verdicts.objection(guard, result) != null) {
         objectors.add(name);
       }
     }

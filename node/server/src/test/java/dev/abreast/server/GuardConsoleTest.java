@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Verdicts;
@@ -30,6 +31,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The views of a long guard, on a real engine that runs on this thread. */
@@ -115,6 +117,29 @@ final class GuardConsoleTest implements ClusterLink {
 
     assertThat(refusals(new Commit(List.of(new Guard.None(query)), List.of()), "south"))
         .containsExactly(null, null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          (s:Shift) WHERE s.at / 0 > 1                                     | QUERY_FAILED
+          (s:Shift {depot: $auth.sub}) WHERE s.at / 0 > 1                  | QUERY_FAILED
+          (s:Shift) WHERE toLower(s.depot) = $auth.sub AND s.at / 0 > 1    | QUERY_FAILED
+          (s:Shift {depot: $auth.sub}) WHERE s.by = $auth.sub OR s.at / 0 > 1 | QUERY_FAILED
+          (s:Shift {at: 7}) WHERE $auth.sub IN s.depot                     | GUARD_FAILED
+          (s:Shift) WITH s WHERE s.at = 7 AND $auth.sub IN s.depot         | GUARD_FAILED
+          (s:Shift {id: 2}) WHERE $auth.sub IN s.depot                     |
+          (s:Shift)-[:ON]->(:Truck) WHERE $auth.sub IN s.depot             |
+          """)
+  void aGuardGivesOneAnswerWhetherShortOrLong(String match, @Nullable ErrorCode expected) {
+    var query = new Member("MATCH " + match + " RETURN s", Map.of("auth.sub", "north"));
+    var policies = new Policies(Map.of("Depot", "true"), Map.of());
+    for (Member each : List.of(query, policies.applyTo(query, Policies.Use.OTHER_GUARD))) {
+      assertThat(refusals(new Commit(List.of(new Guard.None(each)), List.of()), "north"))
+          .containsExactly(expected, expected);
+    }
   }
 
   /** What views and a commit make of one guard, given one shift of this depot. */

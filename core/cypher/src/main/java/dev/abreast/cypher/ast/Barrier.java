@@ -29,10 +29,8 @@ import java.util.stream.Stream;
  * @param second those that follow them, before all others
  * @param witnesses for each variable that may hold a hidden element, those that have to be bound
  *     before that is known. An edge counts as bound once its hop has been followed
- * @param sealed the variables under a declared policy. No index finds or orders them, except by an
- *     id or by a first condition
- * @param failsAtOnce whether an error ends the query before the conditions of later ranks can
- *     reject its row
+ * @param sealed those of them that a policy or a permission is about. No index finds or orders
+ *     them, except by an id or by a first condition
  */
 public record Barrier(
     List<Expr> permissions,
@@ -41,8 +39,7 @@ public record Barrier(
     List<Expr> inTurn,
     List<Expr> second,
     Map<Variable, Set<Variable>> witnesses,
-    Set<Variable> sealed,
-    boolean failsAtOnce) {
+    Set<Variable> sealed) {
 
   public static final Barrier NONE = rejecting(List.of());
 
@@ -51,8 +48,7 @@ public record Barrier(
 
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
-    return new Barrier(
-        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), false);
+    return new Barrier(permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of());
   }
 
   public boolean hidesAny() {
@@ -120,10 +116,15 @@ public record Barrier(
     return map(some -> some.stream().map(each -> after.get(before.indexOf(each))).toList());
   }
 
+  /** The same order, with other conditions that reject a row for which they fail. */
+  public Barrier withPermissions(List<Expr> others) {
+    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed);
+  }
+
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, failsAtOnce);
+    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -133,8 +134,7 @@ public record Barrier(
     Map<Variable, Set<Variable>> others = new HashMap<>();
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
-    return new Barrier(
-        permissions, policies, first, inTurn, second, others, all.apply(sealed), failsAtOnce);
+    return new Barrier(permissions, policies, first, inTurn, second, others, all.apply(sealed));
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
@@ -147,7 +147,6 @@ public record Barrier(
             change.apply(inTurn),
             change.apply(second),
             witnesses,
-            sealed,
-            failsAtOnce);
+            sealed);
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
@@ -68,24 +69,16 @@ public sealed interface Expr {
    * The value of a test, which never fails: where the test does, this is true unless {@code
    * fallback} is false. No query can write it. It holds a permission that is tested for each
    * element of a loop, or each step of a search.
-   *
-   * @param leavesDoubt whether a guard that wants no row must not hold once the test has failed
    */
-  record Tentative(Expr test, Expr fallback, boolean leavesDoubt) implements Expr {
-    public Tentative(Expr test, Expr fallback) {
-      this(test, fallback, false);
-    }
-
+  record Tentative(Expr test, Expr fallback) implements Expr {
     /** The test, or false where it fails. */
     public static Tentative orFalse(Expr test) {
       return new Tentative(test, new Literal(false));
     }
-
-    /** The same for a permission that is written into a query. */
-    public static Tentative orDoubt(Expr permission) {
-      return new Tentative(permission, new Literal(false), true);
-    }
   }
+
+  /** The truth of a test, as {@link Handling#truth} gives it. No query can write it. */
+  record Handled(Expr test, Handling handling) implements Expr {}
 
   /** The first operand that is not null. Later ones are not evaluated. */
   record Coalesce(List<Expr> operands) implements Expr {}
@@ -156,8 +149,8 @@ public sealed interface Expr {
       case Call e -> new Call(e.function(), e.arguments().stream().map(change).toList());
       case And e -> new And(e.operands().stream().map(change).toList());
       case Or e -> new Or(e.operands().stream().map(change).toList());
-      case Tentative e ->
-          new Tentative(change.apply(e.test()), change.apply(e.fallback()), e.leavesDoubt());
+      case Tentative e -> new Tentative(change.apply(e.test()), change.apply(e.fallback()));
+      case Handled e -> new Handled(change.apply(e.test()), e.handling());
       case Coalesce e -> new Coalesce(e.operands().stream().map(change).toList());
       case ListOf e -> new ListOf(e.elements().stream().map(change).toList());
       case MapOf e -> new MapOf(e.keys(), e.values().stream().map(change).toList());
@@ -191,6 +184,7 @@ public sealed interface Expr {
       case And e -> e.operands();
       case Or e -> e.operands();
       case Tentative e -> List.of(e.test(), e.fallback());
+      case Handled e -> List.of(e.test());
       case Coalesce e -> e.operands();
       case ListOf e -> e.elements();
       case MapOf e -> e.values();

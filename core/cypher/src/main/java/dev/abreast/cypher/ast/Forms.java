@@ -2,6 +2,7 @@ package dev.abreast.cypher.ast;
 
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,36 @@ public final class Forms {
           flagged(left);
       default -> null;
     };
+  }
+
+  public static boolean isEquality(Expr condition) {
+    return condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL;
+  }
+
+  /** Whether it compares nothing of the graph but ids. */
+  public static boolean readsOnlyIds(Expr condition) {
+    return condition instanceof Expr.Binary
+        && condition.children().stream().anyMatch(Forms::isIdentity)
+        && condition.children().stream()
+            .allMatch(side -> isIdentity(side) || Parts.freeVariables(side).isEmpty());
+  }
+
+  private static boolean isIdentity(Expr value) {
+    return switch (value) {
+      case Expr.Property(Variable _, String name) -> name.equals(Entities.ID);
+      case Expr.Call(var function, var arguments) ->
+          function == ScalarFunction.ELEMENT_ID && arguments.getFirst() instanceof Variable;
+      default -> false;
+    };
+  }
+
+  /** The same test, with false in the place of null. */
+  public static Expr orFalse(Expr test) {
+    Expr no = new Expr.Literal(false);
+    boolean isNeverNull =
+        test instanceof Expr.Exists
+            || (test instanceof Expr.Coalesce(var operands) && operands.contains(no));
+    return isNeverNull ? test : new Expr.Coalesce(List.of(test, no));
   }
 
   /** Whether it calls randomUUID(), and so may give another value each time. */

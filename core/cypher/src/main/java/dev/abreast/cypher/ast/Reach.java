@@ -15,6 +15,16 @@ import java.util.function.Predicate;
 public final class Reach {
   private Reach() {}
 
+  /** Some variables, and all that are joined to them. */
+  public static Set<Expr> around(
+      Set<? extends Expr> starts, List<Hop> hops, List<Expr> conditions) {
+    Set<Expr> joined = new HashSet<>(starts);
+    if (!starts.isEmpty()) {
+      joined.addAll(from(starts::contains, hops, conditions));
+    }
+    return joined;
+  }
+
   /** The variables and parameters that are joined to a start, with the starts that they mention. */
   public static Set<Expr> from(Predicate<Expr> isStart, List<Hop> hops, List<Expr> conditions) {
     List<Collection<Expr>> joins = new ArrayList<>();

@@ -53,6 +53,11 @@ public record Search(
     RIGHT
   }
 
+  /** The same kind of search with other steps. */
+  public Search with(Map<Variable, Role> newRoles, List<Expr> newTests, @Nullable Expr newCost) {
+    return new Search(goal, count, newRoles, newTests, newCost);
+  }
+
   /** The tests, the cost and the count. */
   public List<Expr> expressions() {
     return Stream.of(tests.stream(), Stream.ofNullable(cost), Stream.<Expr>ofNullable(count))

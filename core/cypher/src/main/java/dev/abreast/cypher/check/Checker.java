@@ -69,7 +69,7 @@ public final class Checker {
       boolean isStrict,
       boolean isOfCommit) {
     Checker checker = new Checker(edition);
-    checker.isOfCommit = isOfCommit;
+    checker.isOfCommit = isOfCommit || isStrict;
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
     return checker.finish(syntax, body, new ArrayList<>(), policies, isStrict);
@@ -134,13 +134,17 @@ public final class Checker {
               ? new Policies.Applied(Policies.NONE, Policies.Use.NAMED)
               : Policies.decode(policies);
       if (applied.use() != Policies.Use.OWN && names.stream().anyMatch(Query::isClaim)) {
-        shape = new PlainForms(this, applied.policies(), isStrict).protect(shape, writes);
+        shape = new LaterPermissions(this).statement(shape, writes);
+        shape = new PlainForms(this, applied.policies()).protect(shape, writes);
       }
       if (policies != null) {
         addsPolicies = true;
         shape = new Sealing(this, applied, syntax, shape, !writes.isEmpty()).seal(shape, writes);
       }
       shape = StepTests.alsoWithoutSearch(shape, writes);
+      if (isStrict) {
+        shape = new StrictPermissions().block(shape);
+      }
     }
     return new CheckedQuery(
         shape,

@@ -1,8 +1,11 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.Entities;
 import java.util.Collections;
 import java.util.HashSet;
@@ -79,6 +82,16 @@ final class Origins {
     return readsClaim(expr) || !Collections.disjoint(storedIn(expr), accepted);
   }
 
+  /** The caller may have stored one side of such a condition, as in a saved search. */
+  boolean comparesElements(Expr condition) {
+    return !readsClaim(condition) && Parts.of(condition).anyMatch(Forms::comparesVariables);
+  }
+
+  /** Such a condition may be a permission though it reads no claim, as a test for a seal is. */
+  boolean isFixedSubquery(Expr condition) {
+    return !isSteered(condition) && Parts.of(condition).anyMatch(Expr.Subquery.class::isInstance);
+  }
+
   /** Whether the caller has a hand in its value. */
   boolean isSteered(Expr expr) {
     return steeredParts(expr) > 0;
@@ -114,6 +127,12 @@ final class Origins {
 
   private boolean anyProbes(Expr expr) {
     return expr.children().stream().anyMatch(this::probes);
+  }
+
+  /** Whether a pattern has a vertex that is bound already, or is named by its id. */
+  static boolean startsFromGiven(Clause.Match match) {
+    return match.nodes().stream().anyMatch(PatternVertex::bound)
+        || match.conditions().stream().anyMatch(each -> namedBy(each) != null);
   }
 
   /** The variable, if any, whose id a condition gives or lists. */

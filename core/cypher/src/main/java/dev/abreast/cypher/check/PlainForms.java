@@ -14,11 +14,11 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
-import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Types;
+import dev.abreast.model.Definition;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,14 +32,17 @@ import java.util.stream.Stream;
  * every condition that reads a claim or joins a row to the user, with the hops that lead to those.
  *
  * <p>A caller who gives no value has nothing to search with. So a read without parameters hides
- * nothing from its planner, except where a stored value may steer its work.
+ * nothing from its planner where a pattern starts from given vertices, unless a stored value may
+ * steer its work.
  */
 final class PlainForms extends Traversal {
   private final Checker checker;
   private final Policies policies;
-  private final boolean isStrict;
+
   private final Origins origins;
   private final Objections objections;
+  private final PermissionOrder order;
+  private final Comparisons comparisons;
 
   /** How often the whole statement mentions each variable and parameter. */
   private final Map<Expr, Integer> mentions = new HashMap<>();
@@ -60,12 +63,16 @@ final class PlainForms extends Traversal {
   /** How many conditions are around the current clause. */
   private int depth;
 
-  /** {@code isStrict} says whether a permission that fails is an error. */
-  PlainForms(Checker checker, Policies policies, boolean isStrict) {
+  /** Whether one of them is a permission. */
+  private boolean isInPermission;
+
+  PlainForms(Checker checker, Policies policies) {
     this.checker = checker;
     this.policies = policies;
-    this.isStrict = isStrict;
+
     this.origins = new Origins(checker.parameters);
+    this.order = new PermissionOrder(origins);
+    this.comparisons = new Comparisons(origins, checker.typing);
     this.objections = checker.objections;
   }
 
@@ -93,10 +100,8 @@ final class PlainForms extends Traversal {
 
   @Override
   Clause clause(Clause clause) {
-    if (clause instanceof Clause.Filter filter) {
-      var tested =
-          match(new Clause.Match(filter.stage(), List.of(), List.of(), filter.conditions()));
-      return new Clause.Filter(filter.stage(), tested.conditions(), tested.barrier());
+    if (asMatch(clause) instanceof Clause.Match tests) {
+      return asClause(match(tests));
     }
     Clause next = super.clause(clause);
     switch (next) {
@@ -159,7 +164,7 @@ final class PlainForms extends Traversal {
     origins.deriveWithin(value);
     objections.checkValue(value, origins);
     noteProbe(value);
-    return withSubqueries(value);
+    return withSubqueries(order.ofValue(value));
   }
 
   private void noteProbe(Expr expr) {
@@ -182,68 +187,89 @@ final class PlainForms extends Traversal {
 
   private Expr permission(Expr condition) {
     objections.checkPermission(condition, origins);
-    return condition(withBoundsLast(condition));
-  }
-
-  /** Under nothing but AND and OR, a test of the claims may as well give false for null. */
-  private Expr withBoundsLast(Expr part) {
-    if (!(part instanceof Expr.And || part instanceof Expr.Or)) {
-      return part;
-    }
-    Expr next = part.mapOperands(this::withBoundsLast);
-    List<Expr> bounds =
-        filter(next.children(), this::comparesElements).stream()
-            .sorted(Comparator.comparing(each -> !isEquality(each)))
-            .toList();
-    if (next instanceof Expr.Or || bounds.isEmpty()) {
-      return next;
-    }
-    List<Expr> first = new ArrayList<>(next.children());
-    first.removeAll(bounds);
-    first.replaceAll(each ->
-        origins.readsClaim(each) && !(each instanceof Expr.Exists)
-            ? new Expr.Coalesce(List.of(each, new Expr.Literal(false)))
-            : each);
-    return new Expr.And(concat(first, bounds));
-  }
-
-  /** The caller may have stored one side of such a condition, as in a saved search. */
-  private boolean comparesElements(Expr condition) {
-    return !origins.readsClaim(condition) && Parts.of(condition).anyMatch(Forms::comparesVariables);
-  }
-
-  private static boolean isEquality(Expr condition) {
-    return condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL;
+    boolean outer = isInPermission;
+    isInPermission = true;
+    Expr next = condition(order.ofCondition(condition));
+    isInPermission = outer;
+    return next;
   }
 
   @Override
-  Clause.Match match(Clause.Match match) {
-    noteElements(match);
+  Clause.Match match(Clause.Match asWritten) {
+    noteElements(asWritten);
+    Clause.Match match = comparisons.fuse(asWritten);
     Set<Variable> anchors = new HashSet<>();
     List<Expr> permissions = permissionsOf(match, anchors);
     Set<Variable> admitted = doubtful();
-    admitted.retainAll(joinedTo(anchors, hops, derivations));
+    admitted.retainAll(Reach.around(anchors, hops, derivations));
     Barrier barrier =
-        (permissions.isEmpty() && admitted.isEmpty())
+        (permissions.isEmpty()
+                && admitted.isEmpty()
+                && furtherPermissions(match, anchors).isEmpty())
             ? Barrier.NONE
             : barrier(match, permissions, anchors);
     List<Expr> written = match.conditions();
     List<Expr> conditions = new ArrayList<>(written);
-    conditions.replaceAll(each -> permissions.contains(each) ? permission(each) : each);
+    conditions.replaceAll(each ->
+        permissions.contains(each)
+            ? withFilters(permission(each), each, match, permissions)
+            : each);
     admitted.stream().filter(probed::contains).forEach(objections::noteLatePermission);
     origins.accepted.addAll(admitted);
     for (int i = 0; i < written.size(); i++) {
-      if (!permissions.contains(written.get(i))) {
-        noteProbe(written.get(i));
-        conditions.set(i, condition(written.get(i)));
+      Expr other = written.get(i);
+      if (!permissions.contains(other)) {
+        noteProbe(other);
+        boolean isInner =
+            isInPermission && origins.isSteered(other) && Origins.namedBy(other) == null;
+        Expr next = condition(other);
+        conditions.set(i, isInner ? withFilters(next, other, match, permissions) : next);
       }
     }
-    return new Clause.Match(
-            match.stage(),
-            match.nodes(),
-            match.hops().stream().map(this::withPermissionFirst).toList(),
-            List.copyOf(conditions))
-        .with(barrier.following(written, conditions));
+    return InnerFilters.letThrough(
+        new Clause.Match(
+                match.stage(),
+                match.nodes(),
+                match.hops().stream().map(this::withPermissionFirst).toList(),
+                List.copyOf(conditions))
+            .with(barrier.following(written, conditions)));
+  }
+
+  /** Marks the {@link InnerFilters} of a condition, on the rows that the others have allowed. */
+  private Expr withFilters(
+      Expr condition, Expr written, Clause.Match match, List<Expr> permissions) {
+    Set<Variable> reads = origins.storedIn(written);
+    if (!checker.typing.mayFail(condition)
+        || match.hops().stream()
+            .anyMatch(hop -> hop.length() != null && reads.contains(hop.edge()))) {
+      return condition;
+    }
+    Set<Variable> anchors = new HashSet<>(origins.accepted);
+    List<Expr> others = filter(permissions, each -> !each.equals(written));
+    filter(others, origins::readsClaim).forEach(each -> anchors.addAll(origins.storedIn(each)));
+    boolean hasOuterFilter =
+        match.conditions().stream().anyMatch(each -> !each.equals(written) && searches(each));
+    return new InnerFilters(origins, checker.typing, hasOuterFilter)
+        .mark(condition, Reach.around(anchors, match.hops(), others));
+  }
+
+  /** Whether it tries a caller's value, other than an id. */
+  private boolean searches(Expr condition) {
+    return origins.isSteered(condition) && Origins.namedBy(condition) == null;
+  }
+
+  /** The subqueries that may hide some of the user's rows from the clause's other conditions. */
+  private List<Expr> furtherPermissions(Clause.Match match, Set<Variable> anchors) {
+    if (match.conditions().stream()
+        .noneMatch(each ->
+            searches(each) || (origins.comparesElements(each) && !origins.isFixedSubquery(each)))) {
+      return List.of();
+    }
+    Set<Expr> rows = Reach.around(anchors, match.hops(), List.of());
+    return filter(
+        match.conditions(),
+        each ->
+            origins.isFixedSubquery(each) && !Collections.disjoint(origins.storedIn(each), rows));
   }
 
   private void noteElements(Clause.Match match) {
@@ -288,7 +314,7 @@ final class PlainForms extends Traversal {
     do {
       permissions.addAll(found);
       found.forEach(each -> anchors.addAll(origins.storedIn(each)));
-      Set<Expr> joined = joinedTo(anchors, match.hops(), List.of());
+      Set<Expr> joined = Reach.around(anchors, match.hops(), List.of());
       found =
           filter(
               match.conditions(),
@@ -300,24 +326,19 @@ final class PlainForms extends Traversal {
     return permissions;
   }
 
-  private static Set<Expr> joinedTo(Set<Variable> anchors, List<Hop> hops, List<Expr> others) {
-    Set<Expr> joined = new HashSet<>(anchors);
-    if (!anchors.isEmpty()) {
-      joined.addAll(Reach.from(anchors::contains, hops, others));
-    }
-    return joined;
-  }
-
   private Barrier barrier(Clause.Match match, List<Expr> permissions, Set<Variable> anchors) {
     List<Expr> others = filter(match.conditions(), each -> !permissions.contains(each));
     List<Expr> filters = filter(others, origins::isSteered);
     // Inside another condition, as in NOT EXISTS, to reject a row may be to accept the outer one.
     // So the error is left to that condition, unless it would tell what a filter has found.
     Predicate<Expr> rejects =
-        each -> !isStrict && (depth == 0 || !filters.isEmpty()) && checker.typing.mayFail(each);
+        each -> (depth == 0 || !filters.isEmpty()) && checker.typing.mayFail(each);
     List<Expr> costly = filter(permissions, Forms::isCostly);
     List<Expr> early = filter(match.conditions(), each -> mayOvertake(each, costly));
+    List<Expr> further = filter(furtherPermissions(match, anchors), others::contains);
     if (!isSteered
+        && (depth > 0 || Origins.startsFromGiven(match))
+        && further.isEmpty()
         && early.isEmpty()
         && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
       return Barrier.rejecting(filter(permissions, rejects));
@@ -326,18 +347,23 @@ final class PlainForms extends Traversal {
     concat(filters, filter(others, Forms::isCostly))
         .forEach(each -> filtered.addAll(origins.storedIn(each)));
     Set<Variable> hidden = doubtful();
-    if (anchors.size() > 1) {
-      // An earlier clause may have done no more than compare a row with the user.
+    if (anchors.size() > 1 || concat(permissions, further).stream().anyMatch(this::testsAccepted)) {
+      // What an earlier clause has accepted may have had only a part of its permission.
       hidden.addAll(anchors);
       origins.stored.stream()
           .filter(each -> checker.typing.of(each).isAmong(Types.PATH.or(Types.LIST)))
           .forEach(hidden::add);
     }
+    // A search for best paths is what a query asks for, and no part of the permission of its ends.
+    List<Hop> ways = new ArrayList<>(match.hops());
+    Set<Expr> joined =
+        Reach.around(anchors, ways.stream().filter(hop -> !choosesPaths(hop)).toList(), List.of());
+    ways.removeIf(
+        hop -> choosesPaths(hop) && joined.contains(hop.left()) && joined.contains(hop.right()));
     Map<Variable, Set<Variable>> witnesses =
-        Witnesses.of(
-            hidden, withDeadEnds(anchors, match, filtered), match.hops(), permissions, filtered);
+        Witnesses.of(hidden, withDeadEnds(anchors, match, filtered), ways, permissions, filtered);
     List<Expr> fixed = filter(others, each -> !filters.contains(each) && !Forms.isCostly(each));
-    List<Expr> bounds = filter(early, each -> !isEquality(each) && !Forms.isCostly(each));
+    List<Expr> bounds = filter(early, each -> !Forms.isEquality(each) && !Forms.isCostly(each));
     List<Expr> pure = filter(permissions, each -> !origins.probes(each) && !bounds.contains(each));
     List<Expr> inTurn = inTurn(pure);
     List<Expr> first =
@@ -347,28 +373,66 @@ final class PlainForms extends Traversal {
     List<Expr> onTheWay =
         filter(
             fixed,
-            each -> origins.storedIn(each).size() > 1 || leadsToAny(each, filtered, witnesses));
+            each ->
+                origins.storedIn(each).size() > 1
+                    || leadsToAny(each, filtered, witnesses)
+                    || testsEdgeOf(anchors, each, match));
     Set<Variable> searched = new HashSet<>();
-    filter(filters, each -> Origins.namedBy(each) == null)
-        .forEach(each -> searched.addAll(origins.storedIn(each)));
-    // That error must not depend on what a filter or an index leaves.
-    boolean failsAtOnce = isStrict && permissions.stream().anyMatch(checker.typing::mayFail);
+    filter(filters, this::searches).forEach(each -> searched.addAll(origins.storedIn(each)));
+    List<Expr> second = filter(concat(permissions, onTheWay), each -> !first.contains(each));
     return new Barrier(
         filter(
             concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses))),
             rejects),
         List.of(),
         first,
-        inTurn,
-        filter(concat(permissions, onTheWay), each -> !first.contains(each)),
+        further.isEmpty()
+            ? inTurn
+            : concat(inTurn, filter(second, each -> !isStoredFilter(each, permissions))),
+        further.isEmpty() ? second : further,
         witnesses,
-        failsAtOnce ? hidden : Set.of(),
-        failsAtOnce);
+        sealed(witnesses.keySet(), joined, anchors, match));
+  }
+
+  private static boolean choosesPaths(Hop hop) {
+    return hop.search() != null && hop.search().goal().chooses();
+  }
+
+  private boolean isStoredFilter(Expr condition, List<Expr> permissions) {
+    return origins.comparesElements(condition)
+        && !Forms.isEquality(condition)
+        && !permissions.contains(condition);
+  }
+
+  private boolean testsAccepted(Expr condition) {
+    return !Collections.disjoint(origins.storedIn(condition), origins.accepted);
+  }
+
+  /** The variables that are joined to a permission, unless a policy declares them public. */
+  private Set<Variable> sealed(
+      Set<Variable> hidden, Set<Expr> joined, Set<Variable> anchors, Clause.Match match) {
+    Set<Variable> sealed = new HashSet<>(hidden);
+    sealed.retainAll(joined);
+    for (PatternVertex node : match.nodes()) {
+      if (node.label() != null
+          && Definition.Policy.PUBLIC.equals(policies.labels().get(node.label()))
+          && !anchors.contains(node.variable())) {
+        sealed.remove(node.variable());
+      }
+    }
+    return sealed;
+  }
+
+  /** Such as the level of the user's membership, which is part of the permission. */
+  private boolean testsEdgeOf(Set<Variable> anchors, Expr condition, Clause.Match match) {
+    return match.hops().stream()
+        .filter(hop -> anchors.contains(hop.left()) || anchors.contains(hop.right()))
+        .anyMatch(hop -> origins.storedIn(condition).contains(hop.edge()));
   }
 
   /** Whether it is a comparison that, with no barrier, may go before a costly permission. */
   private boolean mayOvertake(Expr condition, List<Expr> costly) {
-    if (!comparesElements(condition)) {
+    if (!origins.comparesElements(condition)) {
       return false;
     }
     Set<Variable> reads = origins.storedIn(condition);
@@ -383,19 +447,22 @@ final class PlainForms extends Traversal {
    * for stays first, so that it can find the rows.
    */
   private List<Expr> inTurn(List<Expr> permissions) {
-    List<Expr> line = filter(permissions, each -> comparesElements(each) || Forms.isCostly(each));
+    List<Expr> line =
+        filter(permissions, each -> origins.comparesElements(each) || Forms.isCostly(each));
     return line.stream()
         .skip(!line.isEmpty() && Forms.isCostly(line.getFirst()) ? 1 : 0)
-        .filter(this::comparesElements)
+        .filter(origins::comparesElements)
         .toList();
   }
 
   /**
    * A flag on many rows goes first, or a wide permission would run for them all. The work then
-   * tells how many have it.
+   * tells how many have it, so it waits if the caller picks those rows, or their neighbours.
    */
   private boolean thinsRows(Expr condition) {
-    return Forms.isFlag(condition) && Collections.disjoint(Parts.freeVariables(condition), picked);
+    return Forms.isFlag(condition)
+        && Collections.disjoint(
+            Parts.freeVariables(condition), Reach.around(picked, hops, List.of()));
   }
 
   /**
@@ -413,7 +480,7 @@ final class PlainForms extends Traversal {
       }
     }
     all.removeAll(filtered);
-    all.retainAll(joinedTo(anchors, match.hops(), List.of()));
+    all.retainAll(Reach.around(anchors, match.hops(), List.of()));
     all.addAll(anchors);
     return all;
   }
@@ -443,14 +510,13 @@ final class PlainForms extends Traversal {
     List<Expr> tests = new ArrayList<>();
     for (Expr test : filter(search.tests(), origins::readsClaim)) {
       Expr next = permission(test);
-      tests.add(checker.typing.mayFail(next) && !isStrict ? Expr.Tentative.orDoubt(next) : next);
+      tests.add(checker.typing.mayFail(next) ? new Expr.Handled(next, Handling.REJECTS) : next);
     }
     filter(search.tests(), each -> !origins.readsClaim(each)).stream()
         .sorted((a, b) -> Boolean.compare(origins.isSteered(a), origins.isSteered(b)))
         .forEach(each -> tests.add(condition(each)));
     Expr cost = search.cost() == null ? null : withSubqueries(search.cost());
-    return hop.with(
-        new Search(search.goal(), search.count(), search.roles(), List.copyOf(tests), cost));
+    return hop.with(search.with(search.roles(), List.copyOf(tests), cost));
   }
 
   private static List<Expr> filter(List<Expr> all, Predicate<Expr> isKept) {

@@ -229,9 +229,7 @@ final class Sealing extends Traversal {
   }
 
   private boolean needsBarrier(Clause.Match match) {
-    return !isFixed
-        || (match.nodes().stream().noneMatch(PatternVertex::bound)
-            && match.conditions().stream().allMatch(each -> Origins.namedBy(each) == null));
+    return !isFixed || !Origins.startsFromGiven(match);
   }
 
   /** A plan may come to an edge before it knows the labels of its ends, which may hide it. */
@@ -281,8 +279,7 @@ final class Sealing extends Traversal {
         tests.add(checker.typing.mayFail(test) ? Expr.Tentative.orFalse(test) : test);
       }
     }
-    return new Search(
-        search.goal(), search.count(), roles, concat(tests, search.tests()), search.cost());
+    return search.with(roles, concat(tests, search.tests()), search.cost());
   }
 
   /**
@@ -349,6 +346,8 @@ final class Sealing extends Traversal {
     Map<Variable, Set<Variable>> all = new HashMap<>(own.witnesses());
     witnesses.forEach((element, needed) -> needed.addAll(all.getOrDefault(element, Set.of())));
     all.putAll(witnesses);
+    Set<Variable> sealed = new HashSet<>(own.sealed());
+    sealed.addAll(witnesses.keySet());
     List<Expr> mayFail = tests.stream().filter(checker.typing::mayFail).toList();
     return new Barrier(
         concat(mayFail, own.permissions()),
@@ -359,8 +358,7 @@ final class Sealing extends Traversal {
             own.inTurn()),
         own.second(),
         all,
-        Set.copyOf(witnesses.keySet()),
-        own.failsAtOnce());
+        Set.copyOf(sealed));
   }
 
   private boolean isPlainClaim(Expr condition) {

@@ -129,6 +129,11 @@ final class Typing {
     };
   }
 
+  /** The opposite, for a value of any type. */
+  boolean neverFails(Expr value) {
+    return isSafe(value, this::isElement) || !mayFail(value);
+  }
+
   private static boolean isSafe(Expr value, Predicate<Expr> isElement) {
     return value instanceof Expr.Property property
         ? isElement.test(property.subject())
@@ -268,6 +273,7 @@ final class Typing {
           Expr.And _,
           Expr.Or _,
           Expr.Tentative _,
+          Expr.Handled _,
           Expr.Quantified _,
           Expr.Exists _ ->
           Types.BOOLEAN;

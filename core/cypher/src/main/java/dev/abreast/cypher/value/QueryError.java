@@ -2,6 +2,7 @@ package dev.abreast.cypher.value;
 
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +16,41 @@ public final class QueryError extends RuntimeException implements Comparable<Que
   private static final long serialVersionUID = 1;
   private static final int NO_STAGE = Integer.MAX_VALUE;
 
+  /**
+   * A permission has failed in a guard that wants no row. That row may be the very booking or ban
+   * that the guard looks for. It names no cause, since that could quote a hidden value.
+   */
+  public static final QueryError DOUBT =
+      new QueryError("a condition fails for a row, so the query may have one, and must have none");
+
+  private static final Comparator<QueryError> ORDER =
+      Comparator.comparingInt((QueryError error) -> error.stage)
+          .thenComparing(error -> !error.text.equals(DOUBT.text))
+          .thenComparing(error -> error.text)
+          .thenComparing(QueryError::isOfFilter);
+
   private final int stage;
   private final String text;
+  private final boolean isOfFilter;
 
   public QueryError(String message) {
-    this(NO_STAGE, message);
+    this(NO_STAGE, message, false);
   }
 
-  private QueryError(int stage, String message) {
+  private QueryError(int stage, String message, boolean isOfFilter) {
     super(message, null, false, false);
     this.stage = stage;
     this.text = message;
+    this.isOfFilter = isOfFilter;
+  }
+
+  /** This error as one that {@linkplain Handling#COUNTS counts} inside a permission. */
+  QueryError ofFilter() {
+    return new QueryError(stage, text, true);
+  }
+
+  boolean isOfFilter() {
+    return isOfFilter;
   }
 
   /** Such as "size() needs a list or a string, but got an integer". */
@@ -35,7 +60,7 @@ public final class QueryError extends RuntimeException implements Comparable<Que
 
   /** This error as raised by a clause. One that came out of a subquery keeps its stage. */
   public QueryError atStage(int clauseStage) {
-    return stage == NO_STAGE ? new QueryError(clauseStage, text) : this;
+    return stage == NO_STAGE ? new QueryError(clauseStage, text, isOfFilter) : this;
   }
 
   /** The lesser of this error and another, if there is another. */
@@ -55,7 +80,7 @@ public final class QueryError extends RuntimeException implements Comparable<Que
 
   @Override
   public int compareTo(QueryError other) {
-    return stage != other.stage ? Integer.compare(stage, other.stage) : text.compareTo(other.text);
+    return ORDER.compare(this, other);
   }
 
   @Override

@@ -94,6 +94,10 @@ public final class QueryGuards {
     if ((flags & CommitFormat.UNCHANGED) != 0) {
       return new Guard.Unchanged(in.readString(), query, in.readString());
     }
-    return (flags & CommitFormat.MUST_EXIST) != 0 ? new Guard.Some(query) : new Guard.None(query);
+    return wantsNoRow(flags) ? new Guard.None(query) : new Guard.Some(query);
+  }
+
+  static boolean wantsNoRow(int flags) {
+    return (flags & (CommitFormat.UNCHANGED | CommitFormat.MUST_EXIST)) == 0;
   }
 }

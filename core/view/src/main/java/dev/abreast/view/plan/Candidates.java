@@ -121,7 +121,8 @@ record Candidates(
       return switch (condition) {
         case Expr.Exists(Block body) -> addRowsOf(body);
         case Expr.Or(var operands) -> operands.stream().allMatch(this::add);
-        case Expr.Tentative(Expr test, _, _) -> loosely(add(test));
+        case Expr.Handled(Expr test, _) -> loosely(add(test));
+        case Expr.Tentative(Expr test, _) -> loosely(add(test));
         // Another operand's error counts beside a null, which an EXISTS never is.
         case Expr.And(var operands) ->
             loosely(operands.stream().filter(Expr.Exists.class::isInstance).anyMatch(this::add));

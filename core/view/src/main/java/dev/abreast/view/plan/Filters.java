@@ -200,9 +200,7 @@ final class Filters {
     }
     first.appendRest();
     for (List<Expr> rank : ranks) {
-      if (holdback.failsAtOnce()) {
-        raise();
-      }
+
       var next = new Batch(List.of());
       next.add(rank);
       appendStep(next.cheap);
@@ -213,9 +211,7 @@ final class Filters {
   /** One that reads only earlier variables would have those read before the lookup has run. */
   private boolean fitsIn(List<Expr> rank, @Nullable LookupStep lookup) {
     return holdback.rank(rank.getFirst()) == 0
-        || (lookup != null
-            && !holdback.failsAtOnce()
-            && rank.stream().noneMatch(holdback::readsDoubtful));
+        || (lookup != null && rank.stream().noneMatch(holdback::readsDoubtful));
   }
 
   /** Notes that a step has been appended which makes these tests. */

@@ -54,10 +54,6 @@ final class Holdback {
     return barrier.hidesAny();
   }
 
-  boolean failsAtOnce() {
-    return barrier.failsAtOnce();
-  }
-
   /** Notes that the next step binds a variable, or follows its hop. */
   void reach(Variable variable) {
     pending.remove(variable);

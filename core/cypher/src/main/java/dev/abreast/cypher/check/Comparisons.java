@@ -1,0 +1,89 @@
+package dev.abreast.cypher.check;
+
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Reach;
+import dev.abreast.cypher.value.BinaryOperator;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where a row is compared with the user's data several times, as in {@code l.price = saved.price
+ * AND l.carrier = user.carrier}, nothing says which comparison is the permission. So they become
+ * one condition that always makes them all, and that no index answers.
+ */
+final class Comparisons {
+  private final Origins origins;
+  private final Typing typing;
+
+  /** The variables that a condition on the claims reads, such as the user's vertex. */
+  private final Set<Variable> claimed = new HashSet<>();
+
+  Comparisons(Origins origins, Typing typing) {
+    this.origins = origins;
+    this.typing = typing;
+  }
+
+  Clause.Match fuse(Clause.Match match) {
+    List<Expr> conditions = new ArrayList<>(match.conditions());
+    conditions.stream()
+        .filter(origins::readsClaim)
+        .forEach(each -> claimed.addAll(origins.storedIn(each)));
+    Set<Variable> users = new HashSet<>(claimed);
+    users.addAll(origins.accepted);
+    Set<Expr> joined = Reach.around(users, match.hops(), List.of());
+    List<Variable> rows =
+        conditions.stream()
+            .filter(this::comparesValues)
+            .flatMap(each -> origins.storedIn(each).stream())
+            .distinct()
+            .filter(each -> !claimed.contains(each))
+            .sorted(Comparator.comparingInt(Variable::slot))
+            .toList();
+    List<Expr> left = new ArrayList<>(conditions.stream().filter(this::comparesValues).toList());
+    for (Variable row : rows) {
+      List<Expr> tests = left.stream().filter(each -> ties(each, row, joined)).toList();
+      if (tests.size() > 1 && (joined.contains(row) || !isLedByPermission(tests))) {
+        conditions.set(conditions.indexOf(tests.getFirst()), allOf(tests));
+        conditions.removeAll(tests);
+        left.removeAll(tests);
+      }
+    }
+    return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
+  }
+
+  private boolean comparesValues(Expr condition) {
+    return origins.comparesElements(condition)
+        && !origins.isSteered(condition)
+        && !Forms.isCostly(condition)
+        && !Forms.readsOnlyIds(condition);
+  }
+
+  /** Once edges join a row to the user its errors count, unless another condition rejects it. */
+  private boolean ties(Expr test, Variable row, Set<Expr> joined) {
+    Set<Variable> others = origins.storedIn(test);
+    return others.remove(row)
+        && joined.containsAll(others)
+        && !row.equals(Origins.namedBy(test))
+        && !(joined.contains(row) && typing.mayFail(test));
+  }
+
+  /** Whether the one that is written first is also more like a permission than any other. */
+  private boolean isLedByPermission(List<Expr> tests) {
+    Comparator<Expr> likeness =
+        Comparator.comparing(Forms::isEquality)
+            .thenComparing(each -> !Collections.disjoint(origins.storedIn(each), claimed));
+    return tests.stream().skip(1).allMatch(each -> likeness.compare(tests.getFirst(), each) > 0);
+  }
+
+  private static Expr allOf(List<Expr> tests) {
+    Expr wanted = new Expr.ListOf(Collections.nCopies(tests.size(), new Expr.Literal(true)));
+    return new Expr.Binary(BinaryOperator.EQUAL, new Expr.ListOf(tests), wanted);
+  }
+}

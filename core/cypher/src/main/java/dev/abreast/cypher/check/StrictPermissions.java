@@ -1,0 +1,149 @@
+package dev.abreast.cypher.check;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.Handling;
+import dev.abreast.cypher.value.Quantifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites a query for whoever relies on its having no row. A written permission that fails then
+ * {@linkplain Handling#REFUSES refuses}, since its row may be the very one that is looked for.
+ *
+ * <p>That refusal is an error like any other, so it counts alike in every plan: for a whole match
+ * that the clause's other conditions accept. It must not tell whether a hidden row passes a filter,
+ * so the conditions that wait for such a permission move to a clause of their own.
+ */
+final class StrictPermissions extends Traversal {
+  /** The least stage of the current clause and its subqueries. */
+  private int firstStage = Integer.MAX_VALUE;
+
+  @Override
+  List<Clause> clauses(List<Clause> clauses) {
+    List<Clause> all = new ArrayList<>();
+    for (Clause written : clauses) {
+      int outer = firstStage;
+      firstStage = written.stage();
+      Clause clause = clause(written);
+      Clause.Match tests = asMatch(clause);
+      all.addAll(
+          tests == null
+              ? List.of(clause)
+              : inSteps(refusing(tests), requireNonNull(asMatch(written)).conditions()));
+      firstStage = Math.min(outer, firstStage);
+    }
+    return List.copyOf(all);
+  }
+
+  @Override
+  Expr value(Expr value) {
+    Expr next = withSubqueries(value);
+    return next instanceof Expr.Handled(var test, var handling) && handling == Handling.REJECTS
+        ? refusing(test)
+        : next;
+  }
+
+  private static Clause.Match refusing(Clause.Match match) {
+    Barrier barrier = match.barrier();
+    List<Expr> written = new ArrayList<>(barrier.permissions());
+    written.removeAll(barrier.policies());
+    // An index serves only a bare comparison. The error of that copy loses to the refusal.
+    List<Expr> sought =
+        written.stream()
+            .filter(each -> each instanceof Expr.Binary && !Forms.isCostly(each))
+            .filter(each -> barrier.rank(each) == 0 || Origins.namedBy(each) != null)
+            .toList();
+    Clause.Match next =
+        match
+            .with(barrier.withPermissions(barrier.policies()))
+            .mapConditions(each -> written.contains(each) ? refusing(each) : each);
+    return next.with(next.barrier().withFirst(sought))
+        .with(
+            next.nodes(),
+            next.hops().stream().map(StrictPermissions::withFiltersBehind).toList(),
+            Stream.concat(next.conditions().stream(), sought.stream()).toList());
+  }
+
+  private static Expr refusing(Expr permission) {
+    return permission instanceof Expr.Quantified(var kind, var step, var chain, var test)
+            && kind == Quantifier.EACH
+        ? new Expr.Quantified(kind, step, chain, refusing(test))
+        : new Expr.Handled(permission, Handling.REFUSES);
+  }
+
+  private static boolean refuses(Expr condition) {
+    return condition instanceof Expr.Quantified steps
+        ? refuses(steps.test())
+        : condition instanceof Expr.Handled test && test.handling() == Handling.REFUSES;
+  }
+
+  /** The tests of a search's step are in order. Those after a permission run only if it holds. */
+  private static Hop withFiltersBehind(Hop hop) {
+    Search search = hop.search();
+    if (search == null) {
+      return hop;
+    }
+    List<Expr> tests = new ArrayList<>();
+    for (Expr test : search.tests().reversed()) {
+      if (refuses(test) && !tests.isEmpty()) {
+        var branch = new Expr.When(test, new Expr.And(tests.stream().map(Forms::orFalse).toList()));
+        tests.clear();
+        tests.add(new Expr.Case(null, List.of(branch), new Expr.Literal(false)));
+      } else {
+        tests.addFirst(test);
+      }
+    }
+    return hop.with(search.with(search.roles(), List.copyOf(tests), search.cost()));
+  }
+
+  /**
+   * Ends a clause after each rank that may refuse. An id is no secret, so it still finds rows. A
+   * row goes on after its error, so the {@code lenient} form of each permission then rejects it.
+   */
+  private List<Clause> inSteps(Clause.Match match, List<Expr> lenient) {
+    Barrier barrier = match.barrier();
+    List<Expr> conditions = match.conditions();
+    NavigableSet<Integer> ends = new TreeSet<>();
+    conditions.stream().filter(StrictPermissions::refuses).map(barrier::rank).forEach(ends::add);
+    ToIntFunction<Expr> stepOf =
+        each ->
+            Origins.namedBy(each) != null || Forms.readsOnlyIds(each)
+                ? 0
+                : ends.headSet(barrier.rank(each)).size();
+    List<Clause> all = new ArrayList<>();
+    for (int i = 0; i <= ends.size(); i++) {
+      int step = i;
+      List<Expr> tests =
+          conditions.stream().filter(each -> stepOf.applyAsInt(each) == step).toList();
+      // A view shows the error of the least stage, and a commit that of the first clause to fail.
+      int stage = step < ends.size() ? firstStage : match.stage();
+      if (step == 0) {
+        var head = new Clause.Match(stage, match.nodes(), match.hops(), tests);
+        all.add(asClause(head.with(barrier.keeping(tests))));
+      } else if (!tests.isEmpty()) {
+        all.add(new Clause.Filter(stage, tests, barrier.keeping(tests)));
+      }
+      List<Expr> rejecting =
+          tests.stream()
+              .filter(StrictPermissions::refuses)
+              .<Expr>map(each -> Expr.Tentative.orFalse(lenient.get(conditions.indexOf(each))))
+              .toList();
+      if (!rejecting.isEmpty()) {
+        all.add(
+            new Clause.Filter(stage, rejecting, barrier.keeping(List.of()).withFirst(rejecting)));
+      }
+    }
+    return all;
+  }
+}
