@@ -34,8 +34,16 @@ final class AssumptionsTest {
   @AutoClose private final Warehouse warehouse = new Warehouse(400);
 
   @ParameterizedTest
-  @ValueSource(strings = {"h.rank = $r", "h.rank IN [$r, 1000]", "(h.rank = $r OR h.rank = 1000)", "h.rank = $auth.r", "h.rank IN [$auth.r, 1000]", "(h.rank = $auth.r OR h.rank = 1000)"})
-void anEdgeThatIsSoughtBehindAPermissionComesAndGoes(String seek) {
+  @ValueSource(
+      strings = {
+        "h.rank = $r",
+        "h.rank IN [$r, 1000]",
+        "(h.rank = $r OR h.rank = 1000)",
+        "h.rank = $auth.r",
+        "h.rank IN [$auth.r, 1000]",
+        "(h.rank = $auth.r OR h.rank = 1000)"
+      })
+  void anEdgeThatIsSoughtBehindAPermissionComesAndGoes(String seek) {
     IntStream.range(0, 400).forEach(i -> rank(i, i));
     Watched view =
         watch(
@@ -44,7 +52,7 @@ void anEdgeThatIsSoughtBehindAPermissionComesAndGoes(String seek) {
                 + " AND i.kind IN $auth.kinds RETURN i.id",
             Map.of("r", 7L, "auth.r", 7L, "auth.kinds", List.of("k1")));
     // An index would tell whether a hidden edge has the caller's value.
- assertThat(planOf(view).contains("seek -[h:IN]-> by rank")).isEqualTo(seek.contains("$auth"));
+    assertThat(planOf(view).contains("seek -[h:IN]-> by rank")).isEqualTo(seek.contains("$auth"));
 
     rank(1, 7);
     assertRows(view, "[[1], [7]]");

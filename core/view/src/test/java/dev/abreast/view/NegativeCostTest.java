@@ -9,14 +9,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.value.Costs;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveEvaluator;
+import dev.abreast.oracle.NaiveStore;
 import dev.abreast.view.terms.ViewKey;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +73,52 @@ class NegativeCostTest {
       assertFails(roads, watched, member, false);
       watched.close();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a:Depot {id: $auth.home})-[r:ROAD COST r.km]->+(b:Depot {id: 5})",
+        "(a:Depot {id: $auth.home})-[r:ROAD COST r.km]-+(b)",
+        "(a:Depot {id: $auth.home})-[r:ROAD WHERE r.km > -2 COST r.km]->{1,3}(b)",
+        "(a)-[r:ROAD COST r.km]->*(b:Depot {id: $auth.home})"
+      })
+  void besideAPermissionOnlyANegativeCostBetweenTheEndsFails(String pattern) {
+    var member =
+        new Member(
+            "MATCH p = ANY CHEAPEST " + pattern + " RETURN a.id, b.id, p", Map.of("auth.home", 0L));
+    var random = new Random(1);
+    var naive = new NaiveStore();
+    int spared = 0;
+    int failed = 0;
+    try (Roads roads = new Roads(0, 9)) {
+      Watched watched = roads.watch(member);
+      Map<List<Integer>, Long> costs = new HashMap<>();
+      for (int i = 0; i < 1500; i++) {
+        List<Integer> ends = List.of(random.nextInt(8), random.nextInt(8));
+        boolean links = i < 8 || random.nextInt(8) == 0;
+        long km = random.nextInt(12) - 2L;
+        Change change =
+            i < 8
+                ? Roads.setClosed(i, false)
+                : links
+                    ? road(ends.getFirst(), ends.getLast(), km)
+                    : Warehouse.unlink(depot(ends.getFirst()), "ROAD", depot(ends.getLast()));
+        costs.put(ends, links && i >= 8 ? km : 0);
+        roads.commit(change);
+        naive.apply(1000, Commit.of(change));
+        MemberResult expected = NaiveEvaluator.evaluate(member, naive.newest());
+        assertThat(watched.catchUp().toMemberResult()).isEqualTo(expected);
+        assertThat(roads.read(member).toMemberResult()).isEqualTo(expected);
+        if (expected instanceof Rows rows) {
+          spared += !rows.rows().isEmpty() && costs.containsValue(-1L) ? 1 : 0;
+        } else {
+          failed++;
+        }
+      }
+      watched.close();
+    }
+    assertThat(List.of(spared, failed)).allMatch(count -> count > 0);
   }
 
   @Test

@@ -279,7 +279,8 @@ final class TenantQueries {
   static List<Member> withFailingPermissions(long seed) {
     var queries = new TenantQueries(seed);
     // An AND inside a loop goes on after an error, as it would inside a policy.
- return UNPROTECTED.stream().filter(match -> !match.contains(" all("))
+    return UNPROTECTED.stream()
+        .filter(match -> !match.contains(" all("))
         .map(match -> new Form(match, queries.pick(FAILING).replace("this", "l")))
         .map(queries::withSought)
         .toList();

@@ -29,11 +29,9 @@ public record Hop(
 
   /** The same with other expressions in the place of its search's tests and cost, if it has one. */
   public Hop mapSearch(Function<Expr, Expr> change) {
-    return search instanceof Search(var goal, var count, var roles, var tests, var cost)
+    return search instanceof Search(_, _, var roles, var tests, var cost, _)
         ? with(
-            new Search(
-                goal,
-                count,
+            search.with(
                 roles,
                 tests.stream().map(change).toList(),
                 cost == null ? null : change.apply(cost)))

@@ -516,7 +516,11 @@ final class PlainForms extends Traversal {
         .sorted((a, b) -> Boolean.compare(origins.isSteered(a), origins.isSteered(b)))
         .forEach(each -> tests.add(condition(each)));
     Expr cost = search.cost() == null ? null : withSubqueries(search.cost());
-    return hop.with(search.with(search.roles(), List.copyOf(tests), cost));
+    // Without a permission of their own, the steps include those of other tenants.
+    boolean isConfined = cost != null && search.tests().stream().noneMatch(origins::readsClaim);
+    return hop.with(
+        new Search(
+            search.goal(), search.count(), search.roles(), List.copyOf(tests), cost, isConfined));
   }
 
   private static List<Expr> filter(List<Expr> all, Predicate<Expr> isKept) {

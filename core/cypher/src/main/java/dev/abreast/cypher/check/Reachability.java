@@ -193,10 +193,7 @@ public final class Reachability {
       Search search = hop.search();
       if (search != null) {
         Expr cost = search.cost() == null ? null : expr(search.cost());
-        hops.add(
-            hop.with(
-                new Search(
-                    search.goal(), search.count(), search.roles(), all(search.tests()), cost)));
+        hops.add(hop.with(search.with(search.roles(), all(search.tests()), cost)));
         continue;
       }
       List<Hop> rivals = rivalsOf(hop, hops, match.hops());

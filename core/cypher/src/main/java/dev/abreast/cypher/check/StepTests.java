@@ -114,7 +114,8 @@ final class StepTests {
   }
 
   Search search(Search.Goal goal, Expr.@Nullable Parameter count, @Nullable Expr cost) {
-    return new Search(goal, count, Collections.unmodifiableMap(roles), List.copyOf(tests), cost);
+    return new Search(
+        goal, count, Collections.unmodifiableMap(roles), List.copyOf(tests), cost, false);
   }
 
   private Search.@Nullable Role roleOf(Expr list) {

@@ -448,7 +448,7 @@ final class Patterns {
     roles.put(next, move.fromLeft() ? Search.Role.RIGHT : Search.Role.LEFT);
     List<Expr> tests = new ArrayList<>(search.tests());
     tests.add(new Expr.HasLabel(next, label.text()));
-    return new Search(search.goal(), search.count(), roles, tests, null);
+    return search.with(roles, tests, null);
   }
 
   /** A hop of which only the best chains match. */

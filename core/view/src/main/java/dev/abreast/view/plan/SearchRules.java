@@ -167,7 +167,8 @@ public final class SearchRules {
     return new SearchStep.Cost(
         code,
         Derivations.parameters(cost, flow),
-        new NegativeTerms(edges, isSuspect, fixed, hasOthers, flow.draft.statistics.censuses));
+        new NegativeTerms(edges, isSuspect, fixed, hasOthers, flow.draft.statistics.censuses),
+        search.isConfined());
   }
 
   /** Whether it reads nothing of the graph but the step. It has no clock and no subquery. */

@@ -140,6 +140,6 @@ final class Renaming {
   private Search search(Search old) {
     Map<Variable, Search.Role> roles = new LinkedHashMap<>();
     old.roles().forEach((variable, role) -> roles.put(variable(variable), role));
-    return new Search(old.goal(), old.count(), roles, old.tests(), old.cost());
+    return old.with(roles, old.tests(), old.cost());
   }
 }

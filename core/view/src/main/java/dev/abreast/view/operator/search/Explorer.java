@@ -134,7 +134,12 @@ final class Explorer {
   /** Whether a step may be taken at a negative cost. */
   boolean isNegative(Run run, int near, long edge, int far) {
     noteEnds(near, far);
-    return judge(run, near, edge, far, null, reads) && Costs.isNegative(cost);
+    return judge(run, near, edge, far, null, reads) && wasNegative();
+  }
+
+  /** Of the step that it has just taken. */
+  boolean wasNegative() {
+    return Costs.isNegative(cost);
   }
 
   /** Forgets all reads but those of one path. */

@@ -34,8 +34,9 @@ public final class SearchStep extends ResidentStep {
    * What a step costs.
    *
    * @param parameters the arguments that it reads
+   * @param isConfined as in {@link dev.abreast.cypher.ast.Search}
    */
-  public record Cost(Code code, BitSet parameters, NegativeTerms terms) {}
+  public record Cost(Code code, BitSet parameters, NegativeTerms terms, boolean isConfined) {}
 
   /**
    * Which edges may be taken, and at what cost. The code runs once the reads are in their slots.
