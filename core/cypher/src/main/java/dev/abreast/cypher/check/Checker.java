@@ -139,7 +139,8 @@ public final class Checker {
       }
       if (policies != null) {
         addsPolicies = true;
-        shape = new Sealing(this, applied, syntax, shape, !writes.isEmpty()).seal(shape, writes);
+        shape =
+            new Sealing(this, applied, syntax, shape, !writes.isEmpty()).statement(shape, writes);
       }
       shape = StepTests.alsoWithoutSearch(shape, writes);
       if (isStrict) {

@@ -15,8 +15,8 @@ import java.util.Set;
 final class FewerRows {
   private FewerRows() {}
 
-  /** Whether they test a total, or the rows that a slice has kept. */
-  static boolean mayGainByTotal(List<Clause> clauses) {
+  /** Whether they test a total, or the rows that a slice has kept. To fail is a test too. */
+  static boolean mayGainByTotal(List<Clause> clauses, Typing typing) {
     return clauses.stream()
         .dropWhile(clause ->
             !(clause instanceof Clause.Slice
@@ -24,7 +24,12 @@ final class FewerRows {
                     && total.aggregations().stream()
                         .anyMatch(each -> each.kind() != Aggregation.Kind.FIRST))))
         .skip(1)
-        .anyMatch(FewerRows::mayDropAll);
+        .anyMatch(clause -> mayDropAll(clause) || mayFail(clause, typing));
+  }
+
+  private static boolean mayFail(Clause clause, Typing typing) {
+    return clause instanceof Clause.Let let
+        && !let.bindings().stream().allMatch(each -> typing.neverFails(each.value()));
   }
 
   /**

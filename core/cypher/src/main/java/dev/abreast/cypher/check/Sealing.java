@@ -1,7 +1,6 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -15,7 +14,6 @@ import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.syntax.Literals;
-import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -60,7 +58,7 @@ final class Sealing extends Traversal {
   /** Whether any such clause has a pattern. */
   private boolean findsHidden;
 
-  /** The vertices and edges that the other patterns find. */
+  /** The vertices that the other patterns find. */
   private final Set<Variable> visible = new HashSet<>();
 
   /**
@@ -94,30 +92,6 @@ final class Sealing extends Traversal {
         || Forms.comparesVariables(part);
   }
 
-  /** As {@link #statement}, and objects to a guard whose verdict could tell a hidden value. */
-  Block seal(Block shape, List<WritingQuery.Step> steps) {
-    Block sealed = statement(shape, steps);
-    String label = policies.restrictedLabel(null);
-    if (findsHidden && label != null && Parts.of(shape).anyMatch(this::mayReadHidden)) {
-      checker.objections.note(
-          "it could tell the values of a row that a further label, such as %s, hides. %s"
-              .formatted(Literals.quote(label), MARK));
-    }
-    return sealed;
-  }
-
-  /** Whether this very expression reads more than the id of what is not known to be visible. */
-  private boolean mayReadHidden(Expr part) {
-    boolean reads =
-        switch (part) {
-          case Expr.Property property -> !property.name().equals(Entities.ID);
-          case Expr.Call call -> call.function().readsProperties();
-          default -> false;
-        };
-    return reads
-        && Parts.of(part).anyMatch(each -> each instanceof Variable && !visible.contains(each));
-  }
-
   @Override
   List<Clause> clauses(List<Clause> clauses) {
     List<Clause> sealed = new ArrayList<>();
@@ -126,7 +100,8 @@ final class Sealing extends Traversal {
     for (Clause clause : clauses) {
       boolean gains =
           isGuard
-              && (FewerRows.mayGainByTotal(rest) || FewerRows.mayGainByPath(rest, outer.size()));
+              && (FewerRows.mayGainByTotal(rest, checker.typing)
+                  || FewerRows.mayGainByPath(rest, outer.size()));
       rest = rest.subList(1, rest.size());
       takers = clause instanceof Clause.Apply || clause instanceof Clause.Union ? rest : List.of();
       sealed.add(gainingIf(gains, () -> clause(clause)));
@@ -199,9 +174,7 @@ final class Sealing extends Traversal {
     for (Hop hop : match.hops()) {
       List<Expr> own = hop.search() != null || hop.bound() ? List.of() : testsOf(hop);
       add(hop.edge(), own, tests);
-      if (!hop.bound()) {
-        visible.add(hop.edge());
-      }
+
       hops.add(hop.search() == null ? hop : hop.with(sealed(hop.search(), hop.types())));
       if (!own.isEmpty()
           || !hops.getLast().equals(hop)
@@ -377,6 +350,12 @@ final class Sealing extends Traversal {
     for (Hop hop : match.hops()) {
       object(hop.bound() ? null : policies.restrictedType(hop.types()));
       object(hop.length() == null ? null : policies.restrictedLabel(null));
+    }
+    String further = policies.restrictedLabel(null);
+    if (further != null && !match.nodes().stream().allMatch(PatternVertex::bound)) {
+      checker.objections.note(
+          "it could tell of a row that a further label, such as %s, hides. %s"
+              .formatted(Literals.quote(further), MARK));
     }
   }
 
