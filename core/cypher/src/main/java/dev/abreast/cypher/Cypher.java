@@ -3,11 +3,14 @@ package dev.abreast.cypher;
 import dev.abreast.cypher.check.Checker;
 import dev.abreast.cypher.syntax.Syntax;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and checks queries. Any thread may call it. */
@@ -49,7 +52,16 @@ public final class Cypher {
 
     /** Checks it, and caches nothing. It throws as {@link Cypher#parse(String)} does. */
     public WritingQuery check() {
-      return check(mayWrite);
+      try {
+        return check(mayWrite);
+      } catch (AbreastException refused) {
+        // Narrowed policies are written out for each vertex, and those for any graph only once.
+        String general = policies == null ? null : Policies.forAnyGraph(policies);
+        if (refused.code() != ErrorCode.TOO_LARGE || Objects.equals(general, policies)) {
+          throw refused;
+        }
+        return new Source(text, general, mayWrite, edition).check();
+      }
     }
 
     /** The same for a query that a commit runs, whether or not it may write. */

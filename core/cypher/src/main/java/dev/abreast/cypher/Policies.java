@@ -125,6 +125,12 @@ public final class Policies {
     return general == null ? this : general;
   }
 
+  /** The same for the value of a {@link #parameter}. */
+  static String forAnyGraph(String parameter) {
+    Applied applied = decode(parameter);
+    return applied.policies.forAnyGraph().encode(applied.use);
+  }
+
   public boolean isEmpty() {
     return labels.isEmpty() && types.isEmpty();
   }

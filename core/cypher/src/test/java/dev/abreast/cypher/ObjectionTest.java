@@ -7,7 +7,11 @@ import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -72,7 +76,8 @@ final class ObjectionTest {
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l.end AS n ORDER BY n DESC LIMIT 1 } WITH n WHERE n < $x",
         "CALL (d) { MATCH (d)<--(l:Load) RETURN count(l) AS n UNION RETURN 7 AS n } WITH n WHERE n < 3",
         "CALL (d) { CALL (d) { MATCH (d)<--(l:Load) RETURN sum(l.kg) AS n } RETURN n } WITH n WHERE n < 3",
-        "MATCH (d)<--(l:Load) WITH l.day AS day, count(*) AS n WITH DISTINCT n SKIP 1"
+        "MATCH (d)<--(l:Load) WITH l.day AS day, count(*) AS n WITH DISTINCT n SKIP 1",
+        "MATCH (d)<--(l:Load) WITH count(l) AS loads WITH 1 / (3 - loads) AS n"
       })
   void aGuardThatTestsATotalOfHiddenRowsHasToSeeAll(String total) {
     assertThat(asSomeGuard(total)).isNotNull();
@@ -83,7 +88,8 @@ final class ObjectionTest {
       strings = {
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l AS n LIMIT 1 }",
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l.kg AS n } WITH n WHERE n < 3",
-        "MATCH (d)<--(l:Load) CALL (l) { MATCH (l)-->(b:Bay) RETURN count(b) AS n } WITH n WHERE n < 3"
+        "MATCH (d)<--(l:Load) WITH count(l) AS n",
+        "MATCH (d)<--(l:Load) CALL (l, d) { MATCH (l)-[e]->(d) RETURN count(e) AS n } WITH n WHERE n < 3"
       })
   void aGuardThatHidingCanOnlyFailNeedNot(String test) {
     assertThat(asSomeGuard(test)).isNull();
@@ -94,6 +100,8 @@ final class ObjectionTest {
   @ValueSource(
       strings = {
         "MATCH (b:Bay {id: $b}) WHERE b.kg > $x",
+        "MATCH (b:Bay {id: $bay.key})",
+        "MATCH (:Yard {id: $auth.yard})<-[:IN]-(b:Bay) WHERE b.id IN $bays",
         "MATCH (b:Bay {open: true})",
         "MATCH (b:Bay {id: $b}) WITH collect(b) AS bs WHERE bs[0].kg > $x",
         "MATCH (b:Bay {id: $b}) WHERE b[$name] > $x",
@@ -103,22 +111,33 @@ final class ObjectionTest {
         "MATCH (:Bay {id: $b})-[e:IN]->(:Yard) WHERE e.rent > $x",
         "WITH 1 AS one WHERE head(COLLECT { MATCH (b:Bay) RETURN b }).kg > $x"
       })
-  void aGuardThatReadsWhatAFurtherLabelMayHideHasToSeeAll(String rows) {
+  void aGuardThatFindsWhatAFurtherLabelMayHideHasToSeeAll(String rows) {
     assertThat(asNoneGuard(rows + " RETURN 1").message()).contains("Load", "\"sees\": \"all\"");
     assertThat(asSomeGuard("CALL () { " + rows + " RETURN count(*) AS n } WITH n WHERE n = 0"))
         .isNotNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "MATCH (b:Bay {id: $bay.key}) RETURN b",
-        "MATCH (:Yard {id: $auth.yard})<-[:IN]-(b:Bay) WHERE b.id IN $bays RETURN b.id"
-      })
-  void oneThatReadsOnlyIdsAndEdgesNeedNot(String text) {
-    assertThat(asNoneGuard(text)).isNull();
-    assertThat(asSomeGuard("WHERE d.kg > $x AND NOT EXISTS { " + text + " } WITH d.kg AS n"))
+  @Test
+  void oneThatLooksOnlyBetweenVisibleVerticesNeedNot() {
+    assertThat(
+            asSomeGuard(
+                "MATCH (b:Bay {id: $b}) WHERE NOT (b)-[:IN {open: true}]->(d) WITH d.kg AS n"))
         .isNull();
+  }
+
+  @Test
+  void aQueryThatFitsPoliciesOnAnyGraphFitsThemOnEach() {
+    Map<String, String> labels = new HashMap<>();
+    for (int i = 0; i < 40; i++) {
+      labels.put(
+          "L" + i, "(this)-[:OF]->()-[:CHILD_OF*0..8]->()<-[:MEMBER]-(:User {id: $auth.sub})");
+    }
+    var policies = new Policies(labels, Map.of());
+    var query = new Member("MATCH p = shortestPath((:L0 {id: $from})-[:REF*]->(b)) RETURN p");
+    for (Policies each : List.of(policies, policies.whereMixed(Set.of()))) {
+      assertThat(Cypher.parse(each.applyTo(query, Policies.Use.NAMED)).parameterNames())
+          .contains("from", "auth.sub");
+    }
   }
 
   private static Objection asNoneGuard(String text) {
