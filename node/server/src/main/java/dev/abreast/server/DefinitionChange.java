@@ -5,12 +5,8 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.terms.Fitness;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.server.DefinitionEndpoints.Mode;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,8 +33,7 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     Map<String, Definition> all = new TreeMap<>(mode == Mode.REPLACE ? Map.of() : old.all());
     given.forEach((name, definition) -> all.compute(name, (_, _) -> definition));
     if (mode != Mode.RESTORE) {
-      requireOnePolicyEach(all);
-      all.forEach(DefinitionChange::requirePermissionsFirst);
+      DefinitionRules.requireInOrder(all);
       requireFit(old, all);
     }
   }
@@ -53,28 +48,6 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     };
   }
 
-  private static void requireOnePolicyEach(Map<String, Definition> all) {
-    Map<List<Object>, String> names = new HashMap<>();
-    all.forEach((name, definition) -> {
-      if (definition instanceof Definition.Policy(boolean isOfEdges, String subject, _)
-          && names.putIfAbsent(List.of(isOfEdges, subject), name) != null) {
-        throw refusal(
-            name,
-            "\"%s\" is a policy for \"%s\" too; keep one, and join their conditions with AND or OR"
-                .formatted(names.get(List.of(isOfEdges, subject)), subject));
-      }
-    });
-  }
-
-  private static void requirePermissionsFirst(String name, Definition definition) {
-    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _)
-        && !seeingAll.isEmpty()
-        && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
-      throw refusal(
-          name, "put the guards that see all last, so that the others check permission first");
-    }
-  }
-
   /** One that was unfit before may stay as it is. */
   private static void requireFit(Definitions old, Map<String, Definition> all) {
     Policies before = old.policies().forAnyGraph();
@@ -85,7 +58,7 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
       List<String> faults =
           (isKept && keepsPolicies) ? List.of() : Fitness.faults(definition, after);
       if (!faults.isEmpty() && (!isKept || Fitness.faults(definition, before).isEmpty())) {
-        throw refusal(blamed(name, faults.getFirst(), all), faults.getFirst());
+        throw DefinitionRules.refusal(blamed(name, faults.getFirst(), all), faults.getFirst());
       }
     });
   }
@@ -99,9 +72,5 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(name);
-  }
-
-  private static AbreastException refusal(String name, String problem) {
-    return new AbreastException(ErrorCode.BAD_REQUEST, "\"" + name + "\": " + problem);
   }
 }

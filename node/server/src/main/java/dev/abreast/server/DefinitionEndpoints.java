@@ -1,41 +1,17 @@
 package dev.abreast.server;
 
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.Query;
-import dev.abreast.graph.CommitCodec;
-import dev.abreast.live.terms.Caller;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
-import dev.abreast.model.Commit;
-import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
-import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.DefinitionJson;
-import dev.abreast.protocol.RequestJson;
 import dev.abreast.server.port.Backend;
 import dev.abreast.server.port.Reply;
 import dev.abreast.server.port.Route;
-import dev.abreast.transaction.Program;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Lists the named queries, writes and policies, and checks new ones before they enter the log. */
 record DefinitionEndpoints(Backend backend, Definer definer) {
-  /** A JSON string value such as {@code "$auth.carrier"}. */
-  private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
-
   /** What a file does to the definitions that are there. */
   enum Mode {
     ADD,
@@ -63,92 +39,8 @@ record DefinitionEndpoints(Backend backend, Definer definer) {
           ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
     }
     long since = body.unchangedSince();
-    return CompletableFuture.supplyAsync(() -> checked(file), backend.background())
+    return CompletableFuture.supplyAsync(() -> DefinitionRules.checked(file), backend.background())
         .thenCompose(given -> definer.define(new DefinitionChange(given, mode), key, since))
         .thenCompose(outcome -> Endpoints.replyTo(answer -> answer.accept(outcome)));
-  }
-
-  private static Map<String, @Nullable Definition> checked(byte[] file) {
-    Map<String, @Nullable Definition> definitions = DefinitionJson.decode(file, 0, file.length);
-    definitions.forEach((name, definition) -> {
-      try {
-        switch (definition) {
-          case Definition.Query query -> {
-            // A read may do more than a guard, such as search for paths.
-            requireUsed(query, openIn(query.member(), Cypher.parse(textOf(query.member()))));
-          }
-          case Definition.Write write -> requireUsed(write, check(write.commit()));
-          case Definition.Policy policy -> Policies.check(policy);
-          case null -> {}
-        }
-      } catch (AbreastException e) {
-        throw new AbreastException(e.code(), "\"" + name + "\": " + e.failure().message());
-      }
-    });
-    // Every node will read this form, and could not refuse it then.
-    byte[] stored = DefinitionJson.encode(definitions);
-    return DefinitionJson.decode(stored, 0, stored.length);
-  }
-
-  /** A type under a misspelt name would leave the real parameter unchecked. */
-  private static void requireUsed(Definition definition, Set<String> open) {
-    for (String name : definition.types().keySet()) {
-      if (!open.contains(name)) {
-        throw new AbreastException(
-            ErrorCode.BAD_REQUEST, "types: no query of it takes $" + name + " from its caller");
-      }
-    }
-  }
-
-  /** The parameters of a query that its caller gives. */
-  private static Set<String> openIn(Member member, Query query) {
-    Set<String> open = new HashSet<>(query.parameterNames());
-    open.removeIf(name -> member.params().containsKey(name) || Query.isClaim(name));
-    return open;
-  }
-
-  /** Returns the parameters that a caller gives. */
-  private static Set<String> check(Commit write) {
-    Set<String> open = new HashSet<>();
-    List<Guard> plainGuards = new ArrayList<>();
-    List<Change> plainChanges = new ArrayList<>();
-    for (Guard guard : write.guards()) {
-      if (guard instanceof Guard.ByQuery byQuery) {
-        open.addAll(check(byQuery.query(), false));
-      } else {
-        plainGuards.add(guard);
-      }
-    }
-    for (Change change : write.changes()) {
-      if (change instanceof Change.Cypher(Member statement)) {
-        open.addAll(check(statement, true));
-      } else {
-        plainChanges.add(change);
-      }
-    }
-    var plain = new Commit(plainGuards, plainChanges);
-    var _ = CommitCodec.encode(plain);
-    Matcher mistake =
-        LIKE_PARAMETER.matcher(new String(RequestJson.encodeCommit(plain), StandardCharsets.UTF_8));
-    if (mistake.find()) {
-      throw new AbreastException(
-          ErrorCode.BAD_REQUEST,
-          mistake.group(1)
-              + " would be taken as text; parameters work only in none, some and cypher");
-    }
-    return open;
-  }
-
-  private static Set<String> check(Member member, boolean mayWrite) {
-    return openIn(member, Program.parseNewest(new Member(textOf(member)), mayWrite));
-  }
-
-  private static String textOf(Member member) {
-    if (member.name() != null) {
-      throw new AbreastException(
-          ErrorCode.BAD_REQUEST, "a definition cannot use another name; give the query's text");
-    }
-    Caller.refuseClaimsIn(member.params());
-    return member.query();
   }
 }

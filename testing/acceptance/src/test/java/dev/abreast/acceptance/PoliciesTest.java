@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -133,6 +134,22 @@ final class PoliciesTest extends WithTenants {
     assertThat(check.out())
         .contains("book: if[0]: ", "docs: ", "inner: ")
         .doesNotContain("sound: ");
+  }
+
+  @Test
+  void aCheckRefusesAFileThatDefineRefuses(@TempDir Path folder) throws Exception {
+    start(0);
+    define("{" + LOADS + "}");
+    for (String definition :
+        List.of(
+            "'label':'Load','visible':true",
+            "'query':'RETURN $id','types':{'idd':'INTEGER'}",
+            "'if':[{'none':'RETURN 1','sees':'all'},{'some':'RETURN 1'}],'do':[]")) {
+      String names = ("{'faulty':{" + definition + "}}").replace('\'', '"');
+      Path file = Files.writeString(folder.resolve("names.json"), names);
+      var check = shell.abreast("define", url, "--token", admin, "--check", file.toString());
+      assertThat(check.exitCode()).as(names).isEqualTo(3);
+    }
   }
 
   private JsonNode read(String token, String member) throws Exception {

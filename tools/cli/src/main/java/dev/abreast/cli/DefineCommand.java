@@ -10,6 +10,7 @@ import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.protocol.ValueJson;
+import dev.abreast.server.DefinitionRules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -107,6 +108,10 @@ final class DefineCommand implements Callable<Integer> {
     Map<String, List<String>> faults = new LinkedHashMap<>();
     all.forEach((name, definition) -> faults.put(name, Fitness.faults(definition, policies)));
     faults.values().removeIf(List::isEmpty);
+    if (file != null && faults.isEmpty()) {
+      var _ = DefinitionRules.checked(files.getLast());
+      DefinitionRules.requireInOrder(all);
+    }
     var text = new StringBuilder(faults.isEmpty() ? "no definition is refused to consoles\n" : "");
     faults.forEach((name, own) ->
         own.forEach(each -> text.append(name).append(": ").append(each).append("\n\n")));
