@@ -40,10 +40,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class PoliciesTest {
   private static final int QUERIES = 5;
+  private static final Object TOO_MANY_BYTES = "more rows than a commit can return";
   private static final int COMMITS = 12;
 
   static LongStream seeds() {
-    return Seeds.of(24);
+    // The last two have queries with more rows than a commit can return.
+    return Seeds.of(24, 900016, 900255);
   }
 
   @ParameterizedTest
@@ -94,7 +96,8 @@ final class PoliciesTest {
         Object outcome = asStatement(random.policies.applyTo(query, random.use), graph, now);
         if (outcome != ErrorCode.UNSUPPORTED
             && outcome != ErrorCode.BAD_QUERY
-            && outcome != ErrorCode.TOO_EXPENSIVE) {
+            && outcome != ErrorCode.TOO_EXPENSIVE
+            && !outcome.equals(TOO_MANY_BYTES)) {
           MemberResult expected = NaiveEvaluator.evaluate(query, visible.atTime(now));
           assertThat(outcome)
               .as(() -> query + " under " + random)
@@ -167,6 +170,9 @@ final class PoliciesTest {
     try {
       return switch (graph.apply(now, Commit.of(new Change.Cypher(query)))) {
         case Committed done -> done.results().getFirst();
+        // Only this limit on size is excused, and not one that the policies make a query pass.
+        case Failure failure when failure.message().startsWith("a commit returns at most") ->
+            TOO_MANY_BYTES;
         case Failure failure -> failure.code();
       };
     } catch (AbreastException refused) {

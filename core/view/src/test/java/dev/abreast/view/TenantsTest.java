@@ -56,7 +56,8 @@ final class TenantsTest {
       new Policies(Map.of("Load", "this.carrier = $auth.sub"), Map.of()).whereMixed(Set.of());
 
   static LongStream seeds() {
-    return Seeds.of(4);
+    // These found a loop that tested hidden rows before its claim.
+    return Seeds.of(4, 17, 900004, 900005);
   }
 
   /** Each query as it is if consoles may run it, and else under a policy for its label. */

@@ -9,11 +9,13 @@ import java.util.stream.LongStream;
 public final class Seeds {
   private Seeds() {}
 
-  /** The seeds to run, of which there are {@code usualCount} unless a property says otherwise. */
-  public static LongStream of(long usualCount) {
+  /** Unless a property says otherwise, {@code usualCount} seeds and those that have found bugs. */
+  public static LongStream of(long usualCount, long... proven) {
     Long replayed = Long.getLong("seed");
     long first = replayed == null ? Long.getLong("firstSeed", 0) : replayed;
-    return LongStream.range(
-        first, first + Long.getLong("seeds", replayed == null ? usualCount : 1));
+    long count = Long.getLong("seeds", replayed == null ? usualCount : 1);
+    LongStream seeds = LongStream.range(first, first + count);
+    boolean isUsual = replayed == null && first == 0 && count >= usualCount;
+    return isUsual ? LongStream.concat(seeds, LongStream.of(proven)) : seeds;
   }
 }

@@ -52,12 +52,13 @@ final class RandomQueriesTest {
       records.addAll(
           List.of(Cypher.parse(queries.next().query()).shape().toString().split("\\W+")));
     }
-    // The checker makes this one only for a permission, and TenantsTest has the queries with those.
-    String unwritten = Expr.Tentative.class.getSimpleName();
+    // The checker makes these only for a permission, and TenantsTest has the queries with those.
+    var unwritten =
+        Set.of(Expr.Tentative.class.getSimpleName(), Expr.Handled.class.getSimpleName());
     assertThat(records)
         .containsAll(recordNames(Clause.class))
         .containsAll(
-            recordNames(Expr.class).stream().filter(name -> !name.equals(unwritten)).toList())
+            recordNames(Expr.class).stream().filter(name -> !unwritten.contains(name)).toList())
         .containsAll(
             Stream.of(Aggregation.Kind.values())
                 .map(Enum::name)
