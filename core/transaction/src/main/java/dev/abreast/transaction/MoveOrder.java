@@ -11,7 +11,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.syntax.UnsupportedCypher;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -243,6 +242,7 @@ final class MoveOrder {
   private Move next() {
     Set<Variable> postponed = new HashSet<>(permission.postponed(unbound));
     List<Move.Seek> seeks = seeks();
+    seeks.sort(Comparator.comparing(seek -> !seek.isById() && wouldWait(seek.node())));
     Set<Variable> awaited = barrier.awaited(left());
     if (!awaited.isEmpty()) {
       unbound.stream().filter(each -> !awaited.contains(each)).forEach(postponed::add);
@@ -289,6 +289,16 @@ final class MoveOrder {
     return binding(start, new Move.Scan(start));
   }
 
+  /** Whether no filter could thin its vertices until some other variable is bound. */
+  private boolean wouldWait(PatternVertex node) {
+    if (!barrier.hidesAny()) {
+      return false;
+    }
+    Set<Variable> later = left();
+    later.remove(node.variable());
+    return !barrier.awaited(later).isEmpty();
+  }
+
   /** Only a listed chain costs more from one known end than from the other. */
   private boolean isReachedFromRight(Hop hop) {
     return hop.length() != null
@@ -301,14 +311,7 @@ final class MoveOrder {
   private Move binding(PatternVertex node, Move move) {
     var choice = new WalkChoice(node, this::isKey, barrier, limit);
     usableConditions().forEach(choice::add);
-    Set<Variable> later = left();
-    later.remove(node.variable());
-    if (barrier.hidesAny() && barrier.awaited(later).isEmpty()) {
-      choice.addFilters(
-          conditions.stream()
-              .filter(each -> Collections.disjoint(Parts.freeVariables(each), later))
-              .toList());
-    }
+    choice.addFilters(conditions);
     unbound.remove(node.variable());
     return edition.atLeast(Edition.SIXTH) ? choice.improve(move) : move;
   }

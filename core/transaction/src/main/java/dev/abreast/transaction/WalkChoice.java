@@ -48,6 +48,9 @@ final class WalkChoice {
 
   private boolean findsOnlyAllowed;
 
+  /** Whether it has a group that no lookup may go by alone. */
+  private boolean needsGroups;
+
   WalkChoice(PatternVertex node, Predicate<Expr> isKnown, Barrier barrier, @Nullable Limit limit) {
     this.node = node;
     this.isKnown = isKnown;
@@ -58,6 +61,8 @@ final class WalkChoice {
   /** Notes what a condition says of one of the node's properties. */
   void add(Expr condition) {
     switch (Exemption.forOthers(condition)) {
+      case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
+          addAll(condition, tests);
       case Expr.Binary(var operator, var left, var right) when SWAPPED.containsKey(operator) -> {
         add(condition, left, operator, right);
         add(condition, right, SWAPPED.get(operator), left);
@@ -85,6 +90,22 @@ final class WalkChoice {
     }
   }
 
+  /** Any one of them may be the permission, so an index answers all or none. */
+  private void addAll(Expr condition, List<Expr> tests) {
+    if (groups.isEmpty() && tests.stream().allMatch(Forms::isEquality)) {
+      for (Expr test : tests) {
+        List<Expr> sides = test.children();
+        add(condition, sides.getFirst(), BinaryOperator.EQUAL, sides.getLast());
+        add(condition, sides.getLast(), BinaryOperator.EQUAL, sides.getFirst());
+      }
+      needsGroups = !tests.isEmpty() && groups.size() == tests.size();
+      if (!needsGroups) {
+        groups.clear();
+        grouped.clear();
+      }
+    }
+  }
+
   private void add(
       Expr condition, Expr sought, @Nullable BinaryOperator operator, @Nullable Expr value) {
     if (sought instanceof Expr.Property(Variable subject, String name)
@@ -92,7 +113,7 @@ final class WalkChoice {
         && (value == null || isKnown.test(value))
         && (name.equals(Entities.ID)
             || !barrier.hides(subject)
-            || barrier.rank(condition) == 0
+            || barrier.finds(condition, subject)
             || (findsOnlyAllowed
                 && operator == BinaryOperator.EQUAL
                 && !groups.containsKey(name)))) {
@@ -101,21 +122,24 @@ final class WalkChoice {
       } else if (!name.equals(Entities.ID) && groups.size() < MOST_GROUPS) {
         groups.put(name, value);
         grouped.put(name, condition);
+        needsGroups |= findsOnlyAllowed;
       }
     }
   }
 
   /**
-   * Lets the equalities among the filters join the groups, if those are the whole permission. The
-   * index then finds no hidden vertex, whatever value the caller gives.
+   * Lets the equalities among the filters join the groups, if those hold all the first conditions .
+   * The index then finds no vertex that these hide, whatever value the caller gives.
    */
   void addFilters(List<Expr> untested) {
     findsOnlyAllowed =
         barrier.sealed().contains(node.variable())
-            && !groups.isEmpty()
+            && !grouped.values().stream().allMatch(Forms::isFlag)
             && untested.stream()
-                .allMatch(
-                    each -> barrier.rank(each) == Barrier.LAST || grouped.containsValue(each));
+                .allMatch(each ->
+                    barrier.rank(each) > 0
+                        || grouped.containsValue(each)
+                        || (Forms.isFlag(each) && !barrier.policies().contains(each)));
     if (findsOnlyAllowed) {
       untested.stream()
           .filter(each -> barrier.rank(each) > 0 && Forms.isEquality(each))
@@ -146,9 +170,7 @@ final class WalkChoice {
     }
     boolean groupsHelp = groups.size() > (seek == null ? 0 : 1);
     String property = bounded == null && groupsHelp ? key : bounded;
-    if (property == null
-        && grouped.values().stream()
-            .anyMatch(each -> !barrier.allowsIndex(each, node.variable()))) {
+    if (property == null && needsGroups) {
       property = Entities.ID;
     }
     return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);

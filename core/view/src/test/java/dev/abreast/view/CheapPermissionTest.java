@@ -144,18 +144,28 @@ final class CheapPermissionTest {
         }
         graph.apply(now++, new Commit(List.of(), loads));
       }
-      Member write = query("MATCH (l:Load {ref: 'R7', carrier: $auth.sub}) SET l.seen = true");
-      Outcome outcome;
-      do {
-        now += 10_000;
-        outcome = graph.apply(now, Commit.of(new Change.Cypher(write)));
-      } while (outcome instanceof Failure failure
-          && failure.code().isTransient()
-          && now < 10_000_000);
-      assertThat(outcome)
-          .isInstanceOfSatisfying(
-              Committed.class,
-              done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(1L)));
+      Update user = Update.setting(Map.of("carrier", "bolt", "last", "R7"));
+      graph.apply(now, Commit.of(new Change.Put(new VertexId("User", "bolt"), user)));
+      for (String match :
+          List.of(
+              "(l:Load {ref: 'R7', carrier: $auth.sub})",
+              "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.done IS NULL AND NOT (l)-[:ON]->()",
+              "(u:User {id: $auth.sub}), (l:Load {ref: 'R7', carrier: u.carrier})",
+              "(u:User {id: $auth.sub}), (l:Load {ref: u.last, carrier: u.carrier})")) {
+        var write = Commit.of(new Change.Cypher(query("MATCH " + match + " SET l.seen = true")));
+        Outcome outcome;
+        do {
+          now += 10_000;
+          outcome = graph.apply(now, write);
+        } while (outcome instanceof Failure failure
+            && failure.code().isTransient()
+            && now < 10_000_000);
+        assertThat(outcome)
+            .as(match)
+            .isInstanceOfSatisfying(
+                Committed.class,
+                done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(1L)));
+      }
     }
   }
 

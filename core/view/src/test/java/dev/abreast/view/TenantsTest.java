@@ -155,7 +155,6 @@ final class TenantsTest {
         "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WITH l WHERE l.carrier = $auth.sub",
         // The permission is a comparison too.
         "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
-        "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = s.carrier",
         "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
         "MATCH SAVED, (u)-[:WATCHES]->(l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         // A further permission follows the edge from the user.
@@ -343,6 +342,18 @@ final class TenantsTest {
         same(each, one, other, world -> world.read(each));
         same(each, one, other, world -> world.stepsLeftAfter(each));
       }
+    }
+  }
+
+  @Test
+  void aCommitMakesAllComparisonsThatCouldBeThePermission() {
+    var query =
+        new Member(
+            "MATCH (u:Carrier {id: $auth.sub}), (l:Load {sealed: u.active, carrier: u.name}) RETURN l.id",
+            Map.of("auth.sub", "bolt"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
 

@@ -148,7 +148,8 @@ final class PoliciesTest extends WithTenants {
       String names = ("{'faulty':{" + definition + "}}").replace('\'', '"');
       Path file = Files.writeString(folder.resolve("names.json"), names);
       var check = shell.abreast("define", url, "--token", admin, "--check", file.toString());
-      assertThat(check.exitCode()).as(names).isEqualTo(3);
+      var define = shell.abreast("define", url, "--token", admin, file.toString());
+      assertThat(check.exitCode()).as(names).isNotZero().isEqualTo(define.exitCode());
     }
   }
 

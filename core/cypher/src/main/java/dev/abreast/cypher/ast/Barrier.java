@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  *
  * @param permissions the conditions that reject a row for which they fail. This alone changes
  *     results, and a clause that hides nothing may have some too
- * @param policies those of the permissions that come from declared policies
+ * @param policies the conditions that come from declared policies
  * @param first the conditions that may see any element
  * @param inTurn those that wait, and then go one after another
  * @param second those that follow them, before all others
@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  *     before that is known. An edge counts as bound once its hop has been followed
  * @param sealed those of them that a policy or a permission is about. No index finds or orders
  *     them, except by an id or by a first condition
+ * @param tied those of the sealed that only a comparison joins to the user. An index may find one
+ *     by the first condition in turn that reads it
  */
 public record Barrier(
     List<Expr> permissions,
@@ -39,7 +41,8 @@ public record Barrier(
     List<Expr> inTurn,
     List<Expr> second,
     Map<Variable, Set<Variable>> witnesses,
-    Set<Variable> sealed) {
+    Set<Variable> sealed,
+    Set<Variable> tied) {
 
   public static final Barrier NONE = rejecting(List.of());
 
@@ -48,7 +51,8 @@ public record Barrier(
 
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
-    return new Barrier(permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of());
+    return new Barrier(
+        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), Set.of());
   }
 
   public boolean hidesAny() {
@@ -98,12 +102,24 @@ public record Barrier(
 
   /** Whether an index may find a variable by a condition that is not on its id. */
   public boolean allowsIndex(Expr condition, Variable variable) {
-    return !sealed.contains(variable) || rank(condition) == 0;
+    return !sealed.contains(variable) || finds(condition, variable);
+  }
+
+  /** Whether a condition may see every element that a variable could hold. */
+  public boolean finds(Expr condition, Variable variable) {
+    return rank(condition) == 0
+        || (tied.contains(variable)
+            && inTurn.stream()
+                .filter(each -> Parts.freeVariables(each).contains(variable))
+                .limit(1)
+                .anyMatch(condition::equals));
   }
 
   /** Whether a condition may find a vertex while another variable is awaited. */
   public boolean allowsDetour(Expr condition) {
-    return sealed.isEmpty() || rank(condition) == 0;
+    return sealed.isEmpty()
+        || rank(condition) == 0
+        || tied.stream().anyMatch(each -> finds(condition, each));
   }
 
   /** That of a clause with other conditions. One that it keeps keeps its meaning. */
@@ -118,13 +134,13 @@ public record Barrier(
 
   /** The same order, with other conditions that reject a row for which they fail. */
   public Barrier withPermissions(List<Expr> others) {
-    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed);
+    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed, tied);
   }
 
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed);
+    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, tied);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -134,7 +150,8 @@ public record Barrier(
     Map<Variable, Set<Variable>> others = new HashMap<>();
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
-    return new Barrier(permissions, policies, first, inTurn, second, others, all.apply(sealed));
+    return new Barrier(
+        permissions, policies, first, inTurn, second, others, all.apply(sealed), all.apply(tied));
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
@@ -147,6 +164,7 @@ public record Barrier(
             change.apply(inTurn),
             change.apply(second),
             witnesses,
-            sealed);
+            sealed,
+            tied);
   }
 }

@@ -4,6 +4,7 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,12 @@ public final class Forms {
           function == ScalarFunction.ELEMENT_ID && arguments.getFirst() instanceof Variable;
       default -> false;
     };
+  }
+
+  /** A condition that holds if all these tests do, and always makes them all. */
+  public static Expr allOf(List<Expr> tests) {
+    Expr wanted = new Expr.ListOf(Collections.nCopies(tests.size(), new Expr.Literal(true)));
+    return new Expr.Binary(BinaryOperator.EQUAL, new Expr.ListOf(tests), wanted);
   }
 
   /** The same test, with false in the place of null. */

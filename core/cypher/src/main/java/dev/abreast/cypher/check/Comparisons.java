@@ -5,7 +5,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Reach;
-import dev.abreast.cypher.value.BinaryOperator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,18 +15,20 @@ import java.util.Set;
 /**
  * Where a row is compared with the user's data several times, as in {@code l.price = saved.price
  * AND l.carrier = user.carrier}, nothing says which comparison is the permission. So they become
- * one condition that always makes them all, and that no index answers.
+ * one condition that always makes them all.
  */
 final class Comparisons {
   private final Origins origins;
   private final Typing typing;
+  private final boolean isOfCommit;
 
   /** The variables that a condition on the claims reads, such as the user's vertex. */
   private final Set<Variable> claimed = new HashSet<>();
 
-  Comparisons(Origins origins, Typing typing) {
+  Comparisons(Origins origins, Checker checker) {
     this.origins = origins;
-    this.typing = typing;
+    this.typing = checker.typing;
+    this.isOfCommit = checker.isOfCommit;
   }
 
   Clause.Match fuse(Clause.Match match) {
@@ -50,7 +51,7 @@ final class Comparisons {
     for (Variable row : rows) {
       List<Expr> tests = left.stream().filter(each -> ties(each, row, joined)).toList();
       if (tests.size() > 1 && (joined.contains(row) || !isLedByPermission(tests))) {
-        conditions.set(conditions.indexOf(tests.getFirst()), allOf(tests));
+        conditions.set(conditions.indexOf(tests.getFirst()), Forms.allOf(tests));
         conditions.removeAll(tests);
         left.removeAll(tests);
       }
@@ -74,16 +75,17 @@ final class Comparisons {
         && !(joined.contains(row) && typing.mayFail(test));
   }
 
-  /** Whether the one that is written first is also more like a permission than any other. */
+  /**
+   * Whether the one that is written first is also the most like a permission. A view has no index
+   * on several properties and would scan the label, so there it wins a draw.
+   */
   private boolean isLedByPermission(List<Expr> tests) {
     Comparator<Expr> likeness =
         Comparator.comparing(Forms::isEquality)
             .thenComparing(each -> !Collections.disjoint(origins.storedIn(each), claimed));
-    return tests.stream().skip(1).allMatch(each -> likeness.compare(tests.getFirst(), each) > 0);
-  }
-
-  private static Expr allOf(List<Expr> tests) {
-    Expr wanted = new Expr.ListOf(Collections.nCopies(tests.size(), new Expr.Literal(true)));
-    return new Expr.Binary(BinaryOperator.EQUAL, new Expr.ListOf(tests), wanted);
+    int lead =
+        likeness.compare(
+            tests.getFirst(), Collections.max(tests.subList(1, tests.size()), likeness));
+    return lead > 0 || (lead == 0 && !isOfCommit);
   }
 }

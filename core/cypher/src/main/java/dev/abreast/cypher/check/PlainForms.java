@@ -14,6 +14,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.model.Definition;
@@ -72,7 +73,7 @@ final class PlainForms extends Traversal {
 
     this.origins = new Origins(checker.parameters);
     this.order = new PermissionOrder(origins);
-    this.comparisons = new Comparisons(origins, checker.typing);
+    this.comparisons = new Comparisons(origins, checker);
     this.objections = checker.objections;
   }
 
@@ -356,8 +357,7 @@ final class PlainForms extends Traversal {
     }
     // A search for best paths is what a query asks for, and no part of the permission of its ends.
     List<Hop> ways = new ArrayList<>(match.hops());
-    Set<Expr> joined =
-        Reach.around(anchors, ways.stream().filter(hop -> !choosesPaths(hop)).toList(), List.of());
+    Set<Expr> joined = joinedByPlainHops(anchors, match);
     ways.removeIf(
         hop -> choosesPaths(hop) && joined.contains(hop.left()) && joined.contains(hop.right()));
     Map<Variable, Set<Variable>> witnesses =
@@ -391,7 +391,36 @@ final class PlainForms extends Traversal {
             : concat(inTurn, filter(second, each -> !isStoredFilter(each, permissions))),
         further.isEmpty() ? second : further,
         witnesses,
-        sealed(witnesses.keySet(), joined, anchors, match));
+        sealed(witnesses.keySet(), permissions, match),
+        tied(filter(permissions, first::contains), inTurn, match));
+  }
+
+  /** The variables that one of the comparisons in turn is the first to join to the user. */
+  private Set<Variable> tied(List<Expr> first, List<Expr> inTurn, Clause.Match match) {
+    Set<Variable> known = new HashSet<>(origins.accepted);
+    first.forEach(each -> known.addAll(origins.storedIn(each)));
+    Set<Variable> tied = new HashSet<>();
+    for (Expr comparison : inTurn) {
+      Set<Variable> found = origins.storedIn(comparison);
+      found.removeAll(Reach.around(known, match.hops(), List.of()));
+      tied.addAll(found);
+      known.addAll(found);
+    }
+    return tied;
+  }
+
+  /**
+   * Such a condition, as {@code other <> user} is, lets nearly all of a label through, so it needs
+   * a filter's index.
+   */
+  private static boolean excludes(Expr condition) {
+    return (condition instanceof Expr.Binary test && test.operator() == BinaryOperator.NOT_EQUAL)
+        || condition instanceof Expr.Unary(_, Expr.Exists _);
+  }
+
+  private static Set<Expr> joinedByPlainHops(Set<Variable> anchors, Clause.Match match) {
+    return Reach.around(
+        anchors, match.hops().stream().filter(hop -> !choosesPaths(hop)).toList(), List.of());
   }
 
   private static boolean choosesPaths(Hop hop) {
@@ -409,10 +438,17 @@ final class PlainForms extends Traversal {
   }
 
   /** The variables that are joined to a permission, unless a policy declares them public. */
-  private Set<Variable> sealed(
-      Set<Variable> hidden, Set<Expr> joined, Set<Variable> anchors, Clause.Match match) {
+  private Set<Variable> sealed(Set<Variable> hidden, List<Expr> permissions, Clause.Match match) {
+    Set<Variable> anchors = new HashSet<>(origins.accepted);
+    filter(permissions, each -> !excludes(each))
+        .forEach(each -> anchors.addAll(origins.storedIn(each)));
     Set<Variable> sealed = new HashSet<>(hidden);
-    sealed.retainAll(joined);
+    sealed.retainAll(joinedByPlainHops(anchors, match));
+    if (permissions.stream().anyMatch(PlainForms::excludes)) {
+      // These need no index, and would keep the others from theirs.
+      sealed.removeAll(origins.accepted);
+      match.conditions().forEach(each -> sealed.remove(Origins.namedBy(each)));
+    }
     for (PatternVertex node : match.nodes()) {
       if (node.label() != null
           && Definition.Policy.PUBLIC.equals(policies.labels().get(node.label()))

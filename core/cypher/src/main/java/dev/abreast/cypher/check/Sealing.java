@@ -321,17 +321,20 @@ final class Sealing extends Traversal {
     all.putAll(witnesses);
     Set<Variable> sealed = new HashSet<>(own.sealed());
     sealed.addAll(witnesses.keySet());
+    Set<Variable> tied = new HashSet<>(own.tied());
+    tied.removeAll(witnesses.keySet());
     List<Expr> mayFail = tests.stream().filter(checker.typing::mayFail).toList();
     return new Barrier(
         concat(mayFail, own.permissions()),
-        mayFail,
+        tests,
         first,
         concat(
             own.first().stream().sorted(Comparator.comparing(Forms::isCostly)).toList(),
             own.inTurn()),
         own.second(),
         all,
-        Set.copyOf(sealed));
+        Set.copyOf(sealed),
+        Set.copyOf(tied));
   }
 
   private boolean isPlainClaim(Expr condition) {

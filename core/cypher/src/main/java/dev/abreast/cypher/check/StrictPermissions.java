@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Quantifier;
@@ -37,10 +38,11 @@ final class StrictPermissions extends Traversal {
       firstStage = written.stage();
       Clause clause = clause(written);
       Clause.Match tests = asMatch(clause);
-      all.addAll(
-          tests == null
-              ? List.of(clause)
-              : inSteps(refusing(tests), requireNonNull(asMatch(written)).conditions()));
+      if (tests == null) {
+        all.add(clause);
+      } else {
+        all.addAll(inSteps(refusing(tests), requireNonNull(asMatch(written)).conditions()));
+      }
       firstStage = Math.min(outer, firstStage);
     }
     return List.copyOf(all);
@@ -114,15 +116,18 @@ final class StrictPermissions extends Traversal {
   private List<Clause> inSteps(Clause.Match match, List<Expr> lenient) {
     Barrier barrier = match.barrier();
     List<Expr> conditions = match.conditions();
+    List<Expr> gates = conditions.stream().filter(each -> isGate(each, match)).toList();
     NavigableSet<Integer> ends = new TreeSet<>();
-    conditions.stream().filter(StrictPermissions::refuses).map(barrier::rank).forEach(ends::add);
+    conditions.stream()
+        .filter(each -> refuses(each) && !gates.contains(each))
+        .forEach(each -> ends.add(barrier.rank(each)));
     ToIntFunction<Expr> stepOf =
-        each ->
-            Origins.namedBy(each) != null || Forms.readsOnlyIds(each)
-                ? 0
-                : ends.headSet(barrier.rank(each)).size();
+        each -> {
+          boolean isOfId = Origins.namedBy(each) != null || Forms.readsOnlyIds(each);
+          return gates.contains(each) ? -1 : isOfId ? 0 : ends.headSet(barrier.rank(each)).size();
+        };
     List<Clause> all = new ArrayList<>();
-    for (int i = 0; i <= ends.size(); i++) {
+    for (int i = -1; i <= ends.size(); i++) {
       int step = i;
       List<Expr> tests =
           conditions.stream().filter(each -> stepOf.applyAsInt(each) == step).toList();
@@ -145,5 +150,12 @@ final class StrictPermissions extends Traversal {
       }
     }
     return all;
+  }
+
+  /** A permission that reads no row goes before the pattern, which can then use any index. */
+  private static boolean isGate(Expr condition, Clause.Match match) {
+    return refuses(condition)
+        && !match.nodes().isEmpty()
+        && Parts.freeVariables(condition).isEmpty();
   }
 }

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
@@ -113,6 +114,8 @@ final class Typing {
     return switch (condition) {
       case Expr.Literal _ -> false;
       case Expr.HasLabel(var subject, _) -> !isElement.test(subject);
+      case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
+          tests.stream().anyMatch(each -> mayFail(each, isElement));
       case Expr.Binary(var operator, var left, var right) ->
           operator.canFail() || !isSafe(left, isElement) || !isSafe(right, isElement);
       case Expr.Unary(var operator, var operand) ->

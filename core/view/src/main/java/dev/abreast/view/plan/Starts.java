@@ -205,6 +205,7 @@ final class Starts {
     if (!(side instanceof Expr.Property(Variable edge, String property))
         || nodes.containsKey(edge)
         || !barrier.allowsDetour(condition)
+        || !barrier.allowsIndex(condition, edge)
         || Syntax.within(value).anyMatch(Expr.Subquery.class::isInstance)) {
       return;
     }
