@@ -16,7 +16,7 @@ naive evaluator, from whichever end they search.
 | Fail if one is near enough that all of them together could make up the detour | No route is wrong, and few fail. But a user can't tell when it will. |
 | Fail if any step that the tests allow has one | Chosen. |
 
-The price is that one tenant's bad edge fails another's routes, unless the step's tests keep them apart. For that reason the error
+The price is that one tenant's bad edge fails another's routes, unless the step's tests keep them apart, or [the query reads a claim](bugs/negative-cost-fails-every-search.md). For that reason the error
 names no edge and no value.
 
 A missing cost keeps the old rule. It counts as 0, which no real cost is below, so a path that avoids it is right.

@@ -1,19 +1,25 @@
-# One tenant's negative cost fails another's search
+# One tenant's negative cost failed another's search
 
 ## Who found it
+
 A model. The journal does not say which.
 
 ## How it showed
-One tenant stores a route of negative length. Another's search for a cheapest path fails, though no route leads from its depots to that one.
+
+One tenant stored a route of negative length. Another's search for a cheapest path failed, though no route led from its depots to that one.
 
 ## Cause
-A search fails if any step that its own tests allow has a negative cost, since such a step could make a path cheapest from any distance.
+
+A search failed if any step that its own tests allowed had a negative cost, since such a step could make a path cheapest from any distance.
 
 ## Fix
-**None; it is still a known issue.** To fail only if the step lies between the two ends, each view would search the whole graph twice after one bad write. [The other rules](../negative-costs.md#options) that were weighed give wrong routes, or fail where a user can't foresee it.
+
+In a query that reads a claim, a search with no permission in its steps fails only if the negative step is on some walk between its ends. Other searches keep [the cheaper rule](../negative-costs.md#options). The fix comes from the unreleased 0.10.0.
 
 ## Test
-`testing/known-issues/tenants/negative-cost-fails-every-search.js` shows it.
+
+`NegativeCostTest.besideAPermissionOnlyANegativeCostBetweenTheEndsFails`.
 
 ## Cost
-None.
+
+None until some cost is negative. Until that is mended, each such search reads and watches all that its start can reach, which can be `too_expensive` in a very large network.

@@ -7,6 +7,6 @@ A barrier now has a rank for each comparison in a permission. They follow the te
 Inside a permission's `AND`, an `=` goes after the claims and before other comparisons. None of the 626 texts of the workloads' groups gains a barrier, with all parameters made claims.
 
 Two other ways were weighed and not built. Putting `=` among the second conditions would let a stored bound overtake `l.carrier = user.carrier`, which is a permission itself.
-Forbidding its index would turn joins into scans. So with 3,000 loads an index still tells whether one has the price, as it does in 0.7.0. That is a known issue.
+Forbidding its index would turn joins into scans. So with 3,000 loads an index still tells whether one has the price, as it does in 0.7.0. That was [closed later](index-finds-a-hidden-price.md).
 
 The test is `TenantsTest.aValueThatTheCallerHasStoredWaitsForThePermission`.

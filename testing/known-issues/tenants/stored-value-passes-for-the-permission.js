@@ -1,5 +1,5 @@
-// A write compares each load's price with one that the console has saved, and only then its carrier with the user's. No index is needed:
-// a console that fills the write's budget learns whether a hidden load has that price, since that load costs one more comparison.
+// A write compares each load's price with one that the console has saved on its own vertex, and only then its carrier with that of a neighbour.
+// The first looks more like a permission. A console that fills the write's budget learns whether a hidden load has that price.
 // Good: the answer doesn't depend on it. CONTROL=1 writes the permission first.
 // Depends on timing.
 const {
@@ -19,11 +19,11 @@ run(async () => {
     list(40, (id) => ({ put: ["Load", id], set: { carrier: "acme", price: 500 } })),
   );
   await mustCommit(node, [
-    { cypher: "CREATE (:User {id: 'ann', carrier: 'bolt'})-[:SAVED]->(:Search {id: 1})" },
+    { cypher: "CREATE (:Company {name: 'bolt'})<-[:OF]-(:Search {id: 1})" },
   ]);
-  const tests = ["l.price = s.price", "l.carrier = user.carrier"];
+  const tests = ["l.price = s.price", "l.carrier = company.name"];
   if (CONTROL) tests.reverse();
-  const cypher = `MATCH (user:User {id: $auth.sub})-[:SAVED]->(s:Search), (l:Load)
+  const cypher = `MATCH (s:Search {id: $auth.search})-[:OF]->(company), (l:Load)
     WHERE ${tests.join(" AND ")} SET l.seen = true`;
-  return workHidesPrice(node, await signIn(node, "console", "ann"), cypher);
+  return workHidesPrice(node, await signIn(node, "console", "ann", { search: 1 }), cypher);
 });
