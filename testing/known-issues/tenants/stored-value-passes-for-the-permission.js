@@ -18,9 +18,7 @@ run(async () => {
     node,
     list(40, (id) => ({ put: ["Load", id], set: { carrier: "acme", price: 500 } })),
   );
-  await mustCommit(node, [
-    { cypher: "CREATE (:Company {name: 'bolt'})<-[:OF]-(:Search {id: 1})" },
-  ]);
+  await mustCommit(node, [{ cypher: "CREATE (:Company {name: 'bolt'})<-[:OF]-(:Search {id: 1})" }]);
   const tests = ["l.price = s.price", "l.carrier = company.name"];
   if (CONTROL) tests.reverse();
   const cypher = `MATCH (s:Search {id: $auth.search})-[:OF]->(company), (l:Load)

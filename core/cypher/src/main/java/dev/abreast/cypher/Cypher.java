@@ -75,7 +75,8 @@ public final class Cypher {
       return mayWrite
           ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
           : new WritingQuery(
-Checker.check(Syntax.parse(written, edition), edition, policies, isStrict, isOfCommit),
+              Checker.check(
+                  Syntax.parse(written, edition), edition, policies, isStrict, isOfCommit),
               List.of());
     }
 

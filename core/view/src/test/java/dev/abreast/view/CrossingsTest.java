@@ -6,12 +6,16 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.Verdicts;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveGraph;
@@ -19,6 +23,7 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomPolicies;
 import dev.abreast.oracle.Seeds;
+import dev.abreast.transaction.Transaction;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
@@ -54,6 +59,42 @@ final class CrossingsTest {
   void liveViewFreshReadAndNaiveEvaluatorAgree(long seed) {
     try (Graph graph = new Graph()) {
       new Trial(seed, graph).run();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aGuardThatWantsNoRowHasOneVerdictInACommitAndInAView(long seed) {
+    var naive = new NaiveStore();
+    var queries = new CrossedQueries(seed, new RandomPolicies(seed));
+    var planner = new Planner(ViewLimits.DEFAULT, Tuning.small(seed), new Interest());
+    try (Graph graph = new Graph()) {
+      Commit population = new RandomCommits(seed).population(0);
+      graph.apply(0, population);
+      naive.apply(0, population);
+      for (long now = 10_000; now <= 10_000 * QUERIES; now += 10_000) {
+        var guard = new Guard.None(queries.next());
+        Member strict = Transaction.strictly(guard.query());
+        try {
+          var _ = Cypher.parse(guard.query()).arguments(strict.params());
+        } catch (AbreastException _) {
+          continue; // An argument has a type that its place refuses.
+        }
+        graph.apply(now, Commit.of());
+        naive.apply(now, Commit.of());
+        Failure expected =
+            Verdicts.objection(guard, NaiveEvaluator.evaluate(strict, naive.newest()));
+        Result ofView = Watched.read(planner, planner.key(strict), graph.pinNewest());
+        assertThat(Verdicts.objection(guard, ofView.toMemberResult()))
+            .as("%s", strict)
+            .isEqualTo(expected);
+        if (!strict.query().contains("CHEAPEST")) {
+          Outcome outcome = graph.apply(now, new Commit(List.of(guard), List.of()));
+          assertThat(outcome instanceof Failure failure ? failure.code() : null)
+              .as("%s", strict)
+              .isIn(expected == null ? null : expected.code(), Verdicts.NEEDED.code());
+        }
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Reach;
 import java.util.ArrayList;
@@ -42,12 +43,13 @@ final class LaterPermissions extends Traversal {
   List<Clause> clauses(List<Clause> written) {
     List<Clause> clauses = new ArrayList<>(written);
     for (int i = 0; i < clauses.size(); i++) {
+      Clause.Match match = asMatch(written.get(i));
       if (clauses.get(i) instanceof Clause.Let let) {
         let.bindings().forEach(each -> origins.derive(each.variable(), each.value()));
         joined.addAll(Reach.around(joined, List.of(), linksOf(let)));
       } else if (clauses.get(i) instanceof Clause.Unwind unwind) {
         origins.derive(unwind.element(), unwind.list());
-      } else if (asMatch(written.get(i)) instanceof Clause.Match match) {
+      } else if (match != null) {
         note(match);
         int end = Math.min(clauses.size(), i + 2 + MOST_CLAUSES_PASSED);
         moveFilters(match, written.subList(i + 1, end), clauses.subList(i, end));
@@ -82,7 +84,10 @@ final class LaterPermissions extends Traversal {
       return;
     }
     for (Expr condition : requireNonNull(asMatch(clauses.getFirst())).conditions()) {
-      if (mayFailQuery(condition) && !moved.contains(condition) && !givesId(condition)) {
+      if (mayFailQuery(condition)
+          && !moved.contains(condition)
+          && !givesId(condition)
+          && !testsOtherEdges(condition, moved, match)) {
         moved.add(condition);
       }
     }
@@ -90,6 +95,14 @@ final class LaterPermissions extends Traversal {
       edit(clauses, 0, conditions -> conditions.removeAll(moved));
       edit(clauses, farthest, conditions -> conditions.addAll(moved));
     }
+  }
+
+  /** Such a condition, as {@code membership.active} is, may be part of this clause's permission. */
+  private static boolean testsOtherEdges(Expr condition, List<Expr> filters, Clause.Match match) {
+    Set<Variable> reads = Parts.freeVariables(condition);
+    return !reads.isEmpty()
+        && match.hops().stream().map(Hop::edge).toList().containsAll(reads)
+        && Collections.disjoint(reads, Parts.freeVariables(new Expr.ListOf(filters)));
   }
 
   private static boolean givesId(Expr condition) {

@@ -101,7 +101,8 @@ final class PlainForms extends Traversal {
 
   @Override
   Clause clause(Clause clause) {
-    if (asMatch(clause) instanceof Clause.Match tests) {
+    Clause.Match tests = asMatch(clause);
+    if (tests != null) {
       return asClause(match(tests));
     }
     Clause next = super.clause(clause);

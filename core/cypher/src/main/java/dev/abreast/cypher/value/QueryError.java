@@ -20,6 +20,7 @@ public final class QueryError extends RuntimeException implements Comparable<Que
    * A permission has failed in a guard that wants no row. That row may be the very booking or ban
    * that the guard looks for. It names no cause, since that could quote a hidden value.
    */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no trace.
   public static final QueryError DOUBT =
       new QueryError("a condition fails for a row, so the query may have one, and must have none");
 
