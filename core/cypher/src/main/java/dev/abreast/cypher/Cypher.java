@@ -9,8 +9,8 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and checks queries. Any thread may call it. */

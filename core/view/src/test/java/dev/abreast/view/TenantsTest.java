@@ -676,11 +676,11 @@ final class TenantsTest {
     Object verdictOfView(Member query) {
       var guard = new Guard.None(query);
       var key = planner.key(new Member(Cypher.strictly(query.query()), query.params()));
-      return attempt(() ->
-          Verdicts.objection(guard, Watched.read(planner, key, graph.pinNewest()).toMemberResult())
-                  instanceof Failure failure
-              ? failure.code()
-              : List.of());
+      return attempt(() -> {
+        Result result = Watched.read(planner, key, graph.pinNewest());
+        Failure failure = Verdicts.objection(guard, result.toMemberResult());
+        return failure == null ? List.of() : failure.code();
+      });
     }
 
     /** The same if the commit runs it. */
