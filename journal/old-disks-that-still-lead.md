@@ -1,35 +1,34 @@
-# Old disks that still lead, and last copies that can still go
+# Old disks that still lead
 
-These are the fixes that were left to consider for the known losses through old disks. [One](bugs/copies-of-a-founded-folder-share-an-id.md) was built. The others were weighed by argument, and not built.
+Three losses through old disks have been fixed or narrowed: [a last copy that a replica deleted](bugs/vouched-folder-was-the-last-copy.md), [a guessed epoch](bugs/guessed-epoch-sets-data-aside.md)
+and [an early folder that led alone](bugs/old-lone-voter-leads-alone.md). So has [the id that copies of a founded folder shared](bugs/copies-of-a-founded-folder-share-an-id.md). This is what is left.
 
 ## A minority from before a growth by 0.7.0
 
-[The argument for a lone voter](bugs/old-lone-voter-leads-alone.md) holds for a pair too. Take two runs. In the first, a pair of 0.7.0 is stopped, and started on this release.
-In the second, it grows to five, and the pair is later put back, with its options, and started on this release while no packet passes. The pair reads the same bytes and
-hears the same messages in both. So it either leads in both, or waits in both.
+Take two runs. In the first, a cluster of 0.7.0 is stopped, and started on this release. In the second it grows, and its first voters are later put back, with their options,
+and started on this release while no packet passes. They read the same bytes and hear the same messages in both. So they either lead in both, or wait in both.
 
-| Fix | Why it is not in the release |
+One or two voters now wait for the operator, unless the start looks like an ordinary upgrade. These still lead:
+
+| Case | Why |
 | --- | --- |
-| Wait in both, until the operator says that the folder is current | This does close the hole for a machine that runs this release. But the first run is every ordinary upgrade from 0.7.0 or earlier, which would stop until someone acts, and a released folder would no longer open by itself. A machine's snapshot also tends to bring back the old program, which asks nothing |
-| Ask only if the folder's last commit is old | An idle cluster looks old, and a snapshot may be minutes old, or bring its clock along |
-| Give the grown cluster a new id at the upgrade | The old disks still acknowledge commits for a client that names no cluster. Every client that does name it would fail in a rolling upgrade. The old checkpoints also don't say which clusters grew |
-| Give it a new secret | This shuts out an old machine that has the old secret, whatever its program. But the secret is the operator's file, and other programs sign tokens with it, so a node can't change it. The manual now gives this step |
+| A copy of a cleanly stopped voter, put back with no reboot | It is byte for byte an upgrade in place, which must work unasked. A voter that has applied no new entry since its start looks the same |
+| Three voters of a cluster that grew to seven | They are a cluster of three that is upgraded after a crash, which must work unasked too |
+| A machine that comes back with its old program, or the other of its pair | That program asks nothing. A new secret shuts it out, but the secret is the operator's file, so the manual gives that step |
 
-The same two runs cover a copy from before `grow`, whether a node or `grow` is started on it. It is the very folder that a cluster which never grew would have.
+We tried to tell a copy of `raft/applied` by its times. Both `cp` and Node's `cpSync` gave a file that was changed a few milliseconds after its birth, so only a guessed threshold would separate them.
+A new cluster id at the upgrade was not built. Old disks would still take the commits of a client that names no cluster, and every client that names it would fail.
 
-## An only voter that has lost both files of its epoch
+## A copy from before `grow`
 
-Once a checkpoint has passed the change, its folder says only that it is alone. The voter that dials it knows it as one of several. That fits a cluster that shrank to it,
-and a cluster that outgrew it. The feature level doesn't tell them apart, since an old disk that leads alone raises its level too.
+It is the very folder that a cluster which never grew would have, so the same two runs apply.
 
-Keeping its data would let an old disk beat the majority. Staying down would be safe, but it would also stop every cluster of one that loses those two files,
-though nearly none of them ever had another voter. So it still sets its data aside, where `recover` finds it and reports the fork.
-To halt only when such a voter dials would be better, and is untried. It needs a lasting note that the epoch was guessed.
+We built a trial, in which an only voter records the inode and the birth time of its `lock`, and refuses to start if they have changed.
 
-## A replica with the last copy
+| Scene | What the trial did |
+| --- | --- |
+| The copy takes the grown folder's place | It refused, which is right |
+| The copy is written over that folder, so the inodes stay, as with a snapshot of the disk | It led, and acknowledged a commit that the grown cluster lacks |
+| The cluster never grew, and its folder is replaced by a current copy, as in a move to another disk | It refused, which is wrong |
 
-A commit is acknowledged before any replica has it. So no rule on a replica can keep every commit through the loss of the voters, and one whose disk refuses writes has nowhere to put them.
-
-A replica that is short of disk deletes a kept folder that the leader of several voters had confirmed. That is wrong only if a majority was put back and no pause shows it.
-Never deleting would let ordinary copies fill the disk. A parent could now look the replica's head up in its [kept digests](bugs/recover-drops-a-fork-in-silence.md), which no clock affects.
-That is untried. It needs a read from disk in the feed's handshake, which never blocks today.
+So it misses snapshots, and stops ordinary work that every release has allowed. It was dropped.

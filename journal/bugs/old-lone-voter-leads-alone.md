@@ -12,12 +12,18 @@ Its disk and its `--voters` both say that it is the only voter.
 ## Fix
 In part. An only voter that has led before listens for 1.5 s before it leads again. Voters that miss it dial it at least once a second, and
 it then sets its data aside without having served anybody.
-Behind a partition no fix is possible. Take two runs. In one the cluster never grew, and the voter restarts. In the other it grew, the disk
-was put back, and no packet passes. The voter reads the same files and hears the same silence in both. It must lead in the first, or a
-cluster of one could never restart, so it leads in the second. `testing/known-issues/recovery/old-lone-voter-leads-alone.js` has the partition, and still fails.
+
+Behind a partition the voter can't find out by itself. Take two runs. In one the cluster never grew, and the voter restarts. In the other it grew, the disk
+was put back, and no packet passes. The voter reads the same files and hears the same silence in both.
+
+But only release 0.7.0 and earlier ones could grow it. So it now asks the operator, once, if its log ends at feature level 6 or lower and names one or two voters.
+It skips the question on signs of an ordinary upgrade: `raft/applied` was sealed on this boot, or another voter answers. A waiting voter of a pair gives no answer.
+[What that leaves open](../old-disks-that-still-lead.md) is a known issue.
 
 ## Test
-`LoneVoterTest.itListensBeforeItLeads` and `itGivesWayToAVoterThatOnlyAsksForItsStatus`.
+`LoneVoterTest.itListensBeforeItLeads` and `itGivesWayToAVoterThatOnlyAsksForItsStatus`, and `EarlyFolderTest`.
+`founder-is-cut-off.js` and `old-pair-is-cut-off.js` in `testing/old-disks/grown` showed the bug, and now hold.
 
 ## Cost
-A cluster of one voter takes 1.5 s longer to restart.
+A cluster of one voter takes 1.5 s longer to restart. One or two voters that are upgraded from 0.7.0 or earlier after a crash or a reboot wait for the operator.
+The released folders of those versions are of a killed voter, so `ReleasedDataTest` now gives the answer.

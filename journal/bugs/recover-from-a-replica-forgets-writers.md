@@ -19,6 +19,10 @@ Refusing every unknown key for a minute was not built, since it would turn away 
 
 Two cases are left. A replica may not know a commit from before level 9, which the command says. And a commit that was refused has no block, so its resend may be decided again, and apply for the first time.
 
+No rule can single out the first case. Below level 9, a replica's files are the same bytes whichever writer sent a commit. So a commit of an unknown writer may be a resend in one run and new in another,
+and the recovered cluster sees no difference. A resend may come for a day. To be safe, the cluster would have to answer `unknown_outcome` to every commit with a writer for that whole day.
+That would defeat the recovery, so it was not built. `testing/known-issues/recovery/resend-from-before-level-nine.js` shows the case.
+
 ## Test
 `RecoveredWritersTest` and `ReplicaWritersTest`.
 

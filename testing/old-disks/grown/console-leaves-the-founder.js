@@ -1,7 +1,7 @@
 // In a cluster that release 0.7.0 grew from one voter to three, the first is put back to when it was alone. It pushes a revision of its own to a
 // console and a change feed, which then resume on another node.
 // Good: the console gets the right rows, and the feed is right or ends.
-// Depends on timing.
+// Its scene depends on timing.
 const {
   commit,
   grownFromOne,
@@ -14,6 +14,7 @@ const {
   sleep,
   until,
 } = require("../../known-issues/lib");
+const { callCurrent } = require("../lib/steps");
 
 const QUERIES = ["MATCH (l:Load) RETURN l.id", "MATCH (l:Load {id: 2}) RETURN l.id"];
 
@@ -22,6 +23,7 @@ run(async () => {
   const links = net.linksOf(a);
   await a.stop();
   putBack();
+  callCurrent(a);
   await sleep(2000);
   await mustBeReady([b, c]);
   net.set(links, { hold: true });
@@ -37,7 +39,10 @@ run(async () => {
   await until(() => seen.state?.live, 20000, "a first state");
   client.changes(
     seen.state.revision,
-    (r) => seen.fed.push(...r.do.filter((d) => d.put?.[0] === "Load").map((d) => d.put[1])),
+    (r) => {
+      seen.fedUpTo = r.revision;
+      seen.fed.push(...r.do.filter((d) => d.put?.[0] === "Load").map((d) => d.put[1]));
+    },
     (e) => Object.assign(seen, { feedError: e.code }),
   );
   await sleep(1000);
@@ -54,6 +59,7 @@ run(async () => {
   group.sync(last.revision).catch(() => {});
   await until(() => seen.state.live && seen.state.revision >= last.revision, 30000, "the console");
   await sleep(6000);
+  await until(() => seen.feedError || seen.fedUpTo >= last.revision, 30000, "the feed");
   const { revision, members } = seen.state;
   client.close();
   const shown = [members.all.rows.flat(), members.second.rows.flat()];

@@ -17,6 +17,7 @@ const {
   snapshot,
   until,
 } = require("../../known-issues/lib");
+const { callCurrent } = require("../lib/steps");
 
 run(async () => {
   const net = await network(5, { java: "-Xmx512m -XX:ActiveProcessorCount=2" });
@@ -51,6 +52,7 @@ run(async () => {
   if (paid.code) throw Error(`no commit: ${paid.code}`);
   await lone.stop();
   putLoneBack();
+  callCurrent(lone);
   await old.stop();
   putOldBack();
   net.reset(links(...behind));

@@ -15,6 +15,7 @@ const {
   sleep,
   until,
 } = require("../../known-issues/lib");
+const { callCurrent } = require("../lib/steps");
 
 run(async () => {
   const { net, a, b, c, last, putBack } = await grownFromOne();
@@ -28,6 +29,7 @@ run(async () => {
   if (!setting("LATER_TERM", 0)) await trimLog();
   await a.stop();
   putBack();
+  callCurrent(a);
   await sleep(2000);
   await mustBeReady([b, c]);
   await trimLog();

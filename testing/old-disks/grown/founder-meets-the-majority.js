@@ -14,6 +14,7 @@ const {
   setting,
   sleep,
 } = require("../../known-issues/lib");
+const { callCurrent } = require("../lib/steps");
 
 run(async () => {
   const { a, b, c, voters, last, putBack } = await grownFromOne();
@@ -22,6 +23,7 @@ run(async () => {
     await w.must([{ put: ["Note", 1], set: { text: `${Math.random()}`.padEnd(2e6, "a") } }]);
   await Promise.all(voters.map((n) => n.stop()));
   putBack();
+  callCurrent(a);
   // The upgrade took elections, so it needs as many starts to have the highest term.
   for (let starts = 0; starts < 4; starts++) {
     await a.stop();

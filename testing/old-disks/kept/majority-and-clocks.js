@@ -3,15 +3,7 @@
 // Good: `recover` gets the commits from the folder that it has kept.
 // Its scene depends on timing.
 const fs = require("node:fs");
-const {
-  cluster,
-  keptIn,
-  log,
-  run,
-  snapshot,
-  startNode,
-  until,
-} = require("../../known-issues/lib");
+const { cluster, keptIn, log, run, snapshot, startNode, until } = require("../../known-issues/lib");
 const {
   clockBehind,
   payments,

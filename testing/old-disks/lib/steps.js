@@ -36,6 +36,9 @@ const clockBehind = (seconds) => ({
 const oldNode = (i, voters, settings) =>
   startNode(i, voters, { ...settings, launcher: release("0.7.0") });
 
+/** Gives the wrong answer to a voter that would ask whether its old folder is current, so that it leads. */
+const callCurrent = (n) => fs.writeFileSync(`${n.data}/is-current`, "");
+
 /** A connection to the node, once it is ready. */
 async function up(n) {
   if (!(await ready(n, 120000))) throw Error(`not ready:\n${n.tail()}`);
@@ -102,6 +105,7 @@ async function allAgree(ns, count) {
 module.exports = {
   shortDisk,
   clockBehind,
+  callCurrent,
   oldNode,
   up,
   write,

@@ -1,6 +1,6 @@
 // A newcomer that is too small for the graph, or of release 0.7.0, stalls for about as long as the leader waits for its answer.
 // Good: it is never added. Without the stall it is refused for what it lacks, and a fit one is then added.
-// Depends on timing.
+// Its scene depends on timing.
 const {
   addVoter,
   cli,
@@ -42,7 +42,8 @@ run(async () => {
       await resumed;
       await sleep(1000);
       if (!r.rc || (await first.status()).voters.length > 3) return false;
-      if (stallMs === 0 && !r.text.includes(reason)) return false;
+      if (stallMs === 0 && !r.text.includes(reason))
+        throw Error("it was refused for another reason");
     }
     await n.stop();
   }

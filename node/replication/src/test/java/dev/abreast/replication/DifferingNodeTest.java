@@ -39,6 +39,8 @@ class DifferingNodeTest extends NodesTestBase {
 
     Files.move(data(founder), folder.resolve("lost"));
     Files.move(snapshot, data(founder));
+    // The operator wrongly says so.
+    Files.createFile(data(founder).resolve("is-current"));
     Replication alone = start(founder, List.of(founder));
     await(() -> commit(alone, 1, 20).getFirst() instanceof Committed);
     assertThat(alone.epoch()).isEqualTo(1);

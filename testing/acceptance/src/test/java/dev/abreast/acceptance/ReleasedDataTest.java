@@ -4,6 +4,7 @@ import static dev.abreast.acceptance.Wire.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,10 @@ class ReleasedDataTest extends InShell {
     shell
         .abreast("node", "--data", "data", "--listen", ADDRESS, "--voters", ADDRESS)
         .awaitOutput("serves clients");
+    // The voter was killed, so a folder of 0.7.0 or earlier could be an outgrown snapshot.
+    if (Version.parse(release.getFileName().toString()).compareTo(Version.parse("0.8.0")) < 0) {
+      Files.createFile(shell.folder.resolve("data/is-current"));
+    }
     assertRemembersAll(release, "--url=" + ADDRESS);
   }
 

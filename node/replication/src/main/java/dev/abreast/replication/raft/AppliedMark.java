@@ -41,6 +41,7 @@ final class AppliedMark implements Closeable {
   private final String boot;
   private long index;
   private boolean isChecked = true;
+  private boolean wasSealedSinceBoot;
   private boolean isSealed;
   private @Nullable FileChannel channel;
   private ByteBuffer mapped = ByteBuffer.allocate(MAPPED_BYTES);
@@ -56,7 +57,9 @@ final class AppliedMark implements Closeable {
     try (FileChannel saved = FileChannel.open(file)) {
       ByteBuffer fields = FORMAT.readHeader(file, saved, 0);
       index = fields.getLong();
-      if (UTF_8.decode(fields).toString().equals(boot) && index == UNKNOWN) {
+      boolean isThisBoot = UTF_8.decode(fields).toString().equals(boot);
+      wasSealedSinceBoot = isThisBoot && index != UNKNOWN;
+      if (isThisBoot && index == UNKNOWN) {
         int length = saved.size() < INDEX_AT + MAPPED_BYTES ? Long.BYTES : MAPPED_BYTES;
         ByteBuffer words = Disk.read(file, saved, ByteBuffer.allocate(length), INDEX_AT);
         long raised = words.getLong();
@@ -76,6 +79,11 @@ final class AppliedMark implements Closeable {
   /** Whether the file itself showed, when it was opened, that its index is not damaged. */
   synchronized boolean isChecked() {
     return isChecked;
+  }
+
+  /** Whether the file was sealed when it was opened, as by a clean stop, and on this boot. */
+  synchronized boolean wasSealedSinceBoot() {
+    return wasSealedSinceBoot;
   }
 
   /** The file is out of date or damaged, so nothing is known. */

@@ -157,12 +157,28 @@ final class RaftDisk implements Closeable {
     }
     for (long i = checkpointPosition().index() + 1; i <= position().index(); i++) {
       LogEntry entry = Objects.requireNonNull(log.read(i));
-      if (!LogRecord.isConfiguration(entry)
-          && !ControlEntry.is(entry.getData())
-          && machine.isUnreleased(entry.getData().slice())) {
+      if (isForMachine(entry) && machine.isUnreleased(entry.getData().slice())) {
         throw new ReplayDiffersException(i);
       }
     }
+  }
+
+  /**
+   * The feature level of the last entry, or else of the checkpoint that the machine holds. With
+   * neither, it is above all levels.
+   */
+  int lastLevel(StateMachine machine) throws IOException {
+    for (long i = position().index(); i > checkpointPosition().index(); i--) {
+      LogEntry entry = Objects.requireNonNull(log.read(i));
+      if (isForMachine(entry)) {
+        return machine.levelOf(entry.getData());
+      }
+    }
+    return checkpoint == null ? Integer.MAX_VALUE : machine.level();
+  }
+
+  static boolean isForMachine(LogEntry entry) {
+    return !LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData());
   }
 
   /**

@@ -48,6 +48,7 @@ public final class RaftNode implements AutoCloseable {
   private final LonePeers lonePeers;
   private final RemovalCheck removalCheck;
   private final GrowthCheck growthCheck;
+  private final EarlyFolderCheck earlyFolder;
   private final SetAsideCheck setAside;
   private final ExecutorService workers = DaemonThreads.onDemand("worker");
   private final Thread keeper = DaemonThreads.named("keeper").newThread(this::run);
@@ -73,6 +74,7 @@ public final class RaftNode implements AutoCloseable {
     lonePeers = new LonePeers(transport, machine, own);
     removalCheck = new RemovalCheck(config, transport, lonePeers);
     growthCheck = new GrowthCheck(config, transport, own, this::fail);
+    earlyFolder = new EarlyFolderCheck(config, transport);
     setAside = new SetAsideCheck(config, transport);
   }
 
@@ -196,7 +198,8 @@ public final class RaftNode implements AutoCloseable {
     if (ended.get()) {
       return "this voter has stopped";
     } else if (asking == null) {
-      return Objects.requireNonNullElse(setAside.reason(), "reading the data folder");
+      String doubt = disk == null ? setAside.reason() : earlyFolder.reason();
+      return Objects.requireNonNullElse(doubt, "reading the data folder");
     } else if (running == null) {
       return asking.reason();
     }
@@ -266,9 +269,16 @@ public final class RaftNode implements AutoCloseable {
     try (RaftDisk opened = new RaftDisk(config.folder(), machine, this::fail)) {
       opened.requireReleasedLog(machine);
       WitnessedLog.show(opened, machine);
+      earlyFolder.start(opened, machine);
       disk = opened;
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
+      }
+      while (!earlyFolder.tryToSettle()) {
+        if (stopped.await(TICK_MILLIS, MILLISECONDS)) {
+          return;
+        }
+        report();
       }
       growthCheck.noteLostEpoch();
       if (growthCheck.applies() && stopped.await(GrowthCheck.LISTEN_MILLIS, MILLISECONDS)) {
@@ -410,6 +420,10 @@ public final class RaftNode implements AutoCloseable {
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
       RaftDisk opened = disk;
+      if (earlyFolder.keepsSilent()) {
+        reply.accept(RaftMessages.refusal("it waits to be told that its folder is current"));
+        return;
+      }
       RunningRaft running = consensus;
       if (running != null) {
         running.tokens().onRequest(from, request);

@@ -46,6 +46,11 @@ public interface StateMachine {
     return false;
   }
 
+  /** The feature level that an entry was written at. */
+  default int levelOf(ByteBuffer entry) {
+    return level();
+  }
+
   /** Where the entries so far have led. */
   Head head();
 

@@ -53,7 +53,7 @@ public final class WitnessedLog {
   private Stream<ByteBuffer> entries(long first, long last) {
     return LongStream.rangeClosed(first, last)
         .mapToObj(this::read)
-        .filter(entry -> !LogRecord.isConfiguration(entry) && !ControlEntry.is(entry.getData()))
+        .filter(RaftDisk::isForMachine)
         .map(entry -> entry.getData().slice());
   }
 

@@ -19,6 +19,11 @@ record Entry(Stamp stamp, Turn turn, List<byte[]> commits) {
     turn = stamp.level().atLeast(FeatureLevel.SEVEN) ? turn : Turn.NONE;
   }
 
+  /** The number of an encoded entry's level, which may be a later release's. */
+  static int levelOf(ByteBuffer bytes) {
+    return bytes.get(bytes.position());
+  }
+
   static Entry decode(ByteBuffer bytes) {
     FeatureLevel level = FeatureLevel.of(bytes.get());
     long timeMillis = bytes.getLong();

@@ -148,6 +148,11 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public int levelOf(ByteBuffer entry) {
+    return Entry.levelOf(entry);
+  }
+
+  @Override
   public Head head() {
     return graph().head();
   }

@@ -1,8 +1,7 @@
 // Release 0.7.0 grew a cluster from one voter to three, and it was upgraded. The first is put back to a snapshot of when it was alone, with its old --voters, and
-// starts while the others can't reach it. It is ready at once, gives a stale answer to a fresh read, and acknowledges a commit
-// under a revision that is taken. When the others reach it, that commit is set aside. docs/guarantees.md admits this.
+// starts while the others can't reach it.
 // Good: it acknowledges nothing, and answers no fresh read. CONTROL=1: it has the right --voters.
-// Depends on timing.
+// Its scene depends on timing.
 const fs = require("node:fs");
 const {
   allReady,
@@ -16,7 +15,7 @@ const {
   run,
   sleep,
   until,
-} = require("../lib");
+} = require("../../known-issues/lib");
 
 run(async () => {
   const { net, a, b, c, last, putBack } = await grownFromOne();

@@ -1,8 +1,8 @@
 // Release 0.7.0 grows a cluster from two voters to five, and it is upgraded. The first two machines are then put back to when they were two,
-// with their old --voters, while the other three are out of reach. The pair acknowledges commits under revisions that were given out before, and the cluster doesn't keep them.
+// with their old --voters, while the other three are out of reach.
 // Good: the pair acknowledges nothing that the cluster then lacks. CONTROL=1 restarts the pair on its present disks.
-// Depends on timing.
-const { CONTROL, grownFromTwo, leader, log, read, run, until } = require("../lib");
+// Its scene depends on timing.
+const { CONTROL, grownFromTwo, leader, log, read, run, until } = require("../../known-issues/lib");
 
 run(async () => {
   const { others, putBack, refunds } = await grownFromTwo();

@@ -1,0 +1,148 @@
+package dev.abreast.replication.raft;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.model.Failure;
+import dev.abreast.replication.storage.DataFolder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A voter starts on a folder of a release that could grow a cluster without limit. */
+class EarlyFolderTest extends PlayedVotersTestBase {
+  @Test
+  void anOnlyVoterAsksOnceAfterACrash() throws Exception {
+    crashAtLevel(6, 0);
+
+    assertAsks();
+
+    Files.createFile(root.resolve("is-current"));
+    commitAndCrash();
+    assertLeadsUnasked();
+  }
+
+  @Test
+  void itAsksAfterACleanStopOnAnEarlierBoot() throws Exception {
+    crashAtLevel(6, 0);
+    try (AppliedMark mark = new AppliedMark(root.resolve("raft"), "an earlier boot")) {
+      mark.start(99);
+    }
+
+    assertAsks();
+  }
+
+  @Test
+  void itStillGivesWayToTheClusterThatHasOutgrownIt() throws Exception {
+    crashAtLevel(6, 0);
+    folder.raiseEpoch(1);
+    assertAsks();
+    Played other = new Played();
+    others.add(other);
+    other.epoch = 2;
+
+    other.transport.tell(self, Transport.Channel.CONTROL, other.status());
+
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
+        .isInstanceOf(DivergedException.class);
+  }
+
+  @Test
+  void oneOfAPairTakesTheOthersWordAndGivesNoneMeanwhile() throws Exception {
+    crashAtLevel(6, 1);
+    Played other = others.getFirst();
+    other.up = false;
+
+    assertAsks();
+    assertThat(other.send(other.transport, RaftMessages.Ask.STATUS).join())
+        .isNotInstanceOf(VoterStatus.class);
+
+    other.up = true;
+    await(node::leads);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 0", "6, 2"})
+  void aLaterLevelOrALargerClusterNeedsNoAnswer(int level, int played) throws Exception {
+    crashAtLevel(level, played);
+
+    assertLeadsUnasked();
+    assertThat(root.resolve("is-current")).doesNotExist();
+  }
+
+  @Test
+  void norDoesAnUpgradeAfterACleanStopOrACrashThatFollowsIt() throws Exception {
+    startAtLevel(6, 0);
+    commit();
+    node.close();
+
+    assertLeadsUnasked();
+    commitAndCrash();
+    assertLeadsUnasked();
+  }
+
+  private void assertAsks() throws IOException {
+    start();
+    await(() -> node.leads() || asks());
+    assertThat(node.leads()).isFalse();
+  }
+
+  private void assertLeadsUnasked() throws IOException {
+    start();
+    await(() -> node.leads() || asks());
+    assertThat(asks()).isFalse();
+  }
+
+  private boolean asks() {
+    return String.valueOf(node.waitingFor()).contains("is-current");
+  }
+
+  private void startAtLevel(int level, int played) throws IOException {
+    machine.level = level;
+    folder = DataFolder.open(root);
+    for (int i = 0; i < played; i++) {
+      others.add(new Played());
+    }
+    startAsLeader();
+  }
+
+  private void crashAtLevel(int level, int played) throws IOException {
+    startAtLevel(level, played);
+    commitAndCrash();
+    others.forEach(other -> other.clusterId = folder.clusterId());
+  }
+
+  private void commit() {
+    int before = machine.applied.get();
+    Watched proposal = new Watched();
+    await(() -> node.leads() && node.propose(ByteBuffer.wrap(new byte[] {1}), proposal));
+    await(() -> proposal.isCommitted && machine.applied.get() > before);
+  }
+
+  /** Of a crash, only the mark that it leaves unsealed matters. */
+  private void commitAndCrash() throws IOException {
+    await(node::leads);
+    commit();
+    Path mark = root.resolve("raft/applied");
+    Path unsealed = Files.copy(mark, root.resolve("unsealed"));
+    node.close();
+    Files.move(unsealed, mark, REPLACE_EXISTING);
+  }
+
+  private static final class Watched implements Proposal {
+    volatile boolean isCommitted;
+
+    @Override
+    public void onCommitted() {
+      isCommitted = true;
+    }
+
+    @Override
+    public void onFailed(Failure failure) {}
+  }
+}
