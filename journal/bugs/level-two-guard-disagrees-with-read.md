@@ -1,22 +1,28 @@
-# At feature level 2, a guard can disagree with a read
+# At an old feature level, a guard disagreed with a read
 
 ## Who found it
-It is what remains of [`unchanged` at level 2](unchanged-passes-at-level-2.md), which the tester of the first fixes to Cypher's meaning, a model, found.
+The tester of the first fixes to Cypher's meaning found it [at level 2](unchanged-passes-at-level-2.md), and the tester of the operator's tools at level 6. Both were models.
 
 ## How it showed
-During an upgrade from 0.3.0, a `none` guard with `<` between two vertices holds, though the same query gives a row on that node.
+During an upgrade from 0.3.0, a `none` guard with `<` between two vertices held, though the same query gave a row on that node.
+During one from 0.7.0, a guard whose permission failed for a hidden row got `query_failed` exactly if that row passed the caller's filter. Ten calls told a hidden price.
 
 ## Cause
-At level 2 the log takes that comparison to be null. An upgraded node holds such a commit back only if its text shows that the operands are vertices.
+Old voters decide the same entries, so a level's rules can't change. An upgraded node held a commit back only if its text showed that both operands were vertices.
 
 ## Fix
-**None; it is still a known issue.** Voters of 0.3.0 decide the same entries, so the rules of level 2 can't change. It ends with the upgrade.
+`Corrections` now asks the opposite: a comparison waits unless one side is sure to hold no vertex, edge, path or map. It also finds permissions that may fail for a row, and guards whose checked tree differs between the level's edition and today's.
 
-To hold back every comparison whose operands might be vertices would close this one form. But some corrections of level 3 depend on the data alone, so only holding back every guard by query would close them all.
-That would stop all such commits for the length of an upgrade, and a node of 0.3.0 would still let them in.
+Such a commit is still sent to the log, with a revision of the definitions that never fits. Every level looks up a retry before it checks that, so a resend gets its first outcome, and anything else gets `overloaded`.
+An envelope for the next level would have been simpler, but the log refuses that before it looks up the retry.
+
+A replica with an empty graph doesn't know the level, and took it to be the newest. It now puts a commit with queries in an envelope for level 8.
+
+What remains can't be held back from here, or only by stopping ordinary work. A node of the old release lets everything in. At level 2, any sum or any component of a stored datetime may differ if its zone's rules have changed.
+A statement's tree differs between editions in the order of its rows, so statements aren't compared.
 
 ## Test
-`testing/known-issues/upgrade/level-two-guard-disagrees-with-read.js` shows it. It needs a build of 0.3.0.
+`UpgradeCheckTest`. The testers' two scripts showed the bug before the fix. The unit test needs the new interface, so it was not run without the fix.
 
 ## Cost
-None.
+[These commits](../../docs/upgrading.md#commits-that-wait-for-the-upgrade) wait until the upgrade is finished, even if their data would have caused no difference.

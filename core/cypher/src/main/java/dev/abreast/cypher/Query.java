@@ -34,12 +34,6 @@ public interface Query {
    */
   int repeatedChars();
 
-  /**
-   * Whether the text shows that it compares vertices, edges, paths or maps with {@code <} or its
-   * kin, which the first edition takes to be null.
-   */
-  boolean ordersElements();
-
   /** Why a console must not run it, or null. */
   @Nullable Objection objection();
 

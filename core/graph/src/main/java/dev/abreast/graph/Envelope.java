@@ -51,6 +51,11 @@ public final class Envelope {
     return out.write(commit, commitStart(commit), commit.length).toArray();
   }
 
+  /** A copy of an encoded commit that needs a higher level. It must use no name. */
+  public static byte[] raisedTo(FeatureLevel level, byte[] commit) {
+    return envelope(level).write(commit, commitStart(commit), commit.length).toArray();
+  }
+
   /** Makes an encoded commit, which has no envelope yet, need a level above the first. */
   static byte[] needing(FeatureLevel level, byte[] commit) {
     return envelope(level).write(commit, 0, commit.length).toArray();

@@ -1,5 +1,7 @@
 package dev.abreast.graph;
 
+import dev.abreast.cypher.value.Edition;
+
 /**
  * The rules by which the log is applied. Every log entry, block and checkpoint names its level, so
  * nodes of different releases never disagree, and old entries replay as they first ran. Whatever
@@ -58,6 +60,18 @@ public enum FeatureLevel {
   /** The level as formats and operators spell it, from 1. */
   public int number() {
     return ordinal() + 1;
+  }
+
+  /** What Cypher means in this level's commits. */
+  public Edition edition() {
+    return switch (this) {
+      case ONE, TWO -> Edition.FIRST;
+      case THREE -> Edition.SECOND;
+      case FOUR -> Edition.THIRD;
+      case FIVE -> Edition.FOURTH;
+      case SIX -> Edition.FIFTH;
+      default -> Edition.NEWEST;
+    };
   }
 
   public FeatureLevel max(FeatureLevel other) {

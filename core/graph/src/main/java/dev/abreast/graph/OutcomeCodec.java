@@ -30,6 +30,11 @@ public final class OutcomeCodec {
         : outcome;
   }
 
+  /** Whether it is {@link #LEVEL_TOO_LOW}, which may have come from another node. */
+  public static boolean isLevelTooLow(Outcome outcome) {
+    return outcome instanceof Failure failure && failure.message().equals(LEVEL_TOO_LOW.message());
+  }
+
   /** What a commit's Cypher changes returned, as it travels between nodes. */
   public static byte[] encodeResults(List<Rows> results) {
     return StoredJson.encodeResults(results);

@@ -76,7 +76,6 @@ final class Programs {
               && checked.writes().equals(example.writes())
               && checked.writes().stream().noneMatch(step -> picksSubjectByValue(step.write()))
               && one.columns().equals(other.columns())
-              && one.ordersElements() == other.ordersElements()
               // A permission trusts a literal further than a parameter.
               && one.parameterNames().stream().noneMatch(Query::isClaim)
               && one.objection() == null
@@ -125,11 +124,6 @@ final class Programs {
     @Override
     public int repeatedChars() {
       return template.repeatedChars();
-    }
-
-    @Override
-    public boolean ordersElements() {
-      return template.ordersElements();
     }
 
     @Override

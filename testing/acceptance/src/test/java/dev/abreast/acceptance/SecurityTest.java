@@ -212,6 +212,16 @@ class SecurityTest extends InShell {
   }
 
   @Test
+  void anRsaKeyWithALongExponentIsServed() throws Exception {
+    String make =
+        "openssl req -x509 -newkey rsa:2048 -pkeyopt rsa_keygen_pubexp:1099511627777 -nodes -subj /CN=a -addext subjectAltName=IP:127.0.0.1 -keyout key -out cert";
+    shell.start("bash", "-ec", make).result();
+    Shell.Program node = shell.loneVoter("d", port, "--tls-cert", "cert", "--tls-key", "key");
+    node.awaitOutput("leads");
+    shell.abreast("query", "--url", "127.0.0.1:" + port, "--ca-cert", "cert", "RETURN 1").result();
+  }
+
+  @Test
   void aKeyThatIsNotTheCertificatesStopsTheNodeAtOnce() throws Exception {
     String make =
         "for n in a b; do openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=$n -keyout $n.key -out $n.pem; done";

@@ -17,7 +17,6 @@ record CheckedQuery(
     int repeatedChars,
     List<Parameters.Source> sources,
     Edition edition,
-    boolean ordersElements,
     @Nullable Objection objection)
     implements Query {
 

@@ -154,7 +154,6 @@ public final class Checker {
         expressions.repeatedChars() + repeatedTests.parts(),
         parameters.sources(),
         edition,
-        typing.ordersElements,
         objections.to(syntax));
   }
 

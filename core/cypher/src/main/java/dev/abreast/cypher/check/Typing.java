@@ -27,9 +27,6 @@ final class Typing {
   /** What can be negated, summed and averaged. */
   static final Types AMOUNT = Types.NUMBER.or(Types.DURATION);
 
-  /** As {@link dev.abreast.cypher.Query#ordersElements}, so far. */
-  boolean ordersElements;
-
   private final Parameters parameters;
   private final List<Types> slots = new ArrayList<>();
 
@@ -200,15 +197,8 @@ final class Typing {
                         : "add it to a time and compare that, or compare duration.inSeconds(a, b).seconds"));
       }
     }
-    ordersElements |= orders && (holdsElement(left) || holdsElement(right));
     checkComparable(left, right, syntax);
     checkComparable(right, left, syntax);
-  }
-
-  private boolean holdsElement(Expr side) {
-    return side instanceof Expr.ListOf(var elements)
-        ? elements.stream().anyMatch(this::holdsElement)
-        : of(side).isAmong(Types.KEYED.or(Types.PATH));
   }
 
   /** The same for {@code value IN list}. */

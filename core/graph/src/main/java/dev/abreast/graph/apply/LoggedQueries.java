@@ -103,15 +103,8 @@ final class LoggedQueries {
     run = started;
     budget = started.budget;
     started.takeVerdicts(newest, isLevelThree && clockMillis != store.history.head().timeMillis());
-    Edition edition =
-        switch (store.level) {
-          case ONE, TWO -> Edition.FIRST;
-          case THREE -> Edition.SECOND;
-          case FOUR -> Edition.THIRD;
-          case FIVE -> Edition.FOURTH;
-          case SIX -> Edition.FIFTH;
-          default -> throw new BrokenInvariant("this level's log holds no query");
-        };
+    Edition edition = store.level.edition();
+    BrokenInvariant.check(edition != Edition.NEWEST, "this level's log holds no query");
     started.start(
         new Transaction(
             data, budget, () -> newest + 1, () -> clockMillis, LoggedQueries::noUuid, edition),

@@ -270,7 +270,7 @@ public final class Decider {
     return transaction;
   }
 
-  private static byte[] runStatements(Buffers own, QueryRun run, Draft draft) {
+  static byte[] runStatements(Buffers own, QueryRun run, Draft draft) {
     own.parts.startBody(own.body);
     run.runStatements(statement -> {
       int count = draft.runStatement(statement);

@@ -7,6 +7,7 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
 
 /** Reads a certificate chain and its key. Netty's own reader knows only RSA, DSA and EC keys. */
 public final class TlsFiles {
@@ -53,7 +55,7 @@ public final class TlsFiles {
       var keys = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());
       PrivateKey key = keys.generatePrivate(encoded);
       return SslContextBuilder.forServer(key, chain)
-          .sslProvider(providerFor(chain.getFirst()))
+          .sslProvider(suitsBoringSsl(key, chain) ? SslProvider.OPENSSL : SslProvider.JDK)
           .option(OpenSslContextOption.USE_TASKS, false);
     } catch (GeneralSecurityException e) {
       throw notAPair(certificateChain, privateKey);
@@ -64,12 +66,23 @@ public final class TlsFiles {
    * BoringSSL's handshakes are far cheaper. But Netty gives it only RSA and EC keys, and it may
    * refuse a certificate whose key usage leaves out signatures, which many clients accept.
    */
-  private static SslProvider providerFor(X509Certificate own) {
+  private static boolean suitsBoringSsl(PrivateKey key, List<X509Certificate> chain) {
+    X509Certificate own = chain.getFirst();
     boolean[] usage = own.getKeyUsage();
     boolean suits =
         Set.of("RSA", "EC").contains(own.getPublicKey().getAlgorithm())
             && (usage == null || usage[DIGITAL_SIGNATURE]);
-    return suits && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+    if (!suits || !OpenSsl.isAvailable()) {
+      return false;
+    }
+    try {
+      // It has rules of its own, such as a limit on an RSA key's public exponent.
+      ReferenceCountUtil.release(
+          SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.OPENSSL).build());
+      return true;
+    } catch (SSLException _) {
+      return false;
+    }
   }
 
   /** Starts the settings of a client that takes any certificate, with any kind of key. */

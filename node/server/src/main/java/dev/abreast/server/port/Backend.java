@@ -68,15 +68,7 @@ public record Backend(
 
   /** Starts on a client's commit. */
   public CommitEncoder encoder(CommitCodec codec, Grant grant) {
-    var encoder =
-        new CommitEncoder(
-            codec,
-            grant,
-            engine.context.graph.definitions(),
-            engine.context.graph.level(),
-            replication::requestEmptyCommit);
-    encoder.isHalfLoaded = engine.context.graph.isHalfLoaded();
-    return encoder;
+    return new CommitEncoder(codec, grant, engine.context.graph, replication::requestEmptyCommit);
   }
 
   /**
@@ -159,7 +151,7 @@ public record Backend(
     } else if (bytes.length == 0) {
       disclose.accept(Definitions.OUTDATED);
     } else if (subject == null) {
-      send(bytes, finished.lane, thread, mayRetry, disclose);
+      send(finished, thread, mayRetry, disclose);
     } else {
       traffic.commits.send(
           subject,
@@ -169,11 +161,25 @@ public record Backend(
             if (hasExpired.getAsBoolean()) {
               end.accept(Grant.EXPIRED);
             } else {
-              send(bytes, finished.lane, thread, mayRetry, end);
+              send(finished, thread, mayRetry, end);
             }
           },
           disclose);
     }
+  }
+
+  private void send(
+      CommitEncoder finished, Executor thread, BooleanSupplier mayRetry, Consumer<Outcome> answer) {
+    Consumer<Outcome> first =
+        outcome -> {
+          byte[] respelled = finished.respelledAfter(outcome);
+          if (respelled == null) {
+            answer.accept(outcome);
+          } else {
+            send(respelled, finished.lane, thread, mayRetry, answer);
+          }
+        };
+    send(finished.bytes(), finished.lane, thread, mayRetry, first);
   }
 
   private void send(

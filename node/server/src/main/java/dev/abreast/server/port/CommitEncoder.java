@@ -12,6 +12,7 @@ import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.Graph;
 import dev.abreast.graph.NamedRequest;
 import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.live.terms.Caller;
@@ -29,6 +30,7 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.Exportable;
+import dev.abreast.protocol.OldSpelling;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.server.access.Grant;
@@ -55,7 +57,6 @@ public final class CommitEncoder {
   /** The names that the client libraries draw, which no other client can guess. */
   private static final Pattern RANDOM_WRITER = Pattern.compile("w-[0-9a-f]{24,}");
 
-  private static final long LEVEL_WAIT_MILLIS = 1000;
   private static final String NO_GUARDS = json(List.of());
 
   private record HeldClaims(Caller caller, ClaimHashes hashes) {}
@@ -67,14 +68,14 @@ public final class CommitEncoder {
   int lane;
 
   /** Whether the node's graph is {@link HalfLoaded}. */
-  boolean isHalfLoaded;
+  private final boolean isHalfLoaded;
 
   private final CommitCodec codec;
   private final Grant grant;
   private final Caller caller;
   private final Definitions definitions;
   private final FeatureLevel level;
-  private final Runnable askForLevel;
+  private final UpgradeCheck upgrade;
   private final Map<String, @Nullable Object> claimsUsed = new HashMap<>(0);
 
   /** The call of a named write, which is then the only change. */
@@ -100,6 +101,9 @@ public final class CommitEncoder {
   /** With a {@link #refusal}, these are empty, or ask the log for an earlier attempt's outcome. */
   private byte[] bytes = {};
 
+  /** The hash by which another release knows a retry, if there is an {@link OldSpelling} in it. */
+  private OptionalLong otherHash = OptionalLong.empty();
+
   /** Why a commit that uses names was refused. Newer definitions might allow it. */
   private @Nullable Failure refusal;
 
@@ -108,14 +112,12 @@ public final class CommitEncoder {
    *
    * @param askForLevel has the cluster make a revision, since only that tells a replica of a rise
    */
-  public CommitEncoder(
-      CommitCodec codec,
-      Grant grant,
-      Definitions definitions,
-      FeatureLevel level,
-      Runnable askForLevel) {
-    this.level = level;
-    this.askForLevel = askForLevel;
+  public CommitEncoder(CommitCodec codec, Grant grant, Graph graph, Runnable askForLevel) {
+    // These come first, so that they are empty if the graph is then found empty.
+    Definitions definitions = graph.definitions();
+    upgrade = new UpgradeCheck(graph, askForLevel);
+    level = upgrade.level;
+    isHalfLoaded = graph.isHalfLoaded();
     this.codec = codec;
     this.grant = grant;
     this.caller = grant.caller();
@@ -146,8 +148,9 @@ public final class CommitEncoder {
    */
   private void addStatement(Member statement) {
     try {
-      codec.add(
-          new Change.Cypher(caller.bindText(statement, member -> Program.parse(member, true))));
+      Member bound = caller.bindText(statement, member -> Program.parse(member, true));
+      codec.add(new Change.Cypher(bound));
+      noteForUpgrade(bound, true);
     } catch (AbreastException refused) {
       ConstraintStatement asked = ConstraintStatement.parse(statement.query());
       if (asked == null) {
@@ -195,11 +198,10 @@ public final class CommitEncoder {
     if (call != null && rest.stage() != null) {
       throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
     }
-    requirePoliciesObeyed();
     usesNames = call != null;
     OptionalLong request = hashOfRequest(rest);
     try {
-      bytes = encode(rest, request);
+      bytes = upgrade.finish(encode(rest, request));
     } catch (AbreastException refused) {
       if (!usesNames) {
         throw refused;
@@ -209,6 +211,12 @@ public final class CommitEncoder {
     }
     if (caller.isConfined() && bytes.length > 0 && level.atLeast(FeatureLevel.FOUR)) {
       bytes = Envelope.withSubject(bytes, grant.subject());
+    }
+    if (otherHash.isPresent() && !level.atLeast(FeatureLevel.EIGHT)) {
+      // Nodes that know only the old spelling may still get a retry.
+      long today = CommitFormat.hashOf(bytes);
+      bytes = CommitFormat.withHash(bytes, otherHash.getAsLong());
+      otherHash = OptionalLong.of(today);
     }
     // A waiting commit is counted by its bytes, so it must keep nothing else of the request.
     call = null;
@@ -283,6 +291,7 @@ public final class CommitEncoder {
         Member bound =
             caller.resolve(byQuery.query(), definitions, member -> Program.parse(member, false));
         guards.add(byQuery.on(noteClaims(bound)));
+        noteForUpgrade(bound, false);
       } else {
         grant.require(Role.WRITE);
         guards.add(guard);
@@ -291,7 +300,13 @@ public final class CommitEncoder {
     if (call != null) {
       expand(call, guards);
     }
-    guards.forEach(this::requireDecidable);
+    if (caller.isConfined()) {
+      upgrade.guardAgainstLoad(guards);
+      // Release 0.9.0 could store a policy below level 7, whose commits know nothing of policies.
+      if (!definitions.policies().isEmpty() && !level.atLeast(FeatureLevel.SEVEN)) {
+        upgrade.holdBack("a console's write under policies");
+      }
+    }
     if (usesNames) {
       codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
     }
@@ -319,42 +334,21 @@ public final class CommitEncoder {
     return last.hashes();
   }
 
-  /**
-   * Below level 3 the log would find no rows where this node's reads do. The refusal is not final,
-   * since an earlier attempt through an older node may have applied.
-   */
-  private void requireDecidable(Guard guard) {
-    if (level == FeatureLevel.TWO
-        && guard instanceof Guard.ByQuery byQuery
-        && Program.parse(byQuery.query(), false).ordersElements()) {
-      throw waitFor(
-          FeatureLevel.THREE,
-          "a guard that compares vertices, edges, paths or maps by their order");
-    }
+  private void noteForUpgrade(Member bound, boolean mayWrite) {
+    upgrade.note(bound, mayWrite);
+    noteSpelling(bound);
   }
 
-  /** Release 0.9.0 could store a policy below level 7, whose commits know nothing of policies. */
-  private void requirePoliciesObeyed() {
-    if (caller.isConfined()
-        && !definitions.policies().isEmpty()
-        && !level.atLeast(FeatureLevel.SEVEN)) {
-      throw waitFor(FeatureLevel.SEVEN, "a console's write under policies");
+  private void noteSpelling(Member member) {
+    if (UpgradeCheck.holds(member.params(), OldSpelling::differsFor)) {
+      codec.tellOldHash(hash -> otherHash = OptionalLong.of(hash));
     }
-  }
-
-  private AbreastException waitFor(FeatureLevel needed, String what) {
-    askForLevel.run();
-    return new AbreastException(
-        new Failure(
-                ErrorCode.OVERLOADED,
-                "%s must wait for feature level %d; finish the upgrade"
-                    .formatted(what, needed.number()))
-            .retryAfter(LEVEL_WAIT_MILLIS));
   }
 
   /** A write's own guards come after the caller's, so that an error's index fits the request. */
   private void expand(Member named, List<Guard> guards) {
     Caller.refuseClaimsIn(named.params());
+    noteSpelling(named);
     Definition.Write write = caller.find(named, Definition.Write.class, definitions);
     withMessages = write.messages().isEmpty() ? null : definitions.byName().get(named.name());
     firstOwnGuard = guards.size();
@@ -375,7 +369,9 @@ public final class CommitEncoder {
 
   private Member bind(Member defined, Policies.Use use, boolean mayWrite, Member named) {
     Member confined = caller.confine(defined, definitions.policies(), use);
-    return noteClaims(caller.bind(confined, Program.parse(confined, mayWrite), named.params()));
+    Member bound = caller.bind(confined, Program.parse(confined, mayWrite), named.params());
+    noteForUpgrade(bound, mayWrite);
+    return noteClaims(bound);
   }
 
   private Member noteClaims(Member bound) {
@@ -427,6 +423,17 @@ public final class CommitEncoder {
     return bytes;
   }
 
+  /**
+   * What to send next, if this outcome may only mean that another release took the first attempt.
+   */
+  byte @Nullable [] respelledAfter(Outcome outcome) {
+    return otherHash.isPresent()
+            && outcome instanceof Failure failure
+            && failure.code() == ErrorCode.SEQ_REUSED
+        ? CommitFormat.withHash(bytes, otherHash.getAsLong())
+        : null;
+  }
+
   @Nullable Failure refusal() {
     return refusal;
   }
@@ -448,7 +455,7 @@ public final class CommitEncoder {
 
   /** An outcome as this client may see it. The log's messages quote ids and values. */
   Outcome disclose(Outcome outcome) {
-    if (!(outcome instanceof Failure failure)) {
+    if (!(upgrade.explain(bytes, outcome) instanceof Failure failure)) {
       return outcome;
     }
     String message = guardsMessage(failure);

@@ -1,15 +1,14 @@
 package dev.abreast.server.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.live.terms.Caller;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -27,12 +26,14 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class CommitEncoderTest {
@@ -46,13 +47,24 @@ class CommitEncoderTest {
                       new Definitions.Entry(
                           new Definition.Query(new Member("RETURN 1"), true), 1))));
 
-  private int levelAsks;
+  private final List<Graph> graphs = new ArrayList<>();
+
+  private Graph withNames(FeatureLevel level) {
+    graphs.add(new Graph(GraphOptions.DEFAULT, level));
+    graphs.getLast().apply(0, List.of(CommitCodec.defining(NAMES.all(), false)));
+    return graphs.getLast();
+  }
+
+  @AfterEach
+  void closeGraphs() {
+    graphs.forEach(Graph::close);
+  }
 
   @Test
   void aFinishedCommitKeepsOnlyTheBytesThatItIsCountedBy() {
     var encoder =
         new CommitEncoder(
-            new CommitCodec(), Grant.UNRESTRICTED, NAMES, FeatureLevel.NEWEST, () -> {});
+            new CommitCodec(), Grant.UNRESTRICTED, withNames(FeatureLevel.NEWEST), () -> {});
     Reference<Object> unused = finishWithUnusedParameter(encoder);
 
     System.gc();
@@ -114,37 +126,29 @@ class CommitEncoderTest {
     Commit close = Commit.of(new Change.Put(HalfLoaded.MARK, Update.NONE));
     try (Graph graph = new Graph()) {
       graph.apply(0, List.of(CommitCodec.defining(NAMES.all(), false)));
+      byte[] late = booking(graph, Map.of());
       graph.apply(0, close);
-      assertThat(book(graph, Map.of())).isEqualTo(HalfLoaded.REFUSAL);
+      assertThat(graph.apply(0, List.of(late)).outcomes()).containsExactly(HalfLoaded.REFUSAL);
 
       graph.apply(0, Commit.of(new Change.Delete(HalfLoaded.MARK)));
       Outcome first = book(graph, Map.of());
       assertThat(first).isInstanceOf(Committed.class);
       graph.apply(0, close);
       assertThat(book(graph, Map.of())).as("a resend").isEqualTo(first);
+      assertThat(graph.apply(0, List.of(late)).outcomes()).containsExactly(first);
     }
   }
 
   private static Outcome book(Graph graph, Map<String, @Nullable Object> claims) {
-    Grant console = new Grant(Role.CONSOLE, "ann", new Caller(claims, true), Long.MAX_VALUE);
-    var encoder =
-        new CommitEncoder(new CommitCodec(), console, graph.definitions(), graph.level(), () -> {});
-    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
-    encoder.finish(Commit.of().withRetryKey(new RetryKey("desk", 1)));
-    return graph.apply(0, List.of(encoder.bytes())).outcomes().getFirst();
+    return graph.apply(0, List.of(booking(graph, claims))).outcomes().getFirst();
   }
 
-  @Test
-  void aGuardThatTheLogWouldMisjudgeWaitsForItsLevel() {
-    for (String test : List.of("a < b", "[a, 1] >= [b, 1]")) {
-      assertThatThrownBy(() -> encodeGuard(test, FeatureLevel.TWO))
-          .isInstanceOfSatisfying(
-              AbreastException.class,
-              refused -> assertThat(refused.code()).isEqualTo(ErrorCode.OVERLOADED));
-      assertThat(encodeGuard(test, FeatureLevel.THREE)).isNotEmpty();
-    }
-    assertThat(encodeGuard("a <> b AND a.n < b.n", FeatureLevel.TWO)).isNotEmpty();
-    assertThat(levelAsks).as("each refusal asks whether the level has risen").isEqualTo(2);
+  private static byte[] booking(Graph graph, Map<String, @Nullable Object> claims) {
+    Grant console = new Grant(Role.CONSOLE, "ann", new Caller(claims, true), Long.MAX_VALUE);
+    var encoder = new CommitEncoder(new CommitCodec(), console, graph, () -> {});
+    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
+    encoder.finish(Commit.of().withRetryKey(new RetryKey("desk", 1)));
+    return encoder.bytes();
   }
 
   @Test
@@ -157,32 +161,11 @@ class CommitEncoderTest {
     assertThat(subjectInLog(Role.WRITE, "ann", FeatureLevel.FOUR)).isEqualTo(Envelope.NO_SUBJECT);
   }
 
-  @Test
-  void aConsolesWriteWaitsForALevelThatObeysTheStoredPolicies() {
-    var byName = new TreeMap<>(NAMES.byName());
-    byName.put("none", new Definitions.Entry(new Definition.Policy(false, "Load", "false"), 1));
-    var grant = new Grant(Role.CONSOLE, "ann", new Caller(Map.of(), true), 0);
-    var encoder =
-        new CommitEncoder(
-            new CommitCodec(), grant, new Definitions(1, byName), FeatureLevel.SIX, () -> {});
-    encoder.add(new Change.Cypher(Member.named("write", Map.of())));
-
-    assertThatThrownBy(() -> encoder.finish(Commit.of()))
-        .hasMessageContaining("must wait for feature level 7");
-  }
-
-  private static long subjectInLog(Role role, String subject, FeatureLevel level) {
+  private long subjectInLog(Role role, String subject, FeatureLevel level) {
     var grant = new Grant(role, subject, new Caller(Map.of(), role == Role.CONSOLE), 0);
-    var encoder = new CommitEncoder(new CommitCodec(), grant, NAMES, level, () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), grant, withNames(level), () -> {});
     encoder.add(new Change.Cypher(Member.named("write", Map.of())));
     return Envelope.subjectOf(encoder.finish(Commit.of()).bytes());
-  }
-
-  private byte[] encodeGuard(String test, FeatureLevel level) {
-    Guard guard = new Guard.None(new Member("MATCH (a)-->(b) WHERE " + test + " RETURN a"));
-    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, NAMES, level, () -> levelAsks++)
-        .finish(new Commit(List.of(guard), List.of()))
-        .bytes();
   }
 
   private static void define(Graph graph, String write, String query) {
@@ -197,9 +180,7 @@ class CommitEncoderTest {
   private static Outcome send(Graph graph, long seq, String... keys) {
     Map<String, @Nullable Object> params = new LinkedHashMap<>();
     Stream.of(keys).forEach(key -> params.put(key, 1L));
-    var encoder =
-        new CommitEncoder(
-            new CommitCodec(), Grant.UNRESTRICTED, graph.definitions(), graph.level(), () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph, () -> {});
     encoder.add(
         seq % 2 == 1
             ? new Change.Cypher(Member.named("write", params))
