@@ -61,9 +61,8 @@ put a search into every read. Instead the name that has been unused longest give
 that still has its last use in history forgets that far. A clock hand was written first, and dropped: it would sometimes pick a name that had just
 died, and cut history to nothing. Views keep a property's bit for good, so a name that can be freed takes its bit from its text.
 
-So history still ends early if 16,384 labels or types fall out of use within its 60 s, as `new-labels-end-history.js` in the known issues shows. A node
-can't wait for its own history, since all must free the same name. Waiting for 60 s of commit time would do, but that changes what a commit does, and
-checkpoints would have to keep the time of each name's last use. It has not been tried.
+So history ended early if 16,384 labels or types fell out of use within its 60 s. A node can't wait for its own history, since all must free the same name.
+From feature level 10, they [wait for 60 s of commit time](bugs/new-labels-end-history.md).
 
 ## Giving memory back
 

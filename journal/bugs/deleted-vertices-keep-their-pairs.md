@@ -1,4 +1,4 @@
-# Deleted vertices still count towards the limit on pairs
+# Deleted vertices counted towards the limit on pairs
 
 ## Who found it
 A tester of the last fixes to constraints, a model.
@@ -11,8 +11,12 @@ The bug came with [that limit](many-first-labels-ended-every-voter.md), at featu
 `Constraints.pairsOf` counts names in the dictionary, whether they are in use or not.
 
 ## Fix
-**None; it is still a known issue.** It was found shortly before the release, and no fix was tried.
-The manual now says which labels count. The error's message still speaks only of those that vertices have.
+From feature level 10, constraints know only the first labels that have a vertex, which `LiveCarriers` follows. That also mends the limit of 128 indexes, which had the same fault. A new constraint's scan passes over empty first labels too.
+
+Following the vertices that have both labels was rejected. Those aren't counted for a graph's first 1,024 property names, and a large label's index would be built again whenever that count left 0.
 
 ## Test
-`testing/known-issues/staying-up/deleted-vertices-keep-their-pairs.js` shows the bug.
+`ManyFirstLabelsTest.aFirstLabelWithNoVertexLeftCountsTowardsNoLimit` shows the refusal at level 9, and its end at level 10.
+
+## Cost
+The rules are prepared again whenever such a first label gets its first vertex or loses its last. Speed was not measured.

@@ -1,4 +1,4 @@
-# A constraint's trial refuses a commit
+# A constraint's trial refused a commit
 
 ## Who found it
 A tester of the last fixes to constraints, a model.
@@ -11,8 +11,10 @@ After 60 such statements, a stage of 100,000 vertices got `too_large`. The bug i
 `StepCheck.countKeys` counts every trigger, those of trials too.
 
 ## Fix
-**None; it is still a known issue.** It was found shortly before the release, and no fix was tried.
-It could count the trials' keys apart, and end the trials when only they take a step past a limit. That changes the outcomes of commits, so it needs a new feature level.
+From feature level 10, the keys of adopted constraints are also counted apart. If only the trials' keys take a commit past a limit, the trials end, and give up their indexes.
 
 ## Test
-`testing/known-issues/staying-up/trial-refuses-a-commit.js` shows the bug.
+`ManyKeysTest.trialsGiveWayToACommitThatOnlyTheirKeysTakePastTheGraphsLimit` and `andToOneThatTheyTakePastTheLimitOnKeys`. Both failed before the fix.
+
+## Cost
+A `CREATE CONSTRAINT` that is running beside such a commit gets `overloaded`.

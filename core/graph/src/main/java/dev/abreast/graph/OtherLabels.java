@@ -38,10 +38,20 @@ public final class OtherLabels {
     return end < 0 ? null : property.substring(end);
   }
 
+  /** The first label in the name of a property that stands for another. */
+  public static String firstIn(String property) {
+    return property.substring(property.indexOf(':') + 1, endOfFirst(property));
+  }
+
   /** The first labels of the vertices that may have this one too, sorted. */
   public List<String> carriersOf(String label) {
     Set<String> firsts = carriers.get(label);
     return firsts == null ? List.of() : firsts.stream().sorted().toList();
+  }
+
+  /** Whether a first label is among them. */
+  public boolean isCarrier(String first, String label) {
+    return carriers.getOrDefault(label, Set.of()).contains(first);
   }
 
   /** How many those are. */
@@ -70,7 +80,7 @@ public final class OtherLabels {
     if (end < 0) {
       return;
     }
-    String first = property.substring(property.indexOf(':') + 1, end);
+    String first = firstIn(property);
     carriers.compute(
         property.substring(end),
         (_, known) -> {

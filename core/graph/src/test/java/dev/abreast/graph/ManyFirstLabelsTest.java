@@ -5,6 +5,7 @@ import static dev.abreast.graph.Graphs.commitOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.ConstraintScan;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -14,7 +15,9 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +80,55 @@ final class ManyFirstLabelsTest {
       assertThat(graph.apply(0, tags)).isInstanceOf(Committed.class);
       assertThat(graph.stats().indexes()).isLessThan(count);
     }
+  }
+
+  /** {@link ManyKeysTest} runs this on a small heap. */
+  static final class SmallVoter {
+    static void main() {
+      try (Graph graph = withTypes(FeatureLevel.EIGHT)) {
+        Outcome first = graph.apply(0, label(5000, "Asset"));
+        graph.apply(0, Commit.of(Graphs.put(ofKind(1), "p1", 1L)));
+        System.out.println(first);
+      }
+    }
+  }
+
+  @Test
+  void aFirstLabelWithNoVertexLeftCountsTowardsNoLimit() throws IOException {
+    try (Graph graph = withTypes(FeatureLevel.NINE)) {
+      adopt(graph, onAssets("x.tag IS UNIQUE"));
+      for (int day = 0; day < 400; day++) {
+        if (day == 99) {
+          assertTooLarge(graph.apply(0, Commit.of(tagged(day))));
+          graph.raiseLevel(FeatureLevel.TEN);
+        }
+        assertThat(graph.apply(0, Commit.of(tagged(day)))).isInstanceOf(Committed.class);
+        graph.apply(0, Commit.of(new Change.Delete(ofKind(day))));
+      }
+      assertThat(graph.stats().indexes()).isLessThan(300);
+      Constraint serial = onAssets("(x.tag, x.p1) IS UNIQUE");
+      for (var scan = new ConstraintScan(graph, serial); !scan.proceed(); ) {
+        assertThat(scan.offences()).isEmpty();
+      }
+      adopt(graph, serial);
+
+      try (Graph restarted =
+          Graphs.load(Graphs.bytes(graph.checkpoint(true)), GraphOptions.DEFAULT)) {
+        for (Graph voter : List.of(graph, restarted)) {
+          assertThat(voter.apply(0, Commit.of(tagged(1), tagged(2))).toString())
+              .contains("as another");
+          assertThat(voter.apply(0, Commit.of(tagged(1)))).isInstanceOf(Committed.class);
+          assertThat(voter.apply(0, Commit.of(tagged(399))).toString()).contains("as another");
+          assertTooLarge(voter.apply(0, label(101, "Asset")));
+        }
+        assertThat(restarted.head()).isEqualTo(graph.head());
+      }
+    }
+  }
+
+  private static Change tagged(int kind) {
+    Update update = Update.setting(Map.of("tag", "a", "p1", 1L));
+    return new Change.Put(ofKind(kind), update.addingLabels(List.of("Asset")));
   }
 
   private static VertexId ofKind(int kind) {

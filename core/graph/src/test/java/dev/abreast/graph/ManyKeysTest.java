@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -21,13 +22,17 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits that set more unique keys than a voter has memory or time for. */
 final class ManyKeysTest {
   private static final GraphOptions SMALL = new GraphOptions(0, 0, 1);
 
-  @Test
-  void aCommitOfLevelEightAppliesWhateverTheHeap() throws Exception {
+  @ParameterizedTest
+  @ValueSource(classes = {SmallVoter.class, ManyFirstLabelsTest.SmallVoter.class})
+  void aCommitOfLevelEightAppliesWhateverTheHeap(Class<?> program) throws Exception {
     Process voter =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -36,7 +41,7 @@ final class ManyKeysTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                SmallVoter.class.getName())
+                program.getName())
             .redirectErrorStream(true)
             .start();
     assertThat(new String(voter.getInputStream().readAllBytes(), UTF_8)).contains("Committed");
@@ -62,12 +67,16 @@ final class ManyKeysTest {
       for (int key = 0; key < 200; key++) {
         adopt(graph, "(t:Sold) REQUIRE (t.id, t.p" + key + ") IS UNIQUE");
       }
-      Update values = keys(200, 1);
-      IntStream.range(0, count)
-          .forEach(i -> graph.apply(0, Commit.of(new Change.Put(truck(i), values))));
-      Update sale = Update.NONE.addingLabels(List.of("Sold"));
-      return graph.apply(0, commitOf(count, i -> new Change.Put(truck(i), sale)));
+      return sellTrucks(graph, count);
     }
+  }
+
+  private static Outcome sellTrucks(Graph graph, int count) {
+    Update values = keys(200, 1);
+    IntStream.range(0, count)
+        .forEach(i -> graph.apply(0, Commit.of(new Change.Put(truck(i), values))));
+    Update sale = Update.NONE.addingLabels(List.of("Sold"));
+    return graph.apply(0, commitOf(count, i -> new Change.Put(truck(i), sale)));
   }
 
   @Test
@@ -80,6 +89,43 @@ final class ManyKeysTest {
       assertThat(applyWithin(1, graph, commitOf(2100, i -> new Change.Delete(truck(i)))))
           .isInstanceOf(Committed.class);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NINE, false", "TEN, true"})
+  void trialsGiveWayToACommitThatOnlyTheirKeysTakePastTheGraphsLimit(
+      FeatureLevel level, boolean applies) {
+    try (Graph graph = withUniqueKeys(1, new Graph(GraphOptions.DEFAULT, level))) {
+      Constraint last = tryAll(graph, 100, "(t:Truck) REQUIRE t.p%d IS UNIQUE");
+      long since = graph.revision();
+      Commit trucks = commitOf(2100, i -> new Change.Put(truck(i), keys(100, i)));
+      assertThat(applyWithin(2 << 20, graph, trucks) instanceof Committed).isEqualTo(applies);
+      byte[] add = new ConstraintCommand.Add("last", last, false, since, "").asCommit(Commit.of());
+      assertThat(graph.apply(0, List.of(add)).outcomes().contains(ConstraintCommand.UNTRIED))
+          .isEqualTo(applies);
+      assertThat(graph.apply(0, commitOf(2, i -> Graphs.put(truck(i), "p0", -1L))).toString())
+          .contains("as another Truck does");
+    }
+  }
+
+  @Test
+  void andToOneThatTheyTakePastTheLimitOnKeys() {
+    try (Graph graph = new Graph()) {
+      tryAll(graph, 200, "(t:Sold) REQUIRE (t.id, t.p%d) IS UNIQUE");
+      assertThat(sellTrucks(graph, 28_000)).isInstanceOf(Committed.class);
+    }
+  }
+
+  /** Puts so many numbered constraints on trial, and returns the last. */
+  private static Constraint tryAll(Graph graph, int count, String form) {
+    List<Constraint> all =
+        IntStream.range(0, count)
+            .mapToObj(i -> ConstrainedCommits.parse(form.formatted(i)))
+            .toList();
+    graph.apply(
+        0,
+        all.stream().map(each -> new ConstraintCommand.Try(each).asCommit(Commit.of())).toList());
+    return all.getLast();
   }
 
   @Test

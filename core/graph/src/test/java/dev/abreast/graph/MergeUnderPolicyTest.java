@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.Policies;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Edge;
 import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A MERGE finds what its own statement has created, though a policy still hides that. */
 final class MergeUnderPolicyTest {
@@ -72,6 +74,23 @@ final class MergeUnderPolicyTest {
     String merge = "UNWIND range(1, 2000) AS i MERGE (x:Load {ref: i / 2}) SET x.owner = $auth.sub";
     assertThat(runAsAnn(merge + " RETURN count(DISTINCT x.ref)")).containsExactly(1001L);
     assertThat(store.run("MATCH (x:Load {owner: 'ann'}) RETURN count(x)")).containsExactly(1001L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE", "MERGE"})
+  void aNewEdgesKeyDoesNotTellOfAHiddenEdge(String verb) {
+    store.run(
+        "CREATE (u:User {id: 'ann'})-[:VOTED {owner: 'bo'}]->(:Poll {id: 1}), (:Poll {id: 2})");
+    String make =
+        "MATCH (u:User), (p:Poll) " + verb + " (u)-[e:%s {owner: $auth.sub}]->(p) RETURN e";
+    assertThat(runAsAnn(make.formatted("VOTED")))
+        .hasSize(2)
+        .noneMatch(MergeUnderPolicyTest::hasNoKey);
+    assertThat(runAsAnn(make.formatted("SAW"))).hasSize(2).allMatch(MergeUnderPolicyTest::hasNoKey);
+  }
+
+  private static boolean hasNoKey(Object edge) {
+    return ((Edge) edge).id().key().isEmpty();
   }
 
   private List<Object> runAsAnn(String statement) {

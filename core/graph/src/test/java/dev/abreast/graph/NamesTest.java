@@ -27,7 +27,7 @@ class NamesTest {
   private static final int BATCH = 1000;
   private static final int LIMIT = Store.MAX_LABELS_OR_TYPES;
 
-  private final Graph graph = new Graph();
+  private Graph graph = new Graph();
 
   @Test
   void namesThatComeAndGoNeverRunOutAndEveryNodeNumbersThemAlike() throws IOException {
@@ -36,12 +36,14 @@ class NamesTest {
     for (int first = 0; first < 2 * LIMIT; first += BATCH) {
       List<Change> refused = new ArrayList<>(useNames(-first - BATCH));
       refused.add(link(truck(-1), "AT", truck(-2)));
-      assertThat(graph.apply(0, new Commit(List.of(), refused))).isInstanceOf(Failure.class);
+      long timeMillis = 10L * first;
+      assertThat(graph.apply(timeMillis, new Commit(List.of(), refused)))
+          .isInstanceOf(Failure.class);
       List<byte[]> entry = List.of(encode(useNames(first)), encode(dropNames(first - BATCH)));
-      Applied applied = graph.apply(0, entry);
+      Applied applied = graph.apply(timeMillis, entry);
       assertThat(applied.outcomes()).hasOnlyElementsOfType(Committed.class);
       replica.replay(applied.block());
-      restarted.apply(0, entry);
+      restarted.apply(timeMillis, entry);
       if (first % (20 * BATCH) == 0) {
         restarted = Graphs.load(Graphs.bytes(restarted.checkpoint(true)), GraphOptions.DEFAULT);
       }
@@ -58,7 +60,26 @@ class NamesTest {
   }
 
   @Test
+  void aLabelOrTypeKeepsItsNumberForAMinuteAfterItsLastUse() {
+    graph.apply(0, Commit.of());
+    graph.apply(600_000, Commit.of());
+    for (int first = 0; first < 20 * BATCH; first += BATCH) {
+      apply(useNames(first));
+    }
+    long revision = graph.revision();
+    graph.apply(659_000, Commit.of());
+    for (int first = 0; first < 20 * BATCH; first += BATCH) {
+      apply(dropNames(first));
+    }
+    graph.apply(661_000, Commit.of());
+    graph.apply(718_000, Commit.of());
+    apply(useNames(-BATCH));
+    assertThat(Graphs.contents(graph.pin(revision)).vertices()).hasSize(20 * BATCH);
+  }
+
+  @Test
   void aReaderOfAFreedNameIsCancelledAndItsMaskOutlivesIt() {
+    graph = new Graph(new GraphOptions(3_600_000, 1L << 30));
     apply(useNames(-BATCH));
     apply(useNames(-2 * BATCH));
     apply(useNames(0));
@@ -66,6 +87,7 @@ class NamesTest {
     long mask = old.mask(Name.of("p7"));
     apply(dropNames(0));
     for (int first = BATCH; first < 20 * BATCH; first += BATCH) {
+      graph.apply(10L * first, Commit.of());
       apply(useNames(first));
       apply(dropNames(first));
     }

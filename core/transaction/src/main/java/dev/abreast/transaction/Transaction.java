@@ -164,7 +164,7 @@ public final class Transaction {
   public Rows run(Member statement, Program prepared) {
     Run run = new Run(prepared, statement.params(), this);
     try {
-      List<Row> rows = prepared.run(run, new Writes(run));
+      List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
       return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);
     } catch (QueryError error) {
       throw new AbreastException(error.failure());

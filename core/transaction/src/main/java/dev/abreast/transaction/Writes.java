@@ -1,5 +1,6 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
@@ -44,7 +45,13 @@ final class Writes {
    */
   private int deletesLeft;
 
-  Writes(Run run) {
+  /** The statement's policies as it carries them, and those for edge types once they are read. */
+  private final @Nullable String policies;
+
+  private @Nullable Map<String, String> edgePolicies;
+
+  Writes(Run run, @Nullable String policies) {
+    this.policies = policies;
     this.run = run;
     reader = run.reader;
     transaction = run.transaction;
@@ -130,7 +137,10 @@ final class Writes {
     return id;
   }
 
-  /** The first edge of a type between two vertices has no key, like one that a link makes. */
+  /**
+   * The first edge of a type between two vertices has no key, like one that a link makes. But where
+   * a policy may hide that edge, every new one gets a key, or it would tell.
+   */
   Edge createEdge(
       @Nullable Object start,
       String type,
@@ -139,7 +149,8 @@ final class Writes {
     Vertex from = end(start);
     Vertex to = end(goal);
     transaction.requireName(type, "an edge type");
-    EdgeId id = new EdgeId(from.id(), type, to.id());
+    EdgeId id =
+        new EdgeId(from.id(), type, to.id(), mayBeHidden(type) ? transaction.newName() : "");
     while (transaction.data.find(from, type, to, id.key()) != null
         || (!isAtLeast(Edition.SECOND) && reader.deleted.contains(id))) {
       run.budget.charge(2);
@@ -151,6 +162,13 @@ final class Writes {
       run.creations.add(edge);
     }
     return edge;
+  }
+
+  private boolean mayBeHidden(String type) {
+    if (edgePolicies == null) {
+      edgePolicies = policies == null ? Map.of() : Policies.decode(policies).policies().types();
+    }
+    return !edgePolicies.getOrDefault(type, "true").strip().equalsIgnoreCase("true");
   }
 
   private boolean isAtLeast(Edition edition) {

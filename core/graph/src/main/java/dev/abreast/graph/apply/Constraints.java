@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.constraint.ConstraintCommand;
+import dev.abreast.graph.constraint.LiveCarriers;
 import dev.abreast.graph.constraint.Rule;
 import dev.abreast.graph.constraint.StepCheck;
 import dev.abreast.graph.layout.PropertyChange;
@@ -28,6 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +81,10 @@ final class Constraints {
 
   private @Nullable StepCheck check;
   private boolean isPrepared;
+
+  /** The carriers that count for the checked constraints. */
+  private OtherLabels labels;
+
   private long labelsVersion;
 
   /** The pairs that the adopted constraints had as the step began. */
@@ -93,6 +101,7 @@ final class Constraints {
     this.store = store;
     this.definitions = definitions;
     this.queryIndexes = queryIndexes;
+    labels = store.otherLabels;
     for (Bytes in = new Bytes(0).wrap(store.registers.get(Register.TRIALS)); in.hasMore(); ) {
       Trial trial = new Trial();
       trials.put(ConstraintCodec.read(in), trial);
@@ -137,12 +146,12 @@ final class Constraints {
     return refusing;
   }
 
-  private void noteRefusal(Constraint constraint) {
+  private void noteRefusal(Rule broken) {
     refusedMillis = ageMillis;
     refusing =
         Stream.concat(
-                refusing.stream().filter(rule -> !rule.constraint.equals(constraint)),
-                Stream.of(new Rule(constraint, store.otherLabels)))
+                refusing.stream().filter(rule -> !rule.constraint.equals(broken.constraint)),
+                Stream.of(broken))
             .toList();
   }
 
@@ -153,10 +162,14 @@ final class Constraints {
     isPrepared = false;
   }
 
+  /** The feature level has risen. */
+  void onNewLevel() {
+    isPrepared = false;
+  }
+
   /** Gets ready to check a commit. No step may be open. */
   void prepare(long revision) {
-    boolean isOutdated =
-        !isPrepared || (check != null && labelsVersion != store.otherLabels.version());
+    boolean isOutdated = !isPrepared || (check != null && labelsVersion != labels.version());
     if (isOutdated) {
       listRules();
     }
@@ -173,8 +186,13 @@ final class Constraints {
   }
 
   private void listRules() {
+    if (!isPrepared && store.level.atLeast(FeatureLevel.TEN)) {
+      Set<String> subjects = all().map(Constraint::subject).collect(Collectors.toSet());
+      store.liveCarriers = new LiveCarriers(store, subjects);
+      labels = store.liveCarriers.labels;
+    }
     isPrepared = true;
-    labelsVersion = store.otherLabels.version();
+    labelsVersion = labels.version();
     checked = new ArrayList<>(definitions.constraints().values());
     pairsVersion = labelsVersion;
     pairsBefore = pairsOf(checked);
@@ -184,11 +202,24 @@ final class Constraints {
     keptIndexes = new HashSet<>();
     checked.forEach(constraint -> keptIndexes.addAll(indexesOf(constraint)));
     before.forEach(this::releaseUnlessNeeded);
-    check = checked.isEmpty() ? null : new StepCheck(store, checked, keptIndexes);
+    before.forEach(store.indexes::dropIfSurplus);
+    check =
+        checked.isEmpty()
+            ? null
+            : new StepCheck(store, labels, checked, definitions.constraints().size(), keptIndexes);
   }
 
   private List<IndexDefinition> indexesOf(Constraint constraint) {
-    return new Rule(constraint, store.otherLabels).indexes();
+    return Rule.takesIndexes(constraint)
+        ? new Rule(constraint, labelsFor(constraint)).indexes()
+        : List.of();
+  }
+
+  private OtherLabels labelsFor(Constraint constraint) {
+    return store.level.atLeast(FeatureLevel.TEN)
+            && !store.liveCarriers.follows(constraint.subject())
+        ? new LiveCarriers(store, Set.of(constraint.subject())).labels
+        : labels;
   }
 
   /** Returns how many of the slices are left. */
@@ -226,7 +257,7 @@ final class Constraints {
     }
     limitPairs(check);
     check.countKeys(edit);
-    if (check.countedKeys() > mostKeys) {
+    if (check.allKeys.all() > mostKeys && hasTooManyKeys(keys -> keys.all() > mostKeys)) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit sets at most "
@@ -239,10 +270,10 @@ final class Constraints {
 
   /** Each pair takes heap in a {@link Rule}, so they are counted before one is made. */
   private void limitPairs(StepCheck open) {
-    if (pairsVersion == store.otherLabels.version()) {
+    if (pairsVersion == labels.version()) {
       return;
     }
-    pairsVersion = store.otherLabels.version();
+    pairsVersion = labels.version();
     long pairs = pairsOf(definitions.constraints().values());
     long most = Math.max(MOST_PAIRS, pairsBefore);
     if (pairs > most) {
@@ -256,7 +287,7 @@ final class Constraints {
   private long pairsOf(Collection<Constraint> some) {
     return some.stream()
         .filter(constraint -> !constraint.isOfEdges())
-        .mapToLong(constraint -> store.otherLabels.countCarriersOf(constraint.subject()))
+        .mapToLong(constraint -> labelsFor(constraint).countCarriersOf(constraint.subject()))
         .sum();
   }
 
@@ -272,12 +303,27 @@ final class Constraints {
   private void endTrials(StepCheck open) {
     trials.clear();
     open.keepFirst(definitions.constraints().size());
+    Set<IndexDefinition> before = keptIndexes;
+    keptIndexes = all().flatMap(each -> indexesOf(each).stream()).collect(Collectors.toSet());
+    before.forEach(this::releaseUnlessNeeded);
     isPrepared = false;
   }
 
-  /** About how many entries the open step adds to indexes. Levels before 9 count none. */
-  long keysToFile() {
-    return check == null ? 0 : check.keysToFile();
+  /**
+   * Whether the open step's keys are past a limit. Levels before 9 count none. From level 10, the
+   * trials end instead if it is only for their keys.
+   */
+  boolean hasTooManyKeys(Predicate<StepCheck.KeyCount> isPastLimit) {
+    if (check == null || !isPastLimit.test(check.allKeys)) {
+      return false;
+    }
+    if (!store.level.atLeast(FeatureLevel.TEN) || isPastLimit.test(check.adoptedKeys)) {
+      return true;
+    }
+    if (!trials.isEmpty()) {
+      endTrials(check);
+    }
+    return false;
   }
 
   /** Says why the open step must be undone. If this is null, the step must be kept. */
@@ -285,7 +331,7 @@ final class Constraints {
     if (check == null) {
       return null;
     }
-    if (labelsVersion != store.otherLabels.version()) {
+    if (labelsVersion != labels.version()) {
       if (needTooManyIndexes(List.of())) {
         return pastLimit().at(Failure.NONE, revision);
       }
@@ -302,7 +348,7 @@ final class Constraints {
     SortedMap<String, Constraint> adopted = definitions.constraints();
     if (offences.firstKey() < adopted.size()) {
       String name = List.copyOf(adopted.keySet()).get(offences.firstKey());
-      noteRefusal(checked.get(offences.firstKey()));
+      noteRefusal(check.rule(offences.firstKey()));
       StepCheck.Offence first = offences.firstEntry().getValue();
       return new Refusal(ErrorCode.BAD_VALUE, Constraint.refusal(name, first.text()))
           .at(check.changeOf(first.touch()), revision);

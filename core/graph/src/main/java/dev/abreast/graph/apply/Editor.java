@@ -118,7 +118,8 @@ final class Editor {
   /** Keeps the step, or undoes it if it is past the limit or breaks a constraint. */
   @Nullable Failure end(long revision, @Nullable GraphLimit limit) {
     if (limit != null
-        && (limit.isExceededByStep() || limit.isExceededWithKeys(constraints.keysToFile()))) {
+        && (limit.isExceededByStep()
+            || constraints.hasTooManyKeys(keys -> limit.isExceededWithKeys(keys.indexed())))) {
       store.undoStep();
       return limit.refuseGrowth(revision);
     }

@@ -135,6 +135,7 @@ public final class Writer {
   public void raiseLevel(FeatureLevel level) {
     if (!store.level.atLeast(level)) {
       store.level = level;
+      constraints.onNewLevel();
       if (level.atLeast(FeatureLevel.THREE)) {
         // Refused commits of earlier levels may have left these wrong.
         store.otherLabels.noteOnly(store.propertyNames.hidden());
@@ -543,6 +544,9 @@ public final class Writer {
   private Committed addRevision(long nextDigest) {
     digest = nextDigest;
     loads.note(revision + 1);
+    if (store.level.atLeast(FeatureLevel.TEN)) {
+      store.reuseClock.note(revision + 1, clockMillis);
+    }
     store.history.addRevision(clockMillis, digest);
     return new Committed(++revision, clockMillis);
   }

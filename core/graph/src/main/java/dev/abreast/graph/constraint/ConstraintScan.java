@@ -1,7 +1,9 @@
 package dev.abreast.graph.constraint;
 
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.constraint.Rule.Home;
 import dev.abreast.graph.index.ElementWalk;
 import dev.abreast.graph.layout.Names;
@@ -32,7 +34,11 @@ public final class ConstraintScan {
   /** The graph must have reached the start of the trial. */
   public ConstraintScan(Graph graph, Constraint constraint) {
     this.graph = graph;
-    rule = new Rule(constraint, graph.pinNewest().otherLabelsInUse());
+    Snapshot data = graph.pinNewest();
+    List<Home> homes = Rule.homesOf(constraint, data.otherLabelsInUse());
+    Cursor members = new Cursor();
+    homes.removeIf(home -> home.mark() != null && !data.vertices(home.name(), members).next());
+    rule = new Rule(constraint, homes);
     walks = rule.homes.stream().map(rule::walk).toList();
   }
 

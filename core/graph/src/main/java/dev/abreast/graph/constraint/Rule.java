@@ -39,7 +39,7 @@ public final class Rule {
 
   public final Constraint constraint;
   final List<Name> properties;
-  final List<Home> homes = new ArrayList<>();
+  final List<Home> homes;
 
   /** Where a vertex's id is among the properties, or -1. */
   final int idAt;
@@ -48,25 +48,45 @@ public final class Rule {
   private final Name counted;
 
   public Rule(Constraint constraint, OtherLabels labels) {
+    this(constraint, homesOf(constraint, labels));
+  }
+
+  /** Unless it takes indexes, it shares the list of homes. */
+  Rule(Constraint constraint, List<Home> bare) {
     this.constraint = constraint;
     properties = constraint.demand().properties().stream().map(Name::of).toList();
     idAt = constraint.isOfEdges() ? -1 : properties.indexOf(ID);
     Name subject = Name.of(constraint.subject());
     counted = constraint.demand() instanceof FewEdges few ? Name.of(few.type()) : subject;
-    homes.add(new Home(subject, null, indexIn(subject, null)));
+    homes =
+        takesIndexes(constraint)
+            ? bare.stream()
+                .map(home -> new Home(home.name, home.mark, indexIn(home.name, home.mark)))
+                .toList()
+            : bare;
+  }
+
+  /** The homes of every constraint with this one's subject, with no indexes. */
+  static List<Home> homesOf(Constraint constraint, OtherLabels labels) {
+    List<Home> homes = new ArrayList<>();
+    homes.add(new Home(Name.of(constraint.subject()), null, null));
     if (!constraint.isOfEdges()) {
       for (String first : labels.carriersOf(constraint.subject())) {
         Name mark = Name.of(OtherLabels.property(first, constraint.subject()));
-        homes.add(new Home(Name.of(first), mark, indexIn(Name.of(first), mark)));
+        homes.add(new Home(Name.of(first), mark, null));
       }
     }
+    return homes;
+  }
+
+  /** Whether it has an index in each home. A key with a vertex's id needs none. */
+  public static boolean takesIndexes(Constraint constraint) {
+    return constraint.demand() instanceof Unique unique
+        && (constraint.isOfEdges() || !unique.properties().contains(ID.text()));
   }
 
   /** It files by the mark too, so that the vertices without it take no room and slow no search. */
-  private @Nullable IndexDefinition indexIn(Name home, @Nullable Name mark) {
-    if (!isUnique() || idAt >= 0) {
-      return null;
-    }
+  private IndexDefinition indexIn(Name home, @Nullable Name mark) {
     List<Field> fields = new ArrayList<>();
     properties.forEach(name -> fields.add(new Field(name, Axis.HASH)));
     if (mark != null) {

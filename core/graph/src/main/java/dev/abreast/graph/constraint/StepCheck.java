@@ -4,6 +4,7 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.Triggers.Trigger;
 import dev.abreast.graph.layout.EdgeEnds;
 import dev.abreast.graph.layout.PropertyChange;
@@ -58,11 +59,38 @@ public final class StepCheck {
   /** A key that a touched element has under the constraint with this number. */
   private record Claim(int number, long handle, List<Object> key, int touch) {}
 
+  /** How many unique keys a step has set. */
+  public static final class KeyCount {
+    private long all;
+    private long indexed;
+
+    public long all() {
+      return all;
+    }
+
+    /** How many of them have an index. */
+    public long indexed() {
+      return indexed;
+    }
+
+    private void add(Trigger trigger) {
+      all++;
+      indexed += trigger.home().index() == null ? 0 : 1;
+    }
+
+    private void clear() {
+      all = 0;
+      indexed = 0;
+    }
+  }
+
   private interface Visitor {
     void visit(Trigger trigger, long handle, int touch);
   }
 
   private final Store store;
+  private final OtherLabels labels;
+  private final int adopted;
   private final ChangeLog touches;
   private List<Constraint> constraints;
   private final StoreSnapshot data;
@@ -89,8 +117,12 @@ public final class StepCheck {
 
   private long keptLosses;
   private int edits;
-  private long countedKeys;
-  private long keysToFile;
+
+  /** The step's {@linkplain #countKeys counted} keys. */
+  public final KeyCount allKeys = new KeyCount();
+
+  /** The same without those of trials. */
+  public final KeyCount adoptedKeys = new KeyCount();
 
   /** Whether the step's {@link EdgeDuplicates} are overlooked, once it has had one. */
   private @Nullable Boolean overlooks;
@@ -100,10 +132,18 @@ public final class StepCheck {
   /**
    * Checks for these constraints.
    *
+   * @param adopted how many of them are adopted. Those on trial come last
    * @param indexes those that the constraints need as each step begins. If a step gives their label
    *     to a new kind of vertex, it touches all that have it, so that takes no index yet
    */
-  public StepCheck(Store store, List<Constraint> constraints, Set<IndexDefinition> indexes) {
+  public StepCheck(
+      Store store,
+      OtherLabels labels,
+      List<Constraint> constraints,
+      int adopted,
+      Set<IndexDefinition> indexes) {
+    this.labels = labels;
+    this.adopted = adopted;
     this.store = store;
     this.constraints = constraints;
     touches = store.touches;
@@ -112,7 +152,7 @@ public final class StepCheck {
     needed = indexes;
     claimCounts = new int[constraints.size()];
     holders = new KeyHolders(data, proved::contains);
-    triggers = new Triggers(store, constraints);
+    triggers = new Triggers(store, labels, constraints);
   }
 
   /** Notes which of the indexes the node has now. */
@@ -125,13 +165,13 @@ public final class StepCheck {
   /** Checks no more than the first so many constraints from now on. */
   public void keepFirst(int count) {
     constraints = constraints.subList(0, count);
-    triggers = new Triggers(store, constraints);
+    triggers = new Triggers(store, labels, constraints);
   }
 
   public void beginStep() {
     edits = 0;
-    countedKeys = 0;
-    keysToFile = 0;
+    allKeys.clear();
+    adoptedKeys.clear();
     changeEnds.clear();
     changeEnds.trim(KEPT_ROOM);
   }
@@ -165,8 +205,10 @@ public final class StepCheck {
           && ((mask & Keys.EXISTENCE) != 0 || altersKey(edit, trigger))
           && element.moveTo(rule, trigger.home(), subject < 0 ? (int) subject : subject)
           && rule.firstMissingIn(element) == null) {
-        countedKeys++;
-        keysToFile += trigger.home().index() == null ? 0 : 1;
+        allKeys.add(trigger);
+        if (trigger.number() < adopted) {
+          adoptedKeys.add(trigger);
+        }
       }
     }
   }
@@ -182,19 +224,14 @@ public final class StepCheck {
     return mark != null && edit.alters(data.numberOf(mark));
   }
 
-  /** How many unique keys the step has set. */
-  public long countedKeys() {
-    return countedKeys;
-  }
-
-  /** How many of the {@linkplain #countKeys counted} keys have an index. */
-  public long keysToFile() {
-    return keysToFile;
+  /** That of the constraint with this place in the list. */
+  public Rule rule(int number) {
+    return triggers.rule(number);
   }
 
   private void renewTriggers() {
     if (!triggers.isCurrent()) {
-      triggers = new Triggers(store, constraints);
+      triggers = new Triggers(store, labels, constraints);
     }
   }
 
@@ -366,7 +403,7 @@ public final class StepCheck {
   }
 
   private void scanHomesWithoutIndex(int number) {
-    Rule rule = new Rule(constraints.get(number), store.otherLabels);
+    Rule rule = rule(number);
     StoredElement holder = new StoredElement(data);
     for (Rule.Home home : rule.homes) {
       if (needed.contains(home.index()) && !proved.contains(home.index())) {

@@ -175,6 +175,14 @@ public final class Indexes {
     }
   }
 
+  /** Drops an index that is not kept, if there are too many. No step may be open. */
+  public void dropIfSurplus(IndexDefinition definition) {
+    PropertyIndex index = current(definition);
+    if (index != null && !index.isKept && count() > MAX_COUNT) {
+      drop(index);
+    }
+  }
+
   /** As {@link dev.abreast.graph.Graph#auditIndexes}. */
   public Optional<IndexDefinition> audit(long revision) {
     for (int tried = 0; tried < all.size(); tried++) {

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>From feature level 2, once many names are unused, a new name takes the number of the one that
  * has been unused longest. Older revisions find a property's old name among the {@link
  * RetiredNames}. The numbers of labels and types are part of handles, so a node that still has such
- * a name's last use in history forgets that far.
+ * a name's last use in history forgets that far. From level 10, they are therefore reused only
+ * after a minute, or once no number is left.
  *
  * <p>A reader may find a name that is being added, and is then taken back. That is harmless: its
  * number occurs in no revision that the reader can have pinned.
@@ -208,17 +209,28 @@ public final class Names {
 
   /** Adds a name. A label that gets a new number gets its {@link Entry#members} from the caller. */
   public Entry add(String text, IntSupplier newMembers) {
-    if (unused.size() >= (size == maxSize ? 1 : UNUSED_BEFORE_REUSE)
-        && store.level.atLeast(FeatureLevel.TWO)) {
+    boolean hasSpare =
+        unused.size() >= (size == maxSize ? 1 : UNUSED_BEFORE_REUSE)
+            && store.level.atLeast(FeatureLevel.TWO);
+    if (hasSpare && (size == maxSize || !isRecent(unused.getFirst()))) {
       return replaceUnused(text);
     }
     if (size == maxSize) {
       throw new Refusal(ErrorCode.TOO_LARGE, "a graph has at most " + maxSize + " " + plural);
     }
     if (size >= PERMANENT) {
-      store.nameRoom.admit(text.getBytes(UTF_8).length, 0);
+      // Sparing history must not get a short name refused. Labels and types are few enough for
+      // that.
+      store.nameRoom.admit(text.getBytes(UTF_8).length, hasSpare ? LogicalSize.ofName(0) : 0);
     }
     return install(append(text, newMembers.getAsInt(), sinceNow()));
+  }
+
+  /** Whether replacing it would end the history of the last minute. */
+  private boolean isRecent(Entry entry) {
+    return store.level.atLeast(FeatureLevel.TEN)
+        && !isOfProperties()
+        && entry.unusedSince > store.reuseClock.oldRevision();
   }
 
   /** Adds a name from a checkpoint. {@link #endLoading} follows the last. */
@@ -297,6 +309,7 @@ public final class Names {
   private void noteCarrier(Entry entry, boolean isKnown) {
     if (isOfProperties() || !store.level.atLeast(FeatureLevel.THREE)) {
       store.otherLabels.note(entry.name.text(), isKnown);
+      store.liveCarriers.onProperty(entry);
     }
   }
 
@@ -336,6 +349,9 @@ public final class Names {
   private void noteUse(Entry entry, long countBefore) {
     if ((countBefore > 0) != (entry.countWithStep() > 0)) {
       numbersInUse.set(entry.number, countBefore <= 0);
+      if (equals(store.labels)) {
+        store.liveCarriers.onLabel(entry);
+      }
     }
   }
 

@@ -57,7 +57,10 @@ public final class Registers {
     CONSTRAINTS,
 
     /** The constraints that are on trial, from feature level 8. It is set only for a checkpoint. */
-    TRIALS
+    TRIALS,
+
+    /** Two revisions by which names age, from feature level 10. */
+    REUSE_CLOCK
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -6,6 +6,7 @@ import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.EdgeDuplicates;
+import dev.abreast.graph.constraint.LiveCarriers;
 import dev.abreast.graph.index.EdgesByKey;
 import dev.abreast.graph.index.IndexUpkeep;
 import dev.abreast.graph.index.Indexes;
@@ -17,6 +18,7 @@ import dev.abreast.graph.layout.NameRoom;
 import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.PropertyTypes;
+import dev.abreast.graph.layout.ReuseClock;
 import dev.abreast.graph.memory.Allocator;
 import dev.abreast.graph.memory.HashIndex;
 import dev.abreast.graph.memory.Memory;
@@ -26,6 +28,7 @@ import dev.abreast.graph.version.History;
 import dev.abreast.graph.version.Horizon;
 import dev.abreast.graph.version.UndoLog;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +75,7 @@ public final class Store {
   public final ListOwners owners = new ListOwners();
   public final PropertyTypes propertyTypes = new PropertyTypes();
   public final Registers registers = new Registers();
+  public final ReuseClock reuseClock = new ReuseClock(registers);
   public final History history;
   public final GraphOptions options;
 
@@ -80,6 +84,9 @@ public final class Store {
 
   /** Those of a log that release 0.9.0 may have applied. */
   public EdgeDuplicates edgeDuplicates = new EdgeDuplicates(_ -> false);
+
+  /** Those of the labels under constraints, which the dictionaries keep current. */
+  public LiveCarriers liveCarriers = new LiveCarriers(this, Set.of());
 
   /** The checkpoint that an increment would add to, or null. */
   public volatile Checkpoint.@Nullable Parent parent;
