@@ -161,6 +161,7 @@ final class BatchOverlap {
         || alwaysPrecedes(write, other)
         || alwaysPrecedes(other, write)
         || leavesKey(write, other)
+        || ((usesOwnNew(write) || usesOwnNew(other)) && !mayFindNew(sharing))
         || (deletes(write.action()) && deletes(use))) {
       return false;
     }
@@ -188,6 +189,21 @@ final class BatchOverlap {
               && sharing.mayShare(written, used);
       case FIND, USE, READ_LABEL, READ_PROPERTY, REQUIRE_NO_EDGE -> false;
     };
+  }
+
+  private boolean usesOwnNew(Access access) {
+    return access.action() != Action.CREATE && footprint.facts.isAlwaysNew(access.element());
+  }
+
+  /** Another row must find a new element before anything else that is done to it can matter. */
+  private boolean mayFindNew(Sharing sharing) {
+    return footprint.accesses.stream()
+        .filter(
+            each -> each.action() == Action.CREATE && footprint.facts.isAlwaysNew(each.element()))
+        .anyMatch(create ->
+            footprint.accesses.stream()
+                .filter(each -> each.action() == Action.FIND && !usesOwnNew(each))
+                .anyMatch(find -> sharing.mayFind(find.element(), create.element())));
   }
 
   /** No row has a merged element until ON CREATE is done with it. */

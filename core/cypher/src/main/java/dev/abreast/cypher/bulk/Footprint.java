@@ -543,18 +543,15 @@ final class Footprint {
           facts.isEdge(element)
               ? action == Action.READ_LABEL
               : action == Action.READ_PROPERTY && Entities.ID.equals(name);
-      // Another row must find a new element before it can do anything else to it.
-      if (action == Action.CREATE || !facts.isAlwaysNew(element)) {
-        accesses.add(
-            new Access(
-                isFixed ? Action.USE : action,
-                element,
-                name,
-                section,
-                phase,
-                routine,
-                roles.getOrDefault(element, Role.NONE)));
-      }
+      accesses.add(
+          new Access(
+              isFixed ? Action.USE : action,
+              element,
+              name,
+              section,
+              phase,
+              routine,
+              roles.getOrDefault(element, Role.NONE)));
     }
   }
 }

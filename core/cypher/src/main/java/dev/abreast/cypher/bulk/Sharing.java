@@ -48,7 +48,8 @@ final class Sharing {
   }
 
   boolean mayShare(Variable one, Variable other) {
-    if (facts.isEdge(one) != facts.isEdge(other)) {
+    if (facts.isEdge(one) != facts.isEdge(other)
+        || (facts.isAlwaysNew(one) && facts.isAlwaysNew(other))) {
       return false;
     }
     return facts.isEdge(one)
@@ -87,7 +88,7 @@ final class Sharing {
 
   private boolean mayShareVertex(Variable one, Variable other) {
     if (facts.isAlwaysNew(one)) {
-      return !facts.isAlwaysNew(other) && mayFind(other, one);
+      return mayFind(other, one);
     }
     if (facts.isAlwaysNew(other)) {
       return mayFind(one, other);

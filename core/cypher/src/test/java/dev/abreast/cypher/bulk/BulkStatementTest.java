@@ -267,4 +267,26 @@ final class BulkStatementTest {
     assertThatThrownBy(() -> BulkStatement.firstRight(ofOther, losesOrder))
         .hasMessageContaining("the order of the rows");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE (i:Invoice {n: COUNT { (:Invoice {depot: d.id}) }}) SET i.depot = d.id",
+        "CREATE (i:Invoice {n: COUNT { (:Invoice:Open) }}) SET i:Open",
+        "CREATE (a)-[r:Q {n: COUNT { (d)<-[:Q {ok: true}]-() }}]->(d) SET r.ok = true",
+        "CREATE (a)-[r:Q]->(d), (:N {id: a.id, n: COUNT { (d)<-[:Q]-() }}) DELETE r"
+      })
+  void aNewElementThatAnotherRowCanFindMayNotChangeLater(String writes) {
+    String text = "MATCH (a:A)-[:AT]->(d:D) " + writes;
+    assertThatThrownBy(() ->
+            BulkStatement.firstRight(
+                BulkStatement.parse(text).plans(), question -> question.mostValues() > 0))
+        .hasMessageContaining("another batch");
+  }
+
+  @Test
+  void oneThatNoRowCanFindMay() {
+    mergesThatGiveOneGraphInAnyBatchesAreTaken(
+        "MATCH (t)-[:HAS]->(i:Item) WITH t, i.size AS size CREATE (j:Item) SET j.size = size");
+  }
 }
