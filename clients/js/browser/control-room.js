@@ -142,9 +142,10 @@ async function theHeaderTellsTheTruthInBothTabs(page) {
   assert.ok((await revision(page)) >= inRoom);
   await shows(page, "#results td", "delivered");
   // This group hardly ever gets a push, so it is soon behind the other.
-  await page.fill("#queries", "MATCH (d:Depot {id: 1}) RETURN d.name");
+  await page.fill("#queries", "MATCH (d:Depot {id: 1}) RETURN d.name, 2.0");
   await page.click("#editor button");
   await shows(page, "#results td", MARKUP);
+  assert.equal(await page.locator("#results td").last().textContent(), "2.0");
   assert.equal(await page.locator("#injected").count(), 0);
   await page.click("#show-room");
   await advances(page);
@@ -165,6 +166,12 @@ async function theSearchIsLiveAndPaged(page) {
   const first = await page.locator("#found tbody tr").count();
   await page.click("#more");
   await shows(page, "#shown", `the first ${first + 12} found`);
+  // No answer can come within one task.
+  const leftOver = await page.locator("#typed").evaluate((box) => {
+    box.dispatchEvent(new Event("input"));
+    return document.querySelectorAll("#found tbody tr").length;
+  });
+  assert.equal(leftOver, 0);
   await page.locator("#typed").pressSequentially("skoda lia");
   await shows(page, "#shown", /^0 found/);
   await client.commit({ do: [{ put: ["Truck", 900002], set: { model: "LIAZ Škoda" } }] });
@@ -228,14 +235,15 @@ async function aSmallPhoneShowsAllAndKeepsItsDesk(open) {
   await page.close();
 }
 
-async function theNodeThatServesThePageCanBeKilled(page) {
+async function theNodeThatServesThePageCanBeKilled(page, other) {
   await page.locator("#nodes li", { hasText: "serves you" }).locator("button").click();
   await shows(page, "#notice", "Killed voter-");
   await shows(page, "#nodes .down", "down");
   await advances(page);
   await shows(page, "#notice", "Every node is back.");
-  await page.click("#kill");
+  await other.click("#kill");
   await shows(page, "#nodes .down", "down");
+  assert.notEqual(await page.textContent("#notice"), "Every node is back.");
   await advances(page);
   await shows(page, "#nodes .leader", "leader");
   await shows(page, "#live", "live");
@@ -263,6 +271,6 @@ await withPage(pageUrl, async (page, open) => {
   await theSearchIsLiveAndPaged(page);
   await anOutageMisleadsNobody(open);
   await aSmallPhoneShowsAllAndKeepsItsDesk(open);
-  await theNodeThatServesThePageCanBeKilled(page);
+  await theNodeThatServesThePageCanBeKilled(page, await open());
   assert.match(await page.textContent("#torn"), /^0 of \d[\d,]+$/);
 }).finally(() => client.close());

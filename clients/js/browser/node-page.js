@@ -123,6 +123,53 @@ async function aStringDoesNotPassForAnotherType(page) {
   await signIn(page, tokens.read);
   await watch(page, "RETURN 2, '2', null, 'null', 'two'");
   await shows(page, "#results tbody tr", /^2"2"null"null"two$/);
+  const others = [
+    "2027-01-05",
+    "2027-01-05T08:00Z",
+    "08:00",
+    "P1D",
+    "PT5M",
+    "NaN",
+    "-Infinity",
+    "point({x: 1})",
+    "(:Truck {id: 1})",
+  ];
+  const plain = ["Prague", "12 Main Street", "(none)"];
+  await watch(page, `RETURN ${[...others, ...plain].map((text) => `'${text}'`)}`);
+  await shows(page, "#results td", "Prague");
+  assert.deepEqual(await page.locator("#results td").allTextContents(), [
+    ...others.map((text) => `"${text}"`),
+    ...plain,
+  ]);
+}
+
+async function aMapDoesNotPassForAVertexOrAnEdge(page) {
+  await client.commit({
+    do: [{ cypher: "CREATE (a:Pier {id: 1})-[:FERRY]->(a), (a)-[:FERRY]->(a)" }],
+  });
+  await signIn(page, tokens.read);
+  await watch(
+    page,
+    "MATCH (a:Pier)-[r]->() RETURN a, {label: 'Pier', id: 1, properties: {}}, {type: 'T', from: 1, to: 2, properties: {}}, r",
+  );
+  await shows(page, "#results td", "FERRY");
+  const [vertex, likeVertex, likeEdge, edge, , , , parallel] = await page
+    .locator("#results td")
+    .allTextContents();
+  assert.equal(vertex, "(:Pier {id: 1})");
+  assert.equal(likeVertex, '{id: 1, label: "Pier", properties: {}}');
+  assert.equal(likeEdge, '{from: 1, properties: {}, to: 2, type: "T"}');
+  assert.match(edge, /^\(:Pier \{id: 1\}\)-\[:FERRY/);
+  assert.notEqual(edge, parallel);
+}
+
+/** Takes from a page what older browsers lack for reading and writing a number's own digits. */
+async function asOlderBrowser(page) {
+  await page.addInitScript(() => {
+    const { parse } = JSON;
+    JSON.rawJSON = undefined;
+    JSON.parse = (text, revive) => parse(text, revive && ((key, value) => revive(key, value)));
+  });
 }
 
 async function aWholeDoubleDoesNotPassForAnInteger(page) {
@@ -240,9 +287,10 @@ await withPage(url, async (page, open) => {
   await asReaderOnAPhone(await open(PHONE));
   await asConsole(await open());
   await asMetrics(await open());
-  await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open());
+  await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open(LAPTOP, asOlderBrowser));
   await aSearchAdmitsThatNamesAreSampled(await open());
   await aStringDoesNotPassForAnotherType(await open());
+  await aMapDoesNotPassForAVertexOrAnEdge(await open());
   await aWholeDoubleDoesNotPassForAnInteger(await open());
   await anOutageHidesNoNoticeAndEndsAPause(open);
   await aNoticeGoesWithTheRowThatBeliesIt(open);

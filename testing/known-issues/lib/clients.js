@@ -8,20 +8,6 @@ const { ROOT, LAUNCHER, sleep, now, until, list, writeFile, cleanups } = require
 const jsModule = (file) => import(pathToFileURL(`${ROOT}/clients/js/${file}`));
 const jsClient = () => jsModule("src/node.js");
 
-/** The texts of the cells that a node's page shows for a query, in Chromium. */
-async function cellsOnPage(n, query) {
-  const { withPage } = await jsModule("browser/page.js");
-  let texts;
-  await withPage(n.url, async (page) => {
-    await page.fill("#script", query);
-    await page.click("#editor .primary");
-    const cells = page.locator("#results tbody td");
-    await cells.first().waitFor();
-    texts = await cells.allTextContents();
-  });
-  return texts;
-}
-
 /** Runs one source file with the Java client. `say` sends it a line, and `next` gives its next line of output. */
 function javaProgram(source, args) {
   const jars = path.join(LAUNCHER, "../../lib/*");
@@ -93,4 +79,4 @@ function staleClock() {
   return clock;
 }
 
-module.exports = { jsClient, cellsOnPage, javaProgram, clientAt, slowMembers, staleClock };
+module.exports = { jsClient, javaProgram, clientAt, slowMembers, staleClock };

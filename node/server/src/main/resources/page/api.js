@@ -1,6 +1,6 @@
 import { AbreastError, connect } from "./abreast/index.js";
 import { openSocket } from "./doubles.js";
-import { parseExactly } from "./script.js";
+import { parseExactly, stringifyExactly } from "./script.js";
 
 const TIMEOUT_MS = 10_000;
 
@@ -32,7 +32,7 @@ export function nodeApi(token) {
       const [ok, answer] = await fetch(path, {
         headers: token ? { authorization: `Bearer ${token}` } : {},
         signal: AbortSignal.timeout(TIMEOUT_MS),
-        ...(body && { method: "POST", body: JSON.stringify(body) }),
+        ...(body && { method: "POST", body: stringifyExactly(body) }),
       })
         .then(async (response) => [response.ok, parseExactly(await response.text())])
         .catch(() => [false, { code: "unavailable", message: "this node does not answer" }]);

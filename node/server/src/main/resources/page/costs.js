@@ -1,6 +1,7 @@
 /** @import { Api } from "./api.js" */
 /** @import { Column } from "./table.js" */
 import { byId } from "./dom.js";
+import { stringifyExactly } from "./script.js";
 import { table } from "./table.js";
 import { count, sentence } from "./text.js";
 
@@ -12,6 +13,7 @@ import { count, sentence } from "./text.js";
  * @property {number} views
  * @property {number} groups
  * @property {number} work
+ * @property {number} cpu_ms
  * @property {number} advances
  * @property {number} wasted_advances
  * @property {number} memory_bytes
@@ -44,6 +46,7 @@ export function startCosts(api, watch) {
       { title: "Work", text: (c) => count(c.work), style: "bar", fill: (c) => c.work / mostWork },
       { title: "Query", text: describe, style: "query" },
       detail,
+      figure("CPU", (c) => `${count(c.cpu_ms)} ms`),
       figure("Groups", (c) => count(c.groups)),
       figure("Advances", (c) => count(c.advances)),
       figure("Wasted", (c) => `${Math.round((100 * c.wasted_advances) / (c.advances || 1))}%`),
@@ -63,7 +66,7 @@ export function startCosts(api, watch) {
   );
   const showViews = ranking("views", {
     title: "Parameters",
-    text: (c) => JSON.stringify(c.params),
+    text: (c) => stringifyExactly(c.params),
     style: "value",
   });
 

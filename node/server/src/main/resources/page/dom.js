@@ -68,7 +68,8 @@ export function keyedList(parent, keyOf, create) {
     const before = children;
     children = new Map();
     items.forEach((item, position) => {
-      const key = keyOf(item, position);
+      const wanted = keyOf(item, position);
+      const key = children.has(wanted) ? Symbol("repeated") : wanted;
       const child = before.get(key) ?? create();
       before.delete(key);
       children.set(key, child);

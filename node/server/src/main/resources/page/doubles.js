@@ -6,10 +6,18 @@ export const WHOLE_DOUBLE = `double ${Math.random()}`;
 /** A number, or else a string, which may seem to hold one. */
 const NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?/g;
 
+/**
+ * Rewrites the numbers of a JSON text.
+ * @param {string} json
+ * @param {(number: string) => string} rewrite
+ */
+export const mapNumbers = (json, rewrite) =>
+  json.replace(NUMBER, (token) => (token.startsWith('"') ? token : rewrite(token)));
+
 /** @param {string} json */
 function markDoubles(json) {
-  return json.replace(NUMBER, (token) => {
-    if (!/^-?\d+[.eE]/.test(token)) return token;
+  return mapNumbers(json, (token) => {
+    if (!/[.eE]/.test(token)) return token;
     const digits = Object.is(Number(token), -0) ? "-0" : String(Number(token));
     return /^-?\d+$/.test(digits) ? `{"${WHOLE_DOUBLE}":"${digits}.0"}` : token;
   });

@@ -7,7 +7,11 @@ const SHOWN_ROWS = 200;
 const SHOWN_CHARS = 2000;
 
 /** A string like this is shown in quotes, so that the id "2" is not taken for the id 2. */
-const LIKE_ANOTHER_TYPE = /^(null|true|false|-?\d+(\.\d+)?(e[+-]?\d+)?|["[{].*)$/s;
+const LIKE_ANOTHER_TYPE = [
+  /^\s*(null|true|false|NaN|-?Infinity|-?\d+(\.\d+)?(e[+-]?\d+)?)\s*$/,
+  /^\s*(["[{]|\(:|point\()/,
+  /^\s*([-+]?\d{4,}-\d\d-\d\d(T\S+)?|\d\d:\d\d\S*|PT?-?\d[-\d.YMWDTHS]*[YMWDHS])\s*$/,
+];
 
 /**
  * Adds a panel for one member's rows.
@@ -53,6 +57,9 @@ function column(title, position) {
 
 /** @param {Value | undefined} value */
 function cellText(value) {
-  const text = typeof value === "string" && !LIKE_ANOTHER_TYPE.test(value) ? value : literal(value);
+  const text =
+    typeof value === "string" && !LIKE_ANOTHER_TYPE.some((form) => form.test(value))
+      ? value
+      : literal(value);
   return text.length > SHOWN_CHARS ? `${text.slice(0, SHOWN_CHARS)}…` : text;
 }

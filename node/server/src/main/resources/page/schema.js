@@ -75,12 +75,16 @@ function labelEntry(label) {
   const properties = ["id", ...label.properties];
   const columns = properties.slice(0, MOST_COLUMNS).map((name) => `n.${quoted(name)}`);
   const others = label.other_labels.map((name) => `:${name}`).join(" ");
+  const note =
+    properties.length > MOST_COLUMNS
+      ? `// The first ${MOST_COLUMNS} of ${properties.length} properties. RETURN n shows all.\n`
+      : "";
   return {
     ...label,
     properties,
     title: `:${label.name}`,
     detail: others && `some are also ${others}`,
-    query: `MATCH (n:${quoted(label.name)})\nRETURN ${columns.join(", ")} LIMIT 25`,
+    query: `${note}MATCH (n:${quoted(label.name)})\nRETURN ${columns.join(", ")} LIMIT 25`,
   };
 }
 

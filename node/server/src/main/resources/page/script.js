@@ -1,5 +1,9 @@
 /** @import { Members, Value } from "./abreast/index.js" */
+import { mapNumbers } from "./doubles.js";
 import { quoted } from "./text.js";
+
+/** The only key of a map that stands for a number as it was spelled. No data can know it. */
+const DIGITS = `digits ${Math.random()}`;
 
 const COMMENT = /\/\/.*|\/\*[\s\S]*?\*\//g;
 
@@ -31,35 +35,42 @@ export function toMembers(script, params = {}) {
  * @returns {Record<string, Value>}
  */
 export function toParams(json) {
-  /** @type {(key: string, value: unknown, context?: { source?: string }) => unknown} */
-  const exact = (_, value, context) => {
-    const digits = typeof value === "number" ? (context?.source ?? String(value)) : "";
-    return /^-?\d+$/.test(digits) ? BigInt(digits) : value;
-  };
   const advice = 'The parameters must be a JSON object, such as {"id": 17}.';
   let params;
   try {
-    params = JSON.parse(json.trim() || "{}", exact);
+    params = JSON.parse(json.trim() || "{}");
   } catch (fault) {
     throw new Error(`${advice}\n${/** @type {Error} */ (fault).message}`);
   }
   if (!params || typeof params !== "object" || Array.isArray(params)) throw new Error(advice);
-  return params;
+  return JSON.parse(
+    wrapNumbers(json.trim() || "{}", (digits) => /^-?\d+$/.test(digits)),
+    (_, value) => (value?.[DIGITS] ? BigInt(value[DIGITS]) : value),
+  );
 }
 
 /**
- * Reads JSON so that `JSON.stringify` gives its numbers back as they were, such as 2.0.
+ * @param {string} json
+ * @param {(digits: string) => boolean} isWrapped
+ */
+const wrapNumbers = (json, isWrapped) =>
+  mapNumbers(json, (digits) => (isWrapped(digits) ? `{"${DIGITS}":"${digits}"}` : digits));
+
+/**
+ * Reads JSON so that {@link stringifyExactly} gives its numbers back as they were, such as 2.0.
  * @param {string} json
  */
-export function parseExactly(json) {
-  const { rawJSON } = /** @type {{ rawJSON?: (text: string) => unknown }} */ (JSON);
-  /** @type {(key: string, value: unknown, context?: { source?: string }) => unknown} */
-  const exact = (_, value, { source } = {}) =>
-    Number.isInteger(value) && source && source !== String(value) && rawJSON
-      ? rawJSON(source)
-      : value;
-  return JSON.parse(json, exact);
-}
+export const parseExactly = (json) =>
+  JSON.parse(
+    wrapNumbers(
+      json,
+      (digits) => Number.isInteger(Number(digits)) && digits !== String(Number(digits)),
+    ),
+  );
+
+/** @param {unknown} value */
+export const stringifyExactly = (value) =>
+  JSON.stringify(value).replace(new RegExp(`\\{"${DIGITS}":"([^"]+)"\\}`, "g"), "$1");
 
 /**
  * Adds a query's parameters to the editor's. One that has another value there gets a new name.
@@ -76,14 +87,14 @@ export function withParams(json, query, added) {
     /** @param {string} one */
     const isTaken = (one) =>
       (one !== name && Object.hasOwn(added, one)) ||
-      (all.has(one) && JSON.stringify(all.get(one)) !== JSON.stringify(value));
+      (all.has(one) && stringifyExactly(all.get(one)) !== stringifyExactly(value));
     let free = name;
     for (let n = 2; isTaken(free); n++) free = `${name}_${n}`;
     all.set(free, value);
     if (free !== name) renamed.set(name, `$${quoted(free)}`);
   }
   return [
-    JSON.stringify(Object.fromEntries(all)),
+    stringifyExactly(Object.fromEntries(all)),
     query.replace(PARAMETER, (text, name) => renamed.get(name?.replaceAll("`", "")) ?? text),
   ];
 }

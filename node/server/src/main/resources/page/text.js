@@ -47,14 +47,17 @@ export function literal(value) {
   if (value instanceof Date) return /** @type {{ iso?: string }} */ (value).iso ?? value.toJSON();
   const map = /** @type {Record<string, Value>} */ (value);
   const keys = Object.keys(map).sort().join();
+  // A node sends a map's keys in order, and never so those of a vertex or an edge.
+  const isElement = Object.keys(map).join() !== keys;
   const properties = /** @type {Record<string, Value>} */ (map.properties);
-  if (/^id,label,(labels,)?properties$/.test(keys)) {
+  if (isElement && /^id,label,(labels,)?properties$/.test(keys)) {
     const labels = [map.labels ?? map.label].flat().map((label) => quoted(String(label)));
     return `(:${labels.join(":")} ${literal({ id: map.id ?? null, ...properties })})`;
   }
-  if (/^from,(key,)?properties,to,type$/.test(keys)) {
+  if (isElement && /^from,(key,)?properties,to,type$/.test(keys)) {
     const detail = Object.keys(properties ?? {}).length > 0 ? ` ${literal(properties)}` : "";
-    return `${end(map.from)}-[:${quoted(String(map.type))}${detail}]->${end(map.to)}`;
+    const key = map.key === undefined || map.key === "" ? "" : ` key ${literal(map.key)}`;
+    return `${end(map.from)}-[:${quoted(String(map.type))}${key}${detail}]->${end(map.to)}`;
   }
   if (keys === WHOLE_DOUBLE) return String(map[keys]);
   if (keys === "$point") return `point(${literal(map.$point)})`;

@@ -1,7 +1,8 @@
 /** @import { GroupState } from "../page/abreast/index.js" */
 import { connect } from "../page/abreast/index.js";
 import { byId, element, keyedList, showStatus } from "../page/dom.js";
-import { endOutage, notifyOfOutage } from "./notice.js";
+import { openSocket } from "../page/doubles.js";
+import { beginOutage, endOutage, notifyOfOutage } from "./notice.js";
 import { startOwnQueries } from "./own.js";
 import { startRoom } from "./room.js";
 import { startSearch } from "./search.js";
@@ -17,7 +18,11 @@ const RATE_WINDOW_MS = 3000;
 /** @returns {Promise<NodeCard[]>} */
 const fetchNodes = async () => (await fetch("nodes")).json();
 
-const client = connect((await fetchNodes()).map(({ url }) => url));
+const urls = (await fetchNodes()).map(({ url }) => url);
+const client = connect(urls);
+
+/** The visitor's own queries are shown as text, so their client keeps 2.0 apart from 2. */
+const ownClient = connect(urls, { openSocket });
 
 /** @type {Map<string, State>} */
 const states = new Map();
@@ -102,7 +107,8 @@ const showNodes = keyedList(
           link.title = `Open the page of ${name}`;
           Object.assign(button, { ariaLabel: `Kill ${name}`, onclick: () => kill(name) });
         }
-        detail.textContent = url === client.node ? `${doing} · serves you` : doing;
+        detail.textContent =
+          url === (tab === "own" ? ownClient : client).node ? `${doing} · serves you` : doing;
       },
     ];
   },
@@ -116,6 +122,7 @@ async function pollNodes() {
   hasStopped = !nodes;
   // An answer from before a kill doesn't show that its node is back.
   if (known === kills && nodes?.every(({ ready }) => ready)) endOutage();
+  if (nodes?.some(({ ready }) => !ready)) beginOutage();
   setTimeout(pollNodes, POLL_MS);
 }
 
@@ -124,7 +131,7 @@ for (const name of TABS) byId(`show-${name}`).onclick = () => showTab(name);
 startSearch(client, (state) => onState("search", state));
 const syncs = new Map([
   ["room", startRoom(client, (state) => onState("room", state))],
-  ["own", startOwnQueries(client, (state) => onState("own", state))],
+  ["own", startOwnQueries(ownClient, (state) => onState("own", state))],
 ]);
 showTab("room");
 showStatus("connecting");

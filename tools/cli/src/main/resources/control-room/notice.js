@@ -6,9 +6,13 @@ import { count } from "../page/text.js";
 /** What replaces the notice when every node is back, if it is about an outage. */
 let afterOutage = "";
 
+/** Whether the notice says that an outage is over. */
+let isAllClear = false;
+
 /** @param {string} text */
 export function notify(text) {
   afterOutage = "";
+  isAllClear = false;
   byId("notice").textContent = text;
   flash(byId("notice"));
 }
@@ -23,7 +27,14 @@ export function notifyOfOutage(text, after = "Every node is back.") {
 }
 
 export function endOutage() {
-  if (afterOutage) notify(afterOutage);
+  if (!afterOutage) return;
+  notify(afterOutage);
+  isAllClear = true;
+}
+
+/** Takes back the news that the last outage is over. */
+export function beginOutage() {
+  if (isAllClear) notifyOfOutage("A node is away.");
 }
 
 /**

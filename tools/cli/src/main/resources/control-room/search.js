@@ -38,6 +38,9 @@ export function startSearch(client, onState) {
 
   function watch() {
     list?.close();
+    showRows([]);
+    byId("shown").textContent = "searching";
+    byId("more").toggleAttribute("disabled", true);
     const member = { query: TRUCKS, params: { typed: box.value } };
     list = client.watchPages(member, { by: ["plate", "id"], size: 12 }, show, (failure) => {
       showRows([]);

@@ -68,17 +68,30 @@ public record Summary(
     return voters.size() + replicas;
   }
 
+  /**
+   * A replica that has just moved is in the reports of two parents, and counts once if both list
+   * it.
+   */
   Summary plus(Summary other) {
+    List<NodeStatus> repeated = other.worstReplicas.stream().filter(this::lists).toList();
+    List<NodeStatus> further = other.worstReplicas.stream().filter(node -> !lists(node)).toList();
     return new Summary(
-        replicas + other.replicas,
-        ready + other.ready,
+        replicas + other.replicas - repeated.size(),
+        ready + other.ready - (int) repeated.stream().filter(NodeStatus::ready).count(),
         Math.max(depth, other.depth),
-        consoles + other.consoles,
-        groups + other.groups,
+        consoles
+            + other.consoles
+            - repeated.stream().mapToLong(node -> node.load().consoles()).sum(),
+        groups + other.groups - repeated.stream().mapToLong(node -> node.load().groups()).sum(),
         Math.max(maxLagMillis, other.maxLagMillis),
         least(LISTED, voters, other.voters, Comparator.comparing(NodeStatus::name)),
-        least(LISTED, worstReplicas, other.worstReplicas, WORST_FIRST),
+        least(LISTED, worstReplicas, further, WORST_FIRST),
         least(MOST_OFFERS, offers, other.offers, Comparator.comparingDouble(Offer::ticket)));
+  }
+
+  private boolean lists(NodeStatus replica) {
+    return worstReplicas.stream()
+        .anyMatch(each -> each.name().equals(replica.name()) && each.url().equals(replica.url()));
   }
 
   /** The same with these cores for its offers, in their order. */
