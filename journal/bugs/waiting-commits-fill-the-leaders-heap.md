@@ -22,6 +22,8 @@ Reading the code showed one more form. While a long statement ran aside, all pla
 
 All three cases of `LeaderMemoryTest` were seen to fail first. The shrunk property tests have shares of 16 kB.
 
+The node stayed up in all five runs of the scene on real processes. But in three, at a load of about 120 on 32 cores, the closing probe by a new client failed, and the scripts don't record how. In one of the two that passed, a single delete was timed at 22 s, while the scene waits 20 s for each. So the probe probably met a queue that was still full. That was not confirmed. The same run logged 1,408 stalls of allocation, so this flood still leaves 256 MiB little room.
+
 ## Cost
 
 While a share is full, statements run on one thread, or wait a round trip. Each decided commit is weighed twice. Neither was timed.

@@ -18,17 +18,15 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
-import dev.abreast.model.Rows;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
+import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Program;
 import dev.abreast.transaction.Transaction;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,9 +50,13 @@ import org.jspecify.annotations.Nullable;
 final class GuardConsole implements GuardViews, Outlet {
   private static final long GROUP_ID = 1;
 
+  private static final Failure NO_ROOM =
+      new Failure(ErrorCode.OVERLOADED, "the guards of other commits take up the memory");
+
   private final Lane lane;
+  private final GuardRoom room;
   private final Map<String, Guard.ByQuery> guards = new LinkedHashMap<>();
-  private final Map<String, MemberResult> results = new HashMap<>();
+  private final GuardResults results = new GuardResults();
   private final Map<String, @Nullable Failure> objections = new LinkedHashMap<>();
   private @Nullable Console console;
 
@@ -64,11 +66,13 @@ final class GuardConsole implements GuardViews, Outlet {
   /** Those that only scouts have been asked for, and what they have answered. */
   private final Map<String, Member> scouted = new LinkedHashMap<>();
 
-  private final Map<String, MemberResult> reports = new HashMap<>();
+  private final GuardResults reports = new GuardResults();
   private final Set<String> objectors = new HashSet<>();
   private final List<Long> scouts = new ArrayList<>();
   private final AtomicInteger scoutsSent = new AtomicInteger();
 
+  private long guardBytes;
+  private long heldBytes;
   private long revision = -1;
   private long wantedRevision = -1;
   private Consumer<Verdicts> answer = _ -> {};
@@ -76,7 +80,8 @@ final class GuardConsole implements GuardViews, Outlet {
   private volatile boolean readClock;
   private volatile @Nullable Failure failure;
 
-  GuardConsole(Lane lane, byte[] commit) {
+  GuardConsole(Lane lane, GuardRoom room, byte[] commit) {
+    this.room = room;
     this.lane = lane;
     lane.execute(() -> attempt(() -> subscribe(Verdicts.guardsOf(commit))));
   }
@@ -84,9 +89,21 @@ final class GuardConsole implements GuardViews, Outlet {
   /** Parameters or rows that can't be read back refuse the commit, and must not halt the leader. */
   private void attempt(Runnable step) {
     try {
-      step.run();
+      if (failure == null) {
+        step.run();
+        weigh();
+      }
     } catch (RuntimeException e) {
       fail(Refusals.of(e));
+    }
+  }
+
+  private void weigh() {
+    long before = heldBytes;
+    heldBytes = (console == null ? 0 : guardBytes) + results.bytes() + reports.bytes();
+    if (!room.resize(before, heldBytes)) {
+      fail(NO_ROOM);
+      release();
     }
   }
 
@@ -113,6 +130,11 @@ final class GuardConsole implements GuardViews, Outlet {
     readClock =
         all.stream()
             .anyMatch(guard -> LiveEngine.readsClock(Program.parse(guard.query(), false).shape()));
+    guardBytes =
+        all.stream()
+            .mapToLong(
+                guard -> HeapBytes.deep(List.of(guard.query().query(), guard.query().params())))
+            .sum();
     console = lane.open(this);
     console.account = Account.forGuards();
     console.setCaller(Caller.BOUND);
@@ -221,15 +243,21 @@ final class GuardConsole implements GuardViews, Outlet {
 
   @Override
   public void close() {
-    lane.execute(() -> {
-      if (console != null) {
-        console.close();
-        console = null;
-        isReady = false;
-      }
-      // The timer of a hold may keep this object a while longer.
-      List.of(guards, results, scouted, reports).forEach(Map::clear);
-    });
+    lane.execute(this::release);
+  }
+
+  private void release() {
+    if (console != null) {
+      Console closing = console;
+      // It may be in the middle of a push.
+      lane.execute(closing::close);
+      console = null;
+      isReady = false;
+    }
+    // The timer of a hold may keep this object a while longer.
+    List.of(guards, scouted).forEach(Map::clear);
+    List.of(results, reports).forEach(GuardResults::clear);
+    weigh();
   }
 
   @Override
@@ -252,7 +280,7 @@ final class GuardConsole implements GuardViews, Outlet {
           delta
               .members()
               .forEach((name, change) -> {
-                if (reports.containsKey(name)) {
+                if (reports.has(name)) {
                   report(name, change.applyTo(reports.get(name)));
                 }
               });
@@ -274,21 +302,14 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private void update(String name, MemberResult result) {
     Guard.ByQuery guard = requireNonNull(guards.get(name));
-    results.put(name, neededOf(result, guard));
+    results.put(name, guard, result);
     objections.put(name, Verdicts.objection(guard, result));
-  }
-
-  /** Only an {@code unchanged} guard reads its rows. For the others, a delta needs their number. */
-  static MemberResult neededOf(MemberResult result, Guard.ByQuery guard) {
-    return result instanceof Rows rows && !(guard instanceof Guard.Unchanged)
-        ? new Rows(rows.columns(), Collections.nCopies(rows.rows().size(), List.of()))
-        : result;
   }
 
   private void report(String name, MemberResult result) {
     if (scouted.containsKey(name)) {
       Guard.ByQuery guard = requireNonNull(guards.get(name));
-      reports.put(name, neededOf(result, guard));
+      reports.put(name, guard, result);
       objectors.remove(name);
       if (Verdicts.objection(guard, result) != null) {
         objectors.add(name);

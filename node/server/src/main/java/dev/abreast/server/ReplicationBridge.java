@@ -27,6 +27,7 @@ public final class ReplicationBridge implements Replication.Listener {
   private final LiveOptions limits;
   private final PortCounters traffic;
   private final int cores;
+  private final GuardRoom guardRoom = new GuardRoom(Runtime.getRuntime().maxMemory() / 16);
   private @Nullable Graph graph;
   private volatile @Nullable LiveEngine engine;
   private volatile @Nullable Lane guardLane;
@@ -76,7 +77,7 @@ public final class ReplicationBridge implements Replication.Listener {
   @Override
   public @Nullable GuardViews openViews(byte[] commit) {
     Lane lane = guardLane;
-    return lane == null ? null : new GuardConsole(lane, commit);
+    return lane == null ? null : new GuardConsole(lane, guardRoom, commit);
   }
 
   @Override

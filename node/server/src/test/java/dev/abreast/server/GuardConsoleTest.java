@@ -12,6 +12,7 @@ import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
@@ -21,6 +22,7 @@ import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.MemberUpdate;
+import dev.abreast.protocol.RowDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +39,52 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The views of a long guard, on a real engine that runs on this thread. */
 final class GuardConsoleTest implements ClusterLink {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final GuardRoom room = new GuardRoom(150_000);
   private long silenceMillis;
+
+  @Test
+  void largeGuardsTakeTurnsOnceTheirRowsFillTheRoom() {
+    try (Graph graph = new Graph()) {
+      var engine = engineOn(graph);
+      var rows = new Member("UNWIND range(10000, 22000) AS i RETURN i");
+      var large = new Commit(List.of(new Guard.Unchanged("m", rows, "0".repeat(64))), List.of());
+      var small = new Commit(List.of(new Guard.Some(rows)), List.of());
+      var first = viewsOf(large, engine);
+      assertThat(viewsOf(large, engine).isReady()).isTrue();
+
+      assertThat(viewsOf(large, engine).failure())
+          .extracting(Failure::code)
+          .isEqualTo(ErrorCode.OVERLOADED);
+      assertThat(viewsOf(small, engine).isReady()).isTrue();
+      first.close();
+      assertThat(viewsOf(large, engine).isReady()).isTrue();
+    }
+  }
+
+  @Test
+  void anUnchangedGuardHoldsAgainOnceItsRowsAreBack() {
+    try (Graph graph = new Graph()) {
+      String values =
+          "RETURN l, l.id, 0.1, 9007199254740993, 0.0 / 0, date('2020-01-02'), {a: [null]}";
+      var create = new Member("CREATE (l:Load {id: 1, at: point({x: 1, y: 2})}) " + values);
+      var made = (Committed) graph.apply(0, Commit.of(new Change.Cypher(create)));
+      String digest = RowDigest.of(made.results().getFirst().rows());
+      var guard = new Guard.Unchanged("m", new Member("MATCH (l:Load) " + values), digest);
+      var engine = engineOn(graph);
+      var views = viewsOf(new Commit(List.of(guard), List.of()), engine);
+      List<Boolean> held = new ArrayList<>();
+      var other = new VertexId("Load", 2L);
+      for (Change change : List.of(new Change.Put(other, Update.NONE), new Change.Delete(other))) {
+        graph.apply(0, Commit.of(change));
+        engine.onRevision();
+        views.verdictsAt(
+            graph.revision(), given -> held.add(given.objections().getFirst() == null));
+        runTasks();
+      }
+
+      assertThat(held).containsExactly(false, true);
+    }
+  }
 
   @Test
   void aGroupThatEndedForNowIsNotReportedAsFaulty() {
@@ -77,10 +124,13 @@ final class GuardConsoleTest implements ClusterLink {
   void onlyAnUnchangedGuardKeepsItsRowsAndDeltasStillFit() {
     var query = new Member("MATCH (l:Load) RETURN l.id AS id");
     var rows = new Rows(List.of("id"), List.of(List.of(1L), List.of(2L)));
-    assertThat(GuardConsole.neededOf(rows, new Guard.Unchanged("m", query, ""))).isEqualTo(rows);
+    var results = new GuardResults();
+    results.put("m", new Guard.Unchanged("m", query, ""), rows);
+    assertThat(results.get("m")).isEqualTo(rows);
 
     var none = new Guard.None(query);
-    var kept = (Rows) GuardConsole.neededOf(rows, none);
+    results.put("m", none, rows);
+    var kept = (Rows) results.get("m");
     assertThat(kept.rows()).containsExactly(List.of(), List.of());
     Rows one = new MemberUpdate.Edit(List.of(0), List.of(), 1).applyTo(kept);
     Rows empty = new MemberUpdate.Edit(List.of(0, 1), List.of(), 0).applyTo(kept);
@@ -165,7 +215,7 @@ final class GuardConsoleTest implements ClusterLink {
   }
 
   private GuardConsole viewsOf(Commit commit, LiveEngine engine) {
-    var views = new GuardConsole(engine.lane(tasks::add), CommitCodec.encode(commit));
+    var views = new GuardConsole(engine.lane(tasks::add), room, CommitCodec.encode(commit));
     runTasks();
     return views;
   }

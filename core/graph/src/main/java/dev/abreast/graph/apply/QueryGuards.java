@@ -33,6 +33,27 @@ public final class QueryGuards {
     return guards;
   }
 
+  /** How many those are. It decodes no parameters. */
+  public static int count(EncodedCommit commit) {
+    Bytes in = commit.in.seek(commit.guardsAt);
+    int found = 0;
+    for (int count = in.readVarint(); count > 0; count--) {
+      int flags = in.readByte();
+      if ((flags & CommitFormat.BY_QUERY) != 0) {
+        skipGuard(flags, in);
+        found++;
+      } else {
+        skipPlainGuard(flags, in);
+      }
+    }
+    return found;
+  }
+
+  static void skipGuard(int flags, Bytes in) {
+    skipMember(in);
+    guard(flags, new Member(""), in);
+  }
+
   /** Whether it has a digest of 8 bytes, as builds from before release 0.3.0 wrote them. */
   public static boolean hasShortDigest(byte[] bytes) {
     Bytes in = open(bytes).in;

@@ -125,17 +125,12 @@ public final class QueryRun {
         return requireNonNull(transaction).check(guard, query.program);
       });
     }
-    skipGuard(flags, in);
+    QueryGuards.skipGuard(flags, in);
     Failure objection = verdicts.next();
     if (objection != null) {
       throw new Refusal(objection.code(), objection.message());
     }
     return null;
-  }
-
-  private static void skipGuard(int flags, Bytes in) {
-    QueryGuards.skipMember(in);
-    QueryGuards.guard(flags, new Member(""), in);
   }
 
   /**
@@ -159,7 +154,7 @@ public final class QueryRun {
       if (isToRun.test(index)) {
         problem = check(flags, in);
       } else {
-        skipGuard(flags, in);
+        QueryGuards.skipGuard(flags, in);
       }
       if (problem != null) {
         throw new Refusal(ErrorCode.GUARD_FAILED, problem);

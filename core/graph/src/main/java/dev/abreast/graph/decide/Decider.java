@@ -8,6 +8,7 @@ import dev.abreast.graph.Head;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.graph.apply.Decision;
 import dev.abreast.graph.apply.EncodedCommit;
+import dev.abreast.graph.apply.QueryGuards;
 import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.apply.QueryRun;
 import dev.abreast.graph.apply.QueryShare;
@@ -144,7 +145,12 @@ public final class Decider {
       }
       results = hasStatements ? runStatements(own, run, draft) : results;
     } catch (Refusal stop) {
-      refusal = stop.at(run.index(), Failure.NONE);
+      // Views that fail as a whole don't tell which guard is to blame.
+      boolean isOfAllGuards =
+          verdicts != null
+              && verdicts.revision() == Verdicts.ANY_REVISION
+              && QueryGuards.count(commit) > 1;
+      refusal = stop.at(isOfAllGuards ? Failure.NONE : run.index(), Failure.NONE);
     } catch (StackOverflowError _) {
       refusal =
           new Refusal(ErrorCode.TOO_EXPENSIVE, "this query nests too deeply to run")

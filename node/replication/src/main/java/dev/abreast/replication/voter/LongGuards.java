@@ -53,7 +53,7 @@ final class LongGuards {
   /** A client that was refused may take this long to come again. */
   private static final long OPEN_NANOS = SECONDS.toNanos(15);
 
-  /** But when places are short, views go once their commit has stayed away this long. */
+  /** But when places or memory are short, views go once their commit has stayed away this long. */
   private static final long IDLE_NANOS = MILLISECONDS.toNanos(500);
 
   /** A hold ends after this long, and sooner if the views are slow. */
@@ -195,6 +195,9 @@ final class LongGuards {
     Failure failure = failureOf(known);
     if (failure != null) {
       close(key, known);
+      if (failure.code() == ErrorCode.OVERLOADED) {
+        closeIdle(MOST_OPEN);
+      }
       pass(alone, failure.code().isTransient() ? null : Verdicts.refusing(failure));
     } else if (log.nanoTime() - nextHoldNanos < 0) {
       // The log has no need to run the guards again, only to be asked later.
@@ -280,7 +283,7 @@ final class LongGuards {
   private synchronized void openViews(byte[] commit) {
     ByteBuffer key = keyOf(commit);
     if (open.size() == MOST_OPEN && !open.containsKey(key)) {
-      closeOneIdle();
+      closeIdle(1);
     }
     if (open.size() < MOST_OPEN && !open.containsKey(key)) {
       long serial = ++opened;
@@ -319,11 +322,12 @@ final class LongGuards {
     }
   }
 
-  private void closeOneIdle() {
+  private void closeIdle(int most) {
     open.entrySet().stream()
         .filter(each -> log.nanoTime() - each.getValue().askedNanos().get() > IDLE_NANOS)
-        .findFirst()
-        .ifPresent(idle -> close(idle.getKey(), idle.getValue()));
+        .limit(most)
+        .toList()
+        .forEach(idle -> close(idle.getKey(), idle.getValue()));
   }
 
   private synchronized void stopIfSlow(ByteBuffer key, Open known, int looks) {

@@ -50,6 +50,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private long viewsMillis;
   private int openViews;
   private int waits;
+  private int closings;
+  private @Nullable Failure failure;
   private WeakReference<GuardViews> lastViews = new WeakReference<>(null);
 
   @Test
@@ -74,6 +76,41 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
     assertThat(openViews).isOne();
     System.gc();
     assertThat(kept.get()).isNull();
+  }
+
+  @Test
+  void viewsThatLackRoomEndThoseWhoseCommitHasStayedAway() {
+    ask();
+    isReady = true;
+    pass(600);
+    var guard = new Guard.Some(new Member("UNWIND range(2, 100000) AS i RETURN i"));
+    byte[] other = CommitCodec.encode(new Commit(List.of(guard), List.of()));
+    guards.submit(List.of(other), outcomes::addAll);
+    pass(1);
+    failure = new Failure(ErrorCode.OVERLOADED, "no room");
+    guards.submit(List.of(other), outcomes::addAll);
+    pass(1);
+
+    assertThat(outcomes).containsExactly(Verdicts.NEEDED, Verdicts.NEEDED);
+    assertThat(closings).isEqualTo(2);
+  }
+
+  @Test
+  void viewsThatFailTogetherBlameAGuardOnlyIfThereIsNoOther() {
+    Guard cheap = new Guard.Some(new Member("RETURN 1"));
+    byte[] both =
+        CommitCodec.encode(
+            new Commit(List.of(cheap, Verdicts.guardsOf(LONG).getFirst()), List.of()));
+    guards.submit(List.of(LONG, both), _ -> {});
+    pass(3100);
+    guards.submit(List.of(LONG, both), outcomes::addAll);
+    pass(1);
+
+    assertThat(outcomes)
+        .map(Failure.class::cast)
+        .allMatch(each -> each.code() == ErrorCode.TOO_EXPENSIVE)
+        .map(Failure::index)
+        .containsExactly(0, Failure.NONE);
   }
 
   @Test
@@ -267,7 +304,7 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
 
   @Override
   public @Nullable Failure failure() {
-    return null;
+    return failure;
   }
 
   @Override
@@ -281,5 +318,6 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   @Override
   public void close() {
     openViews = 0;
+    closings++;
   }
 }
