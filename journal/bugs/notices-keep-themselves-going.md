@@ -10,8 +10,11 @@ A client had 200 groups on a link of 6 KB/s. All pushes of one burst had come af
 `Console.takeRoomForNotice` rations nothing while the outlet is writable, which it is up to 16 KiB. That takes over a second on such a link, so every group keeps lagging.
 
 ## Fix
-**None; it is still a known issue.** It was found shortly before the release, and no fix was tried.
-With many groups, the node could send no reminder to a group that knows of its lag, while the only lag is the outlet's and no push is owed.
+While a connection's own delay is over a second, its reminders are 30 ms apart on average, and one notice goes in place of an `alive`. News of lag still goes at once.
+Sending no reminders at all was turned down, since a link with a long round trip has room for them.
 
 ## Test
-`testing/known-issues/clients/notices-keep-themselves-going.js` shows the bug. It is too slow for CI.
+`WatchTest.remindersDoNotKeepASlowSocketSlowThoughItHasRoom`.
+
+## Cost
+With over 33 groups on such a link, each is reminded less than once a second. The clients keep it stale meanwhile.

@@ -23,3 +23,7 @@ With no whole layout, a list shows its first page, from a member that it always 
 ## Cost
 
 None.
+
+## Later
+
+That left a list with only its first page, or with none, and no error. It now keeps the pages that it shows, since a further page needs little room besides. Pages of old parameters still give way, and `usePages` then gives `overloaded`.

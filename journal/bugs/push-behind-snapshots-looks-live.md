@@ -10,8 +10,11 @@ A link dropped to 20 KB/s, and its console opened 20 more groups of 8 KB. A comm
 The JavaScript client doesn't time a first snapshot, and the node's notices wait behind it. The Java client's code does the same, but was not run.
 
 ## Fix
-**None; it is still a known issue.** It was found shortly before the release, and no fix was tried.
-The window in `Receipts` could shrink while a connection is idle. Or the client could probe once snapshots have been arriving for 1.5 s, and turn stale if the answer is late.
+Both clients now probe once 2 KiB have come, and half a second has passed, with no push that was seen to be in time. Groups turn stale if the answer is 1.5 s overdue. Counting all messages covers results, feeds and modifies too.
+A smaller window on the node was not tried, since it would not help clients of older nodes.
 
 ## Test
-`testing/known-issues/clients/push-behind-snapshots-looks-live.js` shows the bug.
+The protocol cases "a group turns stale behind the first snapshots of others" and "a long result on a quick link costs one probe, and leaves groups live".
+
+## Cost
+At most two short requests a second, from a client that has groups and receives much else.

@@ -24,6 +24,7 @@ export class Connection {
    * @type {string | undefined}
    */
   holder;
+  isStopping = false;
   isDraining = false;
   #socket;
   #onEnd;

@@ -4,12 +4,19 @@ const LATE_MS = 1500;
 /** Past this, newer pushes probably wait behind the one at hand. */
 const BACKLOG_MS = 250;
 
+/** A probe follows this much text, and this much time, with no sign that messages come promptly. */
+const UNTIMED_LENGTH = 2048;
+const UNTIMED_MS = 500;
+
 /**
  * Notices that pushes wait on their way to the listener: in a proxy, or behind the listener's own
  * work. A node's warning would wait behind them.
  *
  * A push is late if it took much longer than the quickest so far, going by its `time`. The two
  * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
+ *
+ * First snapshots and results tell nothing by their time. So a probe goes while those arrive too, but
+ * groups stay live until it is overdue.
  */
 export class Delay {
   #probe;
@@ -21,6 +28,10 @@ export class Delay {
   #timedRevision = -1;
   /** @type {{ id: number, sentAt: number } | undefined} */
   #unanswered;
+  #isLate = false;
+  /** When a message was last known to be in time, and how much has come since. */
+  #inTimeAt = -Infinity;
+  #untimedLength = 0;
 
   /** @param {() => number} probe sends a request that is answered at once, and returns its id */
   constructor(probe) {
@@ -29,7 +40,7 @@ export class Delay {
 
   /** Why groups are stale, or null. */
   get reason() {
-    return this.#unanswered ? "pushes reach this client late" : null;
+    return this.#isLate ? "pushes reach this client late" : null;
   }
 
   /**
@@ -52,7 +63,25 @@ export class Delay {
     this.#usualGapMs = Math.min(this.#usualGapMs, gapMs);
     if (!isNews || !isTimed) return false;
     this.#lastGapMs = Math.max(gapMs - heldMs, this.#usualGapMs);
-    return this.onWait(this.#lastGapMs - this.#usualGapMs);
+    const waitedMs = this.#lastGapMs - this.#usualGapMs;
+    if (waitedMs <= UNTIMED_MS) this.noteInTime();
+    return this.onWait(waitedMs);
+  }
+
+  /**
+   * Notes any message, before it is handled, and says whether a delay begins.
+   * @param {number} length
+   */
+  onMessage(length) {
+    this.#untimedLength += length;
+    const since = Math.max(this.#unanswered?.sentAt ?? Infinity, this.#inTimeAt);
+    return this.onWait(performance.now() - since);
+  }
+
+  /** @param {() => boolean} hasGroups */
+  probeIfDue(hasGroups) {
+    if (this.#unanswered || this.#untimedLength < UNTIMED_LENGTH) return;
+    if (performance.now() - this.#inTimeAt >= UNTIMED_MS && hasGroups()) this.#send();
   }
 
   /**
@@ -69,8 +98,9 @@ export class Delay {
    * @param {number} ms
    */
   onWait(ms) {
-    if (this.#unanswered || ms <= LATE_MS) return false;
-    this.#send();
+    if (this.#isLate || ms <= LATE_MS) return false;
+    this.#isLate = true;
+    if (!this.#unanswered) this.#send();
     return true;
   }
 
@@ -85,12 +115,22 @@ export class Delay {
       return false;
     }
     this.#unanswered = undefined;
+    this.noteInTime();
+    if (!this.#isLate) return false;
+    this.#isLate = false;
     this.#usualGapMs = this.#lastGapMs;
     return true;
   }
 
   disconnected() {
     this.#unanswered = undefined;
+    this.#isLate = false;
+    this.#untimedLength = 0;
+  }
+
+  noteInTime() {
+    this.#inTimeAt = performance.now();
+    this.#untimedLength = 0;
   }
 
   #send() {

@@ -1,9 +1,12 @@
 /** @import { Connection } from "./connection.js" */
-/** @import { Message, Timer } from "./messages.js" */
+/** @import { Hello, Message, Timer } from "./messages.js" */
 import { encode } from "./json.js";
 
 /** After the client has left, the forerunner keeps the views in use for this long. */
 const OVERLAP_MS = 1000;
+
+/** How often an address that several nodes share is dialled again, to reach the right one. */
+const MOST_REDIALS = 8;
 
 /**
  * Takes a client from a node that is stopping to another. A forerunner first opens the same groups
@@ -19,6 +22,9 @@ export class Handover {
    * @type {string | undefined}
    */
   #destination;
+  /** That node's own name. */
+  #name = "";
+  #redials = 0;
   #isWaiting = false;
   /** @type {Timer} */
   #overlap;
@@ -33,13 +39,20 @@ export class Handover {
     this.#send = send;
   }
 
-  /** @param {Map<number, string>} groups the requests that start them anew, by their ids */
-  begin(groups) {
+  /**
+   * @param {string} stopping the name of the node in use
+   * @param {Map<number, string>} groups the requests that start them anew, by their ids
+   */
+  begin(stopping, groups, redials = 0) {
     this.close();
     this.#isWaiting = true;
     /** @param {Message} message */
     const onMessage = (message) => {
-      if (message.op === "hello") {
+      if (message.op === "hello" && message.shared_by && message.node === stopping) {
+        this.begin(stopping, redials < MOST_REDIALS ? groups : new Map(), redials + 1);
+      } else if (message.op === "hello") {
+        this.#name = message.node;
+        this.#redials = 0;
         this.#destination = this.#forerunner?.node;
         for (const request of groups.values()) this.#forerunner?.send(request);
       } else if (message.op === "snapshot" && groups.delete(message.id) && groups.size === 0) {
@@ -64,10 +77,30 @@ export class Handover {
     return to;
   }
 
+  /**
+   * Whether the client should dial again, since a load balancer has led it past its forerunner.
+   * @param {Hello} hello
+   */
+  misses({ node, shared_by }) {
+    const isElsewhere = this.#isOverlapping && shared_by !== undefined && node !== this.#name;
+    return isElsewhere && this.#redials++ < MOST_REDIALS;
+  }
+
+  /** The client has found no room. Says whether a forerunner held some, which is now free. */
+  giveWay() {
+    if (!this.#isOverlapping) return false;
+    this.close();
+    return true;
+  }
+
+  get #isOverlapping() {
+    return this.#forerunner !== undefined && this.#overlap !== undefined;
+  }
+
   close() {
     clearTimeout(this.#overlap);
     this.#forerunner?.close();
-    this.#forerunner = this.#destination = undefined;
+    this.#forerunner = this.#destination = this.#overlap = undefined;
   }
 
   #endWait() {

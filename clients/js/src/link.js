@@ -78,7 +78,11 @@ export class Link {
   );
   #handover = new Handover(
     (onMessage, onLost) =>
-      this.#dialAside(this.#nodes.besides(this.node, undefined, 1), onMessage, onLost),
+      this.#dialAside(
+        this.#nodes.besides(this.node, undefined, 1) ?? (this.sharedBy > 1 ? this.node : undefined),
+        onMessage,
+        onLost,
+      ),
     (request) => this.send(request),
   );
 
@@ -267,8 +271,8 @@ export class Link {
           const to = connection.hello ? undefined : this.#noteUnreached(node);
           const { heardAt, isDraining } = connection;
           const loss = { name: this.nodeName, heardAt, isDraining };
-          // A late node makes every query wait, so no query is to blame for that.
-          const blame = this.#lookout.isLate ? {} : { loss };
+          // A late node makes every query wait, and a stopping one has its own reason to go.
+          const blame = this.#lookout.isLate || connection.isStopping ? {} : { loss };
           if (connection === this.#current) this.#move(reason, { to, ...blame });
           else if (connection === this.#spare) this.#spare = undefined;
         },
@@ -380,12 +384,24 @@ export class Link {
    */
   #receive(connection, message) {
     if (message.op === "error" || message.op === "alive") this.#nodes.learn(message.nodes);
-    if (message.op === "error" && (message.id === undefined || message.code === "unauthorized")) {
+    if (message.op === "error" && message.code === "overloaded" && this.#handover.giveWay()) {
+      this.leaveFor(connection.node, message);
+    } else if (message.op === "hello" && this.#handover.misses(message)) {
+      this.#move("led to another node than the one that has the groups ready", {
+        to: connection.node,
+      });
+    } else if (
+      message.op === "error" &&
+      (message.id === undefined || message.code === "unauthorized")
+    ) {
       this.#refuse(message);
     } else if (connection.hello) {
       if (message.op === "alive") this.#epoch = Math.max(this.#epoch, message.epoch ?? 0);
       if (message.op === "node_lag") this.#lookout.onLag(message.ms);
-      if (message.op === "stopping") this.#handover.begin(this.#listener.servedGroups());
+      if (message.op === "stopping") {
+        connection.isStopping = true;
+        this.#handover.begin(this.nodeName, this.#listener.servedGroups());
+      }
       this.#listener.onMessage(message);
     } else if (message.op === "hello") {
       this.#greet(connection, message);
@@ -408,7 +424,10 @@ export class Link {
     this.#move(describe(failure), { leastWaitMs, isRejection });
     if (isAboutToken) this.#tokens?.renew();
     // A source that has given a good token before is likely to give one again.
-    const mayPass = isAboutToken && this.#renewsTokens && this.#hasBeenGreeted;
+    const mayPass =
+      isAboutToken &&
+      this.#renewsTokens &&
+      (this.#hasBeenGreeted || Boolean(this.#tokens?.mayHaveBeenGood));
     if (isRejection) this.#listener.onRejected(failure, mayPass);
   }
 
@@ -483,7 +502,7 @@ export class Link {
     const home =
       this.#hasBeenGreeted || hello.stay
         ? connection.node
-        : this.#nodes.spreadFrom(connection.node);
+        : this.#nodes.spreadFrom(connection.node, this.hasFeature("placement"));
     this.#hasBeenGreeted = true;
     if (home === connection.node) {
       this.#spare?.close();

@@ -88,7 +88,7 @@ export interface Operation {
   attemptAnew?(): [id: number, request: string];
   receive(message: Message): void;
   /** Hears of each message that may show that a lag is over. */
-  overhear?(): void;
+  overhear?(cameAt: number): void;
   /** Looks again at whether it is live. */
   review?(): void;
   /** Its owner is ending it, and needs no error. */

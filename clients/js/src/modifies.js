@@ -1,20 +1,22 @@
 /** @import { AbreastError } from "./error.js" */
-/** @import { GroupState, Members } from "./types.js" */
+/** @import { GroupState, Member, Members } from "./types.js" */
 
 /** @typedef {{ set: Members, drop: readonly string[] }} Change */
 /** @typedef {Change & { resolve(state: GroupState): void, reject(error: AbreastError): void }} Modify */
+
+const MOST_SKIPPED = 1000;
 
 /**
  * A group's modifies that have no outcome yet, in the order of the calls.
  *
  * One change is under way at a time, because a refusal does not say which one it means. Those that
  * wait go as one. A node refuses a change whole, so a refused one is halved until the call at fault
- * stands alone.
+ * stands alone. The node also checks the members that a later call has replaced.
  */
 export class Modifies {
   /**
    * The change that is under way, which stands for the first `count` calls.
-   * @type {Change & { count: number } | undefined}
+   * @type {Change & { count: number, skipped?: Member[] } | undefined}
    */
   underWay;
   /** @type {Modify[]} */
@@ -31,21 +33,30 @@ export class Modifies {
     this.#open.push(modify);
   }
 
-  /** Gives the next change to send, unless one is under way or none waits. */
-  begin() {
+  /**
+   * Gives the next change to send, unless one is under way or none waits.
+   * @param {boolean} canSkip whether the node checks skipped members
+   */
+  begin(canSkip) {
     if (this.underWay || this.isEmpty) return undefined;
     /** @type {Map<string, Members[string]>} */
     const set = new Map();
     /** @type {Set<string>} */
     const drop = new Set();
+    /** @type {Member[]} */
+    const skipped = [];
     let count = 0;
     for (const modify of this.#open) {
       if (count >= this.#mostMerged || hidesFault(modify, set, drop)) break;
+      const replaced = Object.keys(modify.set).filter((name) => set.has(name));
+      if (skipped.length + replaced.length > (canSkip ? MOST_SKIPPED : 0)) break;
+      skipped.push(...replaced.map((name) => /** @type {Member} */ (set.get(name))));
       for (const name of modify.drop) drop.add(name);
       for (const [name, member] of Object.entries(modify.set)) set.set(name, member);
       count++;
     }
     this.underWay = { set: Object.fromEntries(set), drop: [...drop], count };
+    if (skipped.length > 0) this.underWay.skipped = skipped;
     return this.underWay;
   }
 

@@ -111,9 +111,11 @@ export class Nodes {
   /**
    * Where a new client should settle, if the node that it reached has not asked it to stay.
    * @param {string} reached
+   * @param {boolean} isPlaced false if that node is of a release that asks nobody to stay
    */
-  spreadFrom(reached) {
-    return this.#hints.find((node) => !this.#isShunned(node)) ?? reached;
+  spreadFrom(reached, isPlaced) {
+    const homes = [...this.#hints.filter((node) => !this.#isShunned(node)), reached];
+    return (isPlaced ? homes[0] : draw(homes)) ?? reached;
   }
 
   /** @param {string} node */

@@ -21,6 +21,9 @@ const MOST_GROWTH = 50;
  * the tail, has the next page's rows. It shows only while the list is open, which is until the tail
  * is full and gets an end of its own. A list with ends also keeps its head, the tail that it began
  * with, which shows whether the ends still suit it.
+ *
+ * A row whose key compares with no end is in no page. So a list that nears its last row also watches
+ * itself uncut, before it says that it is whole.
  */
 export class PageLayout {
   #member;
@@ -29,13 +32,21 @@ export class PageLayout {
   #ends;
   #isOpen;
   #asked;
+  #isEnding;
 
   /**
    * @param {Member} member
    * @param {PageOptions} options
    * @param {Value[][]} ends the keys that end the pages
    */
-  constructor(member, { by, size = 50, ...others }, ends = [], isOpen = true, asked = 1) {
+  constructor(
+    member,
+    { by, size = 50, ...others },
+    ends = [],
+    isOpen = true,
+    asked = 1,
+    isEnding = false,
+  ) {
     refuseOthers("a list of pages", others);
     if (!Array.isArray(by) || by.length === 0) refuse("`by` must list the columns that sort it");
     if (!Number.isInteger(size) || size < 1 || size > LARGEST_SIZE) {
@@ -51,6 +62,7 @@ export class PageLayout {
     this.#ends = ends;
     this.#isOpen = isOpen;
     this.#asked = asked;
+    this.#isEnding = isEnding;
     const want = new Map(
       [...ends, null].map((until, i) => [
         `page ${i + 1}`,
@@ -58,6 +70,7 @@ export class PageLayout {
       ]),
     );
     if (ends.length > 0) want.set("head", this.#memberKey(null, null, size + 1));
+    if (isEnding) want.set("whole", this.#memberKey(null, null, PINNED_LIMIT));
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
     /** @type {Want} */
@@ -83,6 +96,14 @@ export class PageLayout {
   }
 
   /**
+   * The rows of the uncut list, if it watches that.
+   * @param {Item[][]} members as for `pagesAmong`
+   */
+  wholeAmong(members) {
+    return members[[...this.want.keys()].indexOf("whole")];
+  }
+
+  /**
    * Once the keys have another type, an end compares with no row, and so hides it. Once they have
    * another order, the pages overlap.
    * @param {Item[][]} pages
@@ -102,14 +123,15 @@ export class PageLayout {
 
   /** The layout of the first page. */
   restarted() {
-    return this.#with([], true, 1);
+    return this.#with([], true, 1, false);
   }
 
   /**
    * The start of the whole list, with no gap. So it stops at a page that has reached its limit.
    * @param {Item[][]} pages the rows of each member
+   * @param {Item[] | undefined} whole
    */
-  read(pages) {
+  read(pages, whole) {
     const overfull = pages.findIndex(({ length }) => length >= PINNED_LIMIT);
     const known = (overfull < 0 ? pages : pages.slice(0, overfull + 1)).flat();
     const keys = known.map((row) => this.#key(row));
@@ -122,17 +144,33 @@ export class PageLayout {
     if (isCut && keys.some((key, i) => !canCompare(key, keys[i + 1] ?? key))) {
       refuse("each column of `by` must hold values of one type, since > can't compare others");
     }
-    const ahead = (pages.at(-1)?.length ?? 0) - (this.#isOpen ? this.#size : 0);
-    const rows = overfull < 0 && ahead > 0 ? known.slice(0, -ahead) : known;
-    return { rows: Object.freeze(rows), hasMore: overfull >= 0 || ahead > 0 };
+    const inTail = pages.at(-1)?.length ?? 0;
+    const ahead = inTail - (this.#isOpen ? this.#size : 0);
+    /** @type {(hidden: number, hasMore: boolean) => { rows: readonly Item[], hasMore: boolean }} */
+    const allBut = (hidden, hasMore) => ({
+      rows: Object.freeze(known.slice(0, known.length - hidden)),
+      hasMore,
+    });
+    if (overfull >= 0) return allBut(0, true);
+    if (ahead > 0) return allBut(ahead, true);
+    if (this.#ends.length === 0 || known.length >= PINNED_LIMIT) return allBut(0, false);
+    // The last rows wait for the uncut list, so that there really are more until then.
+    if (!whole) return allBut(Math.max(1, inTail), true);
+    if (whole.length > known.length) {
+      refuse(
+        "some rows are in no page; each column of `by` must hold values of one type, and never null",
+      );
+    }
+    return allBut(0, false);
   }
 
   /**
    * The layout that suits these rows, which is mostly this one. It pins a full tail, splits long
    * pages and joins short ones. A list opens again once its tail or all that it shows is empty.
    * @param {Item[][]} pages
+   * @param {Item[] | undefined} whole
    */
-  fit(pages) {
+  fit(pages, whole) {
     const size = this.#size;
     /** @type {Value[][]} */
     const ends = [];
@@ -154,17 +192,30 @@ export class PageLayout {
     const isOpen = dropped.length === 0 && (this.#isOpen ? !pins : hasRunOut);
     const isSame =
       ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
-    return isSame && isOpen === this.#isOpen ? this : this.#with(ends, isOpen, this.#asked);
+    const count = pages.reduce((sum, { length }) => sum + length, 0);
+    // The uncut list is sent anew each time, so it stays while a few rows come and go.
+    const isNear = tail.length <= size || (whole !== undefined && whole.length <= count + size);
+    const isEnding = isNear && ends.length > 0 && dropped.length === 0 && count < PINNED_LIMIT;
+    return isSame && isOpen === this.#isOpen && isEnding === this.#isEnding
+      ? this
+      : this.#with(ends, isOpen, this.#asked, isEnding);
   }
 
   /** The layout that shows one more page. */
   opened() {
-    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1);
+    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1, this.#isEnding);
   }
 
-  /** @type {(ends: Value[][], isOpen: boolean, asked: number) => PageLayout} */
-  #with(ends, isOpen, asked) {
-    return new PageLayout(this.#member, { by: this.#by, size: this.#size }, ends, isOpen, asked);
+  /** @type {(ends: Value[][], isOpen: boolean, asked: number, isEnding: boolean) => PageLayout} */
+  #with(ends, isOpen, asked, isEnding) {
+    return new PageLayout(
+      this.#member,
+      { by: this.#by, size: this.#size },
+      ends,
+      isOpen,
+      asked,
+      isEnding,
+    );
   }
 
   /** @type {(after: Value, until: Value, limit: number) => string} */

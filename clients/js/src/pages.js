@@ -10,14 +10,15 @@ import { records } from "./records.js";
  * @property {PagesState} [state]
  * @property {Member} [member] the one that the state is of
  * @property {AbreastError} [error]
+ * @property {AbreastError} [noRoom] why there are no rows, if they wait for room on a node
  */
 
 export const NOT_YET = "the rows asked for have not come yet";
 
 /**
  * A long list, whose pages are members of one group. The group changes from one layout's members
- * to the next one's in a single state, so it has a whole layout unless the node lacks room. The list
- * then shows only its first page.
+ * to the next one's in a single state. While a node lacks room for that, the list keeps the pages that
+ * it shows, unless they are of a query or parameters that are no longer wanted.
  */
 export class Pages {
   /** @type {PagesResult} */
@@ -87,7 +88,9 @@ export class Pages {
   #want(layout, member) {
     if (layout === this.#layouts[0]?.layout) return;
     this.#release?.();
-    this.#release = this.#shared.hold(layout.want);
+    const shown = this.#layouts.find((one) => one.layout === this.#read?.layout);
+    const standIn = shown?.member === member ? shown.layout.want : undefined;
+    this.#release = this.#shared.hold(layout.want, standIn);
     this.#layouts.unshift({ layout, member });
   }
 
@@ -124,7 +127,7 @@ export class Pages {
     /** @param {{ layout: PageLayout }} one */
     const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
     const shown = this.#layouts.find(isWhole) ?? { ...wanted, layout: wanted.layout.restarted() };
-    if (!isWhole(shown) || !state) return { error };
+    if (!isWhole(shown) || !state) return { error, noRoom: this.#shared.noRoom };
     const place = Math.max(0, this.#layouts.indexOf(shown));
     this.#layouts = this.#layouts.filter(
       (one, i) => i <= place || (!isWhole(one) && this.#shared.has(one.layout.want)),
@@ -133,14 +136,16 @@ export class Pages {
     const { layout, member } = shown;
     const own = keysOf(layout).map((key) => /** @type {MemberResult} */ (results.get(key)));
     if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
-      const pages = layout.pagesAmong(own.map((result) => records(result)));
+      const members = own.map((result) => records(result));
+      const pages = layout.pagesAmong(members);
       if (!pages) {
         if (member === wanted.member) this.#want(layout.restarted(), member);
         this.#layouts = this.#layouts.filter((one) => one !== shown);
         return this.#resultAt({ state, results, refusals, error });
       }
-      this.#read = { layout, results: own, ...layout.read(pages) };
-      const fitted = shown === wanted ? layout.fit(pages) : layout;
+      const whole = layout.wholeAmong(members);
+      this.#read = { layout, results: own, ...layout.read(pages, whole) };
+      const fitted = shown === wanted ? layout.fit(pages, whole) : layout;
       if (fitted !== layout) {
         this.#want(fitted, member);
         // The group may have all its members already, and then has no more news.

@@ -16,10 +16,10 @@ export class QueryQuarantine {
    */
   #lostNode;
   /**
-   * The last node that failed, by whether it was heard from after it was given the queries.
-   * @type {Map<boolean, string>}
+   * The last node that died or fell silent with the queries.
+   * @type {string | undefined}
    */
-  #failedNodes = new Map();
+  #failedNode;
   #heldUntil = 0;
 
   /** Whether a node has been lost with the queries, and none has answered them since. */
@@ -36,15 +36,14 @@ export class QueryQuarantine {
   answered() {
     this.#workingSince = undefined;
     this.#losses = this.#heldUntil = 0;
-    this.#lostNode = undefined;
-    this.#failedNodes.clear();
+    this.#lostNode = this.#failedNode = undefined;
   }
 
   /** @param {import("./messages.js").Loss | undefined} loss absent if the client chose to leave */
   disconnected(loss) {
     if (loss && this.#workingSince !== undefined) {
       const workedMs = loss.heardAt - this.#workingSince;
-      const isRepeat = !loss.isDraining && this.#noteLoss(loss.name, workedMs > 0);
+      const isRepeat = !loss.isDraining && this.#noteLoss(loss.name);
       if (workedMs >= LONG_WORK_MS || isRepeat) {
         const holdMs = FIRST_HOLD_MS * 2 ** Math.min(this.#losses++, MOST_DOUBLINGS);
         this.#heldUntil = performance.now() + holdMs;
@@ -55,13 +54,12 @@ export class QueryQuarantine {
   }
 
   /**
-   * Says whether another node has failed in the same way, as it would of the same cause.
+   * Says whether another node has failed with them too.
    * @param {string} node
-   * @param {boolean} wasHeard
    */
-  #noteLoss(node, wasHeard) {
-    const before = this.#failedNodes.get(wasHeard) ?? node;
-    this.#failedNodes.set(wasHeard, node);
+  #noteLoss(node) {
+    const before = this.#failedNode ?? node;
+    this.#failedNode = node;
     return before !== node;
   }
 

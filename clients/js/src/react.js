@@ -170,7 +170,7 @@ export function usePages(query, params, options) {
   const pages = useMemo(() => new Pages(shared), [shared]);
   const { value: asked, fault } = useCopy({ member: memberOf(query, params), options });
   const [refusal, setRefusal] = useState(/** @type {AbreastError | undefined} */ (undefined));
-  const { state, member, error } = useSyncExternalStore(
+  const { state, member, error, noRoom } = useSyncExternalStore(
     pages.subscribe,
     pages.getResult,
     pages.getResult,
@@ -194,7 +194,7 @@ export function usePages(query, params, options) {
     loadMore: pages.loadMore,
     revision: state?.revision,
     live: member === asked?.member && (state?.live ?? false),
-    error: refusal ?? error,
+    error: refusal ?? error ?? noRoom,
   };
 }
 

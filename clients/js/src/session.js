@@ -9,6 +9,9 @@ import { Link } from "./link.js";
 
 const MOST_OPERATIONS = 100_000;
 
+/** A message that comes sooner after a notice of lag may have been sent together with it. */
+const RUN_GAP_MS = 500;
+
 /** A timer that is set for longer fires at once. */
 const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
@@ -39,6 +42,10 @@ export class Session {
    * @type {Set<Operation>}
    */
   #subscriptions = new Set();
+  /** When the last message came, if that was a notice of lag. */
+  #noticeAt = -Infinity;
+  /** When the message at hand came, or else the first of the notices that run up to it. */
+  #runBeganAt = 0;
   #lastId = 0;
   #closed = false;
 
@@ -54,6 +61,7 @@ export class Session {
         for (const listener of [...this.connectionListeners]) tell(listener, connection);
       },
       onConnected: ({ revision }) => {
+        this.delay.noteInTime();
         this.newestRevision = Math.max(this.newestRevision, revision);
         for (const operation of this.#operations.keys()) this.start(operation);
       },
@@ -211,6 +219,10 @@ export class Session {
 
   /** @param {Message} message */
   #route(message) {
+    const now = performance.now();
+    if (now - this.#noticeAt >= RUN_GAP_MS) this.#runBeganAt = now;
+    this.#noticeAt = message.op === "lagging" ? now : -Infinity;
+    if (this.delay.onMessage(this.link.messageLength)) this.reviewGroups();
     const id = message.id ?? 0;
     const operation = this.#attempts.get(id);
     if (operation && message.op === "error" && message.request !== "modify") {
@@ -233,10 +245,11 @@ export class Session {
     }
     // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
     if (message.op === "alive") {
-      for (const subscription of this.#subscriptions) subscription.overhear?.();
+      for (const subscription of this.#subscriptions) subscription.overhear?.(this.#runBeganAt);
     } else if (message.op === "snapshot" || message.op === "delta") {
-      operation?.overhear?.();
+      operation?.overhear?.(now);
     }
+    this.delay.probeIfDue(() => [...this.#subscriptions].some((it) => it.served && it.review));
   }
 
   /**

@@ -39,11 +39,18 @@ const EMPTY = { results: new Map(), refusals: new Map() };
  * whole, so a refused one is halved until the member at fault stands alone.
  */
 export class SharedGroup {
+  /**
+   * Why members that are wanted are still missing, if a node has had no room for them.
+   * @type {AbreastError | undefined}
+   */
+  noRoom;
   #snapshot = EMPTY;
   /** @type {Set<(before: Snapshot, after: Snapshot) => void>} */
   #listeners = new Set();
   /** @type {Set<Want>} */
   #wants = new Set();
+  /** @type {Map<Want, Want>} */
+  #standIns = new Map();
   /** @type {Group | undefined} */
   #group;
   /**
@@ -94,12 +101,15 @@ export class SharedGroup {
   /**
    * Keeps these members in the group until the returned function is called.
    * @param {Want} want
+   * @param {Want} [standIn] members that these replace, and which stay while there is no room
    */
-  hold(want) {
+  hold(want, standIn) {
+    if (standIn) this.#standIns.set(want, standIn);
     this.#wants.add(want);
     this.#schedule();
     return () => {
       this.#wants.delete(want);
+      this.#standIns.delete(want);
       this.#schedule();
     };
   }
@@ -135,7 +145,7 @@ export class SharedGroup {
   #stop() {
     this.#forgetGroup();
     this.#stopListening?.();
-    this.#stopListening = undefined;
+    this.#stopListening = this.noRoom = undefined;
     this.#awaited = [];
     this.#publish(EMPTY);
   }
@@ -168,11 +178,16 @@ export class SharedGroup {
       if (this.#group?.state) this.#show(this.#group.state);
     }
     if (this.#awaited.length === 0) this.#postponed.clear();
-    const unwanted = [...this.#names].filter(([key]) => !wanted.has(key));
+    const standIns = this.#needsRoom ? [...this.#standIns.values()] : [];
+    const spared = new Set(standIns.flatMap((one) => [...one.values()]));
+    const unwanted = [...this.#names].filter(([key]) => !wanted.has(key) && !spared.has(key));
     const missing = [...wanted].filter(
       ([key]) => !this.#names.has(key) && !this.#postponed.has(key),
     );
-    if (missing.length === 0) this.#mostAdded = Infinity;
+    if (missing.length === 0) {
+      this.#mostAdded = Infinity;
+      this.noRoom = undefined;
+    }
     const shown = missing.filter(([key]) => this.#snapshot.results.has(key));
     const isSparing = this.#needsRoom && unwanted.length + shown.length > 0;
     const added = isSparing ? shown : missing.slice(0, this.#mostAdded);
@@ -312,6 +327,7 @@ export class SharedGroup {
     clearTimeout(this.#retry);
     for (const key of error ? keys : drop.keys()) this.#names.delete(key);
     this.#needsRoom = error?.code === "overloaded";
+    if (this.#needsRoom) this.noRoom = error;
     if (this.#needsRoom && keys.length > 0) this.#unfit = keys;
     if (!error) this.#changed();
     else if (isTransient(error) || keys.length === 0) this.#changeLater();

@@ -11,6 +11,10 @@ const ROLES = ["read", "write", "admin"];
 export class Tokens {
   /** @type {string | undefined} */
   current;
+  /** Whether an unexpired token was replaced before a node had refused any, and so was never judged. */
+  mayHaveBeenGood = false;
+  #cameUnexpired = false;
+  #wasRefused = false;
   #source;
   #onNewToken;
   /** @type {Timer} */
@@ -33,6 +37,7 @@ export class Tokens {
 
   /** Forgets the token, which a node may have refused, and fetches another. */
   renew() {
+    this.#wasRefused ||= this.current !== undefined;
     this.current = undefined;
     void this.#fetch();
   }
@@ -66,6 +71,8 @@ export class Tokens {
     this.#answered = request;
     this.#fetchBeforeExpiry(token);
     if (token !== this.current && !this.#closed) {
+      this.mayHaveBeenGood ||= this.#cameUnexpired && !this.#wasRefused;
+      this.#cameUnexpired = expiryMs(token) > Date.now();
       this.current = token;
       this.#onNewToken();
     }

@@ -127,9 +127,12 @@ export class Watch {
     }
   }
 
-  /** A lag ends on a message, not by a timer: silence must not look like health. */
-  overhear() {
-    if (this.#lag && performance.now() - this.#lag.heardAt >= LAG_OVER_MS) {
+  /**
+   * A lag ends on a message, not by a timer: silence must not look like health.
+   * @param {number} cameAt
+   */
+  overhear(cameAt) {
+    if (this.#lag && cameAt - this.#lag.heardAt >= LAG_OVER_MS) {
       this.#lag = undefined;
       this.review();
     }
@@ -300,10 +303,12 @@ export class Watch {
   /**
    * A resume sends all the members in one request. Says whether a modify keeps that possible, and
    * refuses it if not.
-   * @param {Change} modify
+   * @param {Change & { skipped?: object }} modify
    */
   #admit(modify) {
-    const added = byteLength(encode({ set: modify.set, drop: modify.drop }));
+    const added = byteLength(
+      encode({ set: modify.set, drop: modify.drop, skipped: modify.skipped }),
+    );
     if (this.#mostBytes + added > MOST_GIVEN_BYTES) this.#mostBytes = bytesOf(this.#members);
     this.#mostBytes += added;
     const bytes =
@@ -318,11 +323,17 @@ export class Watch {
 
   #sendModify() {
     if (!this.served) return;
-    let next = this.#modifies.begin();
-    while (next && !this.#admit(next)) next = this.#modifies.begin();
+    const canSkip = this.#session.link.hasFeature("skipped");
+    let next = this.#modifies.begin(canSkip);
+    while (next && !this.#admit(next)) next = this.#modifies.begin(canSkip);
     if (!next) return;
     this.quarantine.started();
-    this.#session.tell(this, { op: "modify", set: next.set, drop: next.drop });
+    this.#session.tell(this, {
+      op: "modify",
+      set: next.set,
+      drop: next.drop,
+      skipped: next.skipped,
+    });
   }
 
   /**

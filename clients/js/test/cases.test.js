@@ -78,8 +78,11 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
   client.onConnection((connection) => (told = connection));
 
   let turnedTo;
+  let isOldest = false;
   const socket = () =>
-    sockets.findLast(({ state, node }) => state === "open" && node === (turnedTo ?? node));
+    sockets
+      .filter(({ state, node }) => state === "open" && node === (turnedTo ?? node))
+      .at(turnedTo && isOldest ? 0 : -1);
   const dialOf = (url) => sockets.find(({ state, node }) => state === "dialling" && node === url);
   const failedAs = (name) => (error) => outcomes.set(name, error);
   const track = (name, promise) =>
@@ -140,7 +143,10 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       groups.get(name).close();
       outcomes.set(name, {});
     },
-    turnTo: (url) => (turnedTo = bound(url)),
+    turnTo(url, { oldest }) {
+      turnedTo = bound(url);
+      isOldest = oldest;
+    },
     async accept(url, { not }) {
       turnedTo = undefined;
       const dialled = await until(() => sockets.find(({ state }) => state === "dialling"), 3000);
@@ -168,8 +174,9 @@ async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
       socket().receiveText("+ ");
       isInParts = true;
     },
-    node(message) {
-      socket().receiveText((isInParts ? "." : "") + JSON.stringify(bound(message)));
+    node(message, { padding }) {
+      const padded = { ...bound(message), padding: padding && " ".repeat(padding) };
+      socket().receiveText((isInParts ? "." : "") + JSON.stringify(padded));
       isInParts = false;
     },
     token: (token, { request }) => unanswered[request](token),

@@ -43,7 +43,8 @@ async function serve(ids) {
   for (const name of Object.keys(set ?? {})) names.add(name);
   const results = Object.entries(set ?? {}).map(([name, { params }]) => {
     const { after, until, limit } = params;
-    const between = ids.filter((one) => (!after || one > after[0]) && (!until || one <= until[0]));
+    const fits = (one) => (!after || one > after[0]) && (!until || one <= until[0]);
+    const between = ids.filter((one) => fits(one ?? NaN));
     const rows = between.slice(0, Number(limit.$int)).map((one) => [one]);
     return [name, { columns: ["id"], rows }];
   });
@@ -60,20 +61,56 @@ async function refuse(code) {
   await vi.advanceTimersByTimeAsync(0);
 }
 
-test("a list shows its first page while a full node refuses the next", async () => {
+test("a list keeps its pages while a full node refuses the next", async () => {
   const states = [];
+  const ids = [1, 2, 3, 4, 5];
   const list = client.watchPages({ query }, options, (state) => states.push(state));
-  await serve([1, 2, 3, 4, 5]);
-  await serve([1, 2, 3, 4, 5]);
+  await serve(ids);
+  await serve(ids);
   list.loadMore();
 
   await refuse("overloaded");
   await vi.advanceTimersByTimeAsync(1000);
-  await serve([]);
+  await (Object.keys(socket.sent[0].set).length > 0 ? refuse("overloaded") : serve([]));
 
-  expect(states.at(-1)).toMatchObject({ rows: [{ id: 1 }, { id: 2 }], hasMore: true, revision });
+  const rows = ids.slice(0, 4).map((id) => ({ id }));
+  expect(states.at(-1)).toMatchObject({ rows, hasMore: true, live: true, revision });
   socket.drop(1006);
   expect(states.at(-1).live).toBe(false);
+});
+
+test("a list that has given up its old rows for new ones that find no room says so", async () => {
+  const pages = new Pages(new SharedGroup(client));
+  pages.start({ query, params: { typed: "a" } }, options);
+  await serve([1, 2]);
+
+  pages.start({ query, params: { typed: "b" } }, options);
+  await refuse("overloaded");
+  await vi.advanceTimersByTimeAsync(1000);
+  expect(pages.getResult().noRoom?.code).toBe("overloaded");
+
+  expect((await nextRequest()).op).toBe("unsubscribe");
+  await serve([1]);
+  expect(pages.getResult().noRoom).toBeUndefined();
+});
+
+test.for([
+  [null, "bad_request"],
+  ["text", "bad_request"],
+  [6, 6],
+])("a list whose last key is %s ends with %s", async ([key, expected]) => {
+  const ends = [];
+  const list = client.watchPages(
+    { query },
+    options,
+    ({ rows, hasMore }) => (hasMore ? list.loadMore() : ends.push(rows.length)),
+    ({ code }) => ends.push(code),
+  );
+
+  do await serve([1, 2, 3, 4, 5, key]);
+  while (socket.sent.length > 0);
+
+  expect([...new Set(ends)]).toEqual([expected]);
 });
 
 test("a list that is emptied shows that at the group's revision", async () => {
@@ -120,6 +157,7 @@ test("a listener that asks for more hears of it after it has returned", async ()
     list.loadMore();
     drawn.push(rows.length);
   });
+  await serve([1, 2, 3]);
   await serve([1, 2, 3]);
   await serve([1, 2, 3]);
 

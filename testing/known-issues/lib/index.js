@@ -11,5 +11,4 @@ module.exports = {
   ...require("./requests"),
   ...require("./stress"),
   ...require("./tenants"),
-  ...require("./thin-link"),
 };

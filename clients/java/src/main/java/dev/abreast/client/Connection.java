@@ -15,6 +15,7 @@ final class Connection implements Environment.SocketListener {
   final URI node;
   final Environment.Socket socket;
   boolean isOpen;
+  boolean isStopping;
   boolean isDraining;
   Response.@Nullable Hello hello;
 

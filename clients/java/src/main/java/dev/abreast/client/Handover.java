@@ -20,6 +20,9 @@ final class Handover {
   /** After the link has left, the forerunner keeps the views in use for this long. */
   private static final long OVERLAP_MILLIS = 1000;
 
+  /** How often an address that several nodes share is dialled again, to reach the right one. */
+  private static final int MOST_REDIALS = 8;
+
   private final Environment environment;
   private final NodeDirectory nodes;
   private final Link link;
@@ -36,13 +39,15 @@ final class Handover {
     this.link = link;
   }
 
-  void begin(URI stopping, List<Request> groups) {
+  /** {@code hello} is the greeting of the node that is stopping. */
+  void begin(URI stopping, Response.Hello hello, List<Request> groups) {
     close();
-    URI next = groups.isEmpty() ? null : nodes.bestBesides(stopping).orElse(null);
+    URI shared = hello.sharedBy() > 1 ? stopping : null;
+    URI next = groups.isEmpty() ? null : nodes.bestBesides(stopping).orElse(shared);
     if (next == null) {
       askToLeave();
     } else {
-      forerunner = new Forerunner(next, groups);
+      forerunner = new Forerunner(next, groups, hello.node(), 0);
     }
   }
 
@@ -54,9 +59,28 @@ final class Handover {
       close();
     } else {
       forerunner.isAwaited = false;
+      forerunner.isOverlapping = true;
       overlap = environment.schedule(OVERLAP_MILLIS, this::close);
     }
     return to;
+  }
+
+  /** Whether the link should dial again, since a load balancer has led it past its forerunner. */
+  boolean misses(Response.Hello hello) {
+    return forerunner != null
+        && forerunner.isOverlapping
+        && hello.sharedBy() > 1
+        && !hello.node().equals(forerunner.name)
+        && forerunner.misses++ < MOST_REDIALS;
+  }
+
+  /** The link has found no room. Says whether a forerunner held some, which is now free. */
+  boolean giveWay() {
+    if (forerunner == null || !forerunner.isOverlapping) {
+      return false;
+    }
+    close();
+    return true;
   }
 
   void close() {
@@ -75,16 +99,36 @@ final class Handover {
   private final class Forerunner extends SideConnection {
     private final List<Request> groups;
     private final Set<Long> unready = new HashSet<>();
+    private final String stopping;
+    private final int redials;
     private boolean isAwaited = true;
+    private boolean isOverlapping;
 
-    Forerunner(URI node, List<Request> groups) {
+    /** That of the node which has greeted it. */
+    private String name = "";
+
+    private int misses;
+
+    Forerunner(URI node, List<Request> groups, String stopping, int redials) {
       super(environment, link, node);
       this.groups = groups;
+      this.stopping = stopping;
+      this.redials = redials;
     }
 
     @Override
     void onGreeted(Response.Hello hello) {
+      if (hello.sharedBy() > 1 && hello.node().equals(stopping)) {
+        Handover.this.close();
+        if (redials < MOST_REDIALS) {
+          forerunner = new Forerunner(node, groups, stopping, redials + 1);
+        } else {
+          endWait();
+        }
+        return;
+      }
       nodes.reached(node);
+      name = hello.node();
       destination = node;
       for (Request group : groups) {
         unready.add(group.id());

@@ -322,6 +322,10 @@ final class Link {
   private void receive(Connection connection, Response response) {
     if (response instanceof Response.Refused refused) {
       nodes.learn(refused.nodes());
+      if (refused.failure().code() == ErrorCode.OVERLOADED && handover.giveWay()) {
+        moveTo(connection.node, refused.failure());
+        return;
+      }
       if (refused.id() == Protocol.NO_ID || refused.failure().code() == ErrorCode.UNAUTHORIZED) {
         refuse(connection, refused.failure());
         return;
@@ -334,9 +338,12 @@ final class Link {
       } else if (response instanceof Response.NodeLag lag) {
         scouting.onLag(lag.millis());
       } else if (response instanceof Response.Stopping) {
-        handover.begin(connection.node, listener.servedGroups());
+        connection.isStopping = true;
+        handover.begin(connection.node, connection.hello, listener.servedGroups());
       }
       listener.onResponse(response);
+    } else if (response instanceof Response.Hello hello && handover.misses(hello)) {
+      moveTo(connection.node, "led to another node than the one that has the groups ready");
     } else if (response instanceof Response.Hello hello) {
       greet(connection, hello);
     }
@@ -358,7 +365,8 @@ final class Link {
     }
     if (isRejection) {
       // A source that has given a good token before is likely to give one again.
-      listener.onRejected(failure, isAboutToken && renewsTokens && hasBeenGreeted);
+      boolean wasGood = hasBeenGreeted || (tokens != null && tokens.mayHaveBeenGood());
+      listener.onRejected(failure, isAboutToken && renewsTokens && wasGood);
     }
   }
 
@@ -498,9 +506,9 @@ final class Link {
     if (connection == current) {
       Response.Hello hello = connection.hello;
       URI to = hello == null ? noteUnreached(connection.node) : null;
-      // A late node makes every query wait, so no query is to blame for that.
+      // A late node makes every query wait, and a stopping one has its own reason to go.
       Loss loss =
-          hello == null || scouting.isLate()
+          hello == null || scouting.isLate() || connection.isStopping
               ? null
               : new Loss(hello.node(), connection.heardAtMillis, connection.isDraining);
       move(reason, 0, to, loss, false);

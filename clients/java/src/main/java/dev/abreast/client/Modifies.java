@@ -1,8 +1,10 @@
 package dev.abreast.client;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One change is under way at a time, because a refusal does not say which one it means. Those
  * that wait go as one. A node refuses a change whole, so a refused one is halved until the call at
- * fault stands alone.
+ * fault stands alone. The node also checks the members that a later call has replaced.
  */
 final class Modifies {
   /** What the first {@code count} calls come to. */
-  record Change(Map<String, Member> set, List<String> drop, int count) {}
+  record Change(Map<String, Member> set, List<String> drop, List<Member> skipped, int count) {}
 
   private record Modify(
       Map<String, Member> set, List<String> drop, CompletableFuture<GroupState> done) {}
@@ -46,23 +48,33 @@ final class Modifies {
     open.add(new Modify(set, drop, done));
   }
 
-  /** Gives the next change to send, unless one is under way or none waits. */
-  @Nullable Change begin() {
+  /**
+   * Gives the next change to send, unless one is under way or none waits.
+   *
+   * @param canSkip whether the node checks skipped members
+   */
+  @Nullable Change begin(boolean canSkip) {
     if (underWay != null || open.isEmpty()) {
       return null;
     }
     var set = new LinkedHashMap<String, Member>();
     var drop = new LinkedHashSet<String>();
+    var skipped = new ArrayList<Member>();
     int count = 0;
     for (Modify modify : open) {
-      if (count >= mostMerged || hidesFault(modify, set, drop)) {
+      List<Member> replaced =
+          modify.set().keySet().stream().map(set::get).filter(Objects::nonNull).toList();
+      if (count >= mostMerged
+          || hidesFault(modify, set, drop)
+          || skipped.size() + replaced.size() > (canSkip ? Limits.MEMBERS_IN_GROUP : 0)) {
         break;
       }
+      skipped.addAll(replaced);
       drop.addAll(modify.drop());
       set.putAll(modify.set());
       count++;
     }
-    underWay = new Change(set, List.copyOf(drop), count);
+    underWay = new Change(set, List.copyOf(drop), skipped, count);
     return underWay;
   }
 

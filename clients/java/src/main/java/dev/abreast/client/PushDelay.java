@@ -2,6 +2,7 @@ package dev.abreast.client;
 
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Response;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,10 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A push is late if it took much longer than the quickest so far, going by its time. The two
  * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
+ *
+ * <p>First snapshots and results tell nothing by their time. So a probe goes while those arrive
+ * too, but groups stay live until it is overdue.
  */
 final class PushDelay {
   /** How late a push may be, and how long a round trip may take, while groups count as live. */
   private static final long LATE_MILLIS = 1500;
+
+  /** A probe follows so many bytes, and so long, with no sign that messages come promptly. */
+  private static final long UNTIMED_BYTES = 2048;
+
+  private static final long UNTIMED_MILLIS = 500;
 
   private final Environment environment;
   private final LongSupplier probe;
@@ -30,6 +39,12 @@ final class PushDelay {
 
   private long unansweredId = Protocol.NO_ID;
   private long sentAtMillis;
+  private boolean isLate;
+
+  /** When a message was last known to be in time, and how much has come since. */
+  private long inTimeAtMillis = Long.MIN_VALUE;
+
+  private long untimedBytes;
 
   /** {@code probe} sends a request that is answered at once, and returns its id. */
   PushDelay(Environment environment, LongSupplier probe) {
@@ -39,7 +54,7 @@ final class PushDelay {
 
   /** Why groups are stale, or null. */
   @Nullable String reason() {
-    return unansweredId == Protocol.NO_ID ? null : "pushes reach this client late";
+    return isLate ? "pushes reach this client late" : null;
   }
 
   /**
@@ -65,15 +80,38 @@ final class PushDelay {
       return false;
     }
     lastGapMillis = Math.max(gapMillis - heldMillis, usualGapMillis);
-    return onWait(lastGapMillis - usualGapMillis);
+    long waitedMillis = lastGapMillis - usualGapMillis;
+    if (waitedMillis <= UNTIMED_MILLIS) {
+      noteInTime();
+    }
+    return onWait(waitedMillis);
+  }
+
+  /** Notes any message, before it is handled, and says whether a delay begins. */
+  boolean onMessage(int bytes) {
+    untimedBytes += bytes;
+    return unansweredId != Protocol.NO_ID
+        && onWait(environment.monotonicMillis() - Math.max(sentAtMillis, inTimeAtMillis));
+  }
+
+  void probeIfDue(BooleanSupplier hasGroups) {
+    if (unansweredId == Protocol.NO_ID
+        && untimedBytes >= UNTIMED_BYTES
+        && environment.monotonicMillis() >= inTimeAtMillis + UNTIMED_MILLIS
+        && hasGroups.getAsBoolean()) {
+      send();
+    }
   }
 
   /** Notes how long a message seems to have been on its way, and says whether a delay begins. */
   boolean onWait(long millis) {
-    if (unansweredId != Protocol.NO_ID || millis <= LATE_MILLIS) {
+    if (isLate || millis <= LATE_MILLIS) {
       return false;
     }
-    send();
+    isLate = true;
+    if (unansweredId == Protocol.NO_ID) {
+      send();
+    }
     return true;
   }
 
@@ -87,12 +125,24 @@ final class PushDelay {
       return false;
     }
     unansweredId = Protocol.NO_ID;
+    noteInTime();
+    if (!isLate) {
+      return false;
+    }
+    isLate = false;
     usualGapMillis = lastGapMillis;
     return true;
   }
 
   void onDisconnected() {
     unansweredId = Protocol.NO_ID;
+    isLate = false;
+    untimedBytes = 0;
+  }
+
+  void noteInTime() {
+    inTimeAtMillis = environment.monotonicMillis();
+    untimedBytes = 0;
   }
 
   private void send() {

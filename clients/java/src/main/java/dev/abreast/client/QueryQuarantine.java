@@ -1,7 +1,5 @@
 package dev.abreast.client;
 
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a query that may have killed a node from being carried straight to the next. */
@@ -23,8 +21,8 @@ final class QueryQuarantine {
   /** The last node that was lost with the queries, since one answered them. */
   private @Nullable String lostNode;
 
-  /** The last node that failed, by whether it was heard from after it was given the queries. */
-  private final Map<Boolean, String> failedNodes = new HashMap<>();
+  /** The last node that died or fell silent with the queries. */
+  private @Nullable String failedNode;
 
   private long heldUntilMillis;
 
@@ -42,14 +40,14 @@ final class QueryQuarantine {
     workingSinceMillis = null;
     losses = 0;
     lostNode = null;
-    failedNodes.clear();
+    failedNode = null;
   }
 
   /** {@code loss} is null if the client chose to leave. */
   void onDisconnected(Link.@Nullable Loss loss) {
     if (loss != null && workingSinceMillis != null) {
       long workedMillis = loss.heardAtMillis() - workingSinceMillis;
-      boolean isRepeat = !loss.isDraining() && noteLoss(loss.name(), workedMillis > 0);
+      boolean isRepeat = !loss.isDraining() && noteLoss(loss.name());
       if (workedMillis >= LONG_WORK_MILLIS || isRepeat) {
         long holdMillis = FIRST_HOLD_MILLIS << Math.min(losses++, MOST_DOUBLINGS);
         heldUntilMillis = environment.monotonicMillis() + holdMillis;
@@ -59,9 +57,10 @@ final class QueryQuarantine {
     workingSinceMillis = null;
   }
 
-  /** Says whether another node has failed in the same way, as it would of the same cause. */
-  private boolean noteLoss(String node, boolean wasHeard) {
-    String before = failedNodes.put(wasHeard, node);
+  /** Says whether another node has failed with them too. */
+  private boolean noteLoss(String node) {
+    String before = failedNode;
+    failedNode = node;
     return before != null && !before.equals(node);
   }
 

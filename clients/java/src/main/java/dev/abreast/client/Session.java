@@ -26,6 +26,9 @@ final class Session implements Link.Listener {
 
   static final Failure CLOSED = new Failure(ErrorCode.UNAVAILABLE, "the client is closed");
 
+  /** A message that comes sooner after a notice of lag may have been sent together with it. */
+  private static final long RUN_GAP_MILLIS = 500;
+
   private static final System.Logger LOG = System.getLogger(Client.class.getName());
 
   final Environment environment;
@@ -40,6 +43,13 @@ final class Session implements Link.Listener {
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private final Set<Watch> lagging = new LinkedHashSet<>();
   private final Map<Long, Operation> attempts = new HashMap<>();
+
+  /** When the last message came, if that was a notice of lag. */
+  private long noticeAtMillis = Long.MIN_VALUE;
+
+  /** When the message at hand came, or else the first of the notices that run up to it. */
+  private long runBeganAtMillis;
+
   private long newestRevision;
   private volatile long writtenRevision;
   private volatile boolean closed;
@@ -231,12 +241,21 @@ final class Session implements Link.Listener {
 
   @Override
   public void onConnected(Response.Hello hello) {
+    delay.noteInTime();
     newestRevision = Math.max(newestRevision, hello.revision());
     List.copyOf(operations).forEach(this::start);
   }
 
   @Override
   public void onResponse(Response response) {
+    long nowMillis = environment.monotonicMillis();
+    if (nowMillis >= noticeAtMillis + RUN_GAP_MILLIS) {
+      runBeganAtMillis = nowMillis;
+    }
+    noticeAtMillis = response instanceof Response.Lagging ? nowMillis : Long.MIN_VALUE;
+    if (delay.onMessage(link.messageBytes)) {
+      reviewGroups();
+    }
     Operation operation = attempts.get(response.id());
     if (operation != null) {
       if (response instanceof Response.Refused refused && !refused.isModify()) {
@@ -251,10 +270,14 @@ final class Session implements Link.Listener {
     if (!lagging.isEmpty()) {
       // A congested socket delays notices, so only a quiet one or the group's own push ends a lag.
       lagging.removeIf(watch ->
-          (response instanceof Response.Alive
-                  || (response instanceof Response.Push && watch.equals(operation)))
-              && watch.endLagIfOver());
+          response instanceof Response.Alive
+              ? watch.endLagIfOver(runBeganAtMillis)
+              : response instanceof Response.Push
+                  && watch.equals(operation)
+                  && watch.endLagIfOver(nowMillis));
     }
+    delay.probeIfDue(
+        () -> subscriptions.stream().anyMatch(it -> it instanceof Watch && it.isServed()));
   }
 
   @Override

@@ -27,6 +27,9 @@ final class Tokens {
   private final Runnable onNewToken;
   private Environment.Timer refresh = Environment.Timer.NONE;
   private @Nullable String token;
+  private boolean cameUnexpired;
+  private boolean wasRefused;
+  private boolean mayHaveBeenGood;
   private boolean closed;
   private long requests;
 
@@ -52,8 +55,16 @@ final class Tokens {
     return token;
   }
 
+  /**
+   * Whether an unexpired token was replaced before a node had refused any, and so was never judged.
+   */
+  boolean mayHaveBeenGood() {
+    return mayHaveBeenGood;
+  }
+
   /** Forgets the token, which a node may have refused, and fetches another. */
   void renew() {
+    wasRefused |= token != null;
     token = null;
     fetch();
   }
@@ -91,6 +102,8 @@ final class Tokens {
     answered = request;
     fetchBeforeExpiry(fetched);
     if (!fetched.equals(token)) {
+      mayHaveBeenGood |= cameUnexpired && !wasRefused;
+      cameUnexpired = expiryMillis(fetched).orElse(Long.MAX_VALUE) > environment.unixMillis();
       token = fetched;
       onNewToken.run();
     }

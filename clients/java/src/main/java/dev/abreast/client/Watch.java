@@ -207,14 +207,14 @@ final class Watch extends Subscription {
    * refuses it if not.
    */
   private boolean admit(Modifies.Change modify) {
-    long added = bytesOf(modify.set(), modify.drop());
+    long added = RequestJson.encode(requestFor(modify)).length;
     if (mostBytes + added > Client.MOST_GIVEN_BYTES) {
-      mostBytes = bytesOf(members, List.of());
+      mostBytes = bytesOf(members);
     }
     mostBytes += added;
     long bytes =
         mostBytes > Client.MOST_GIVEN_BYTES
-            ? Math.max(added, bytesOf(modified(modify), List.of()))
+            ? Math.max(added, bytesOf(modified(modify)))
             : mostBytes;
     if (bytes <= Client.MOST_GIVEN_BYTES) {
       return true;
@@ -226,18 +226,23 @@ final class Watch extends Subscription {
     return false;
   }
 
-  private static long bytesOf(Map<String, Member> set, List<String> drop) {
-    return RequestJson.encode(new Request.Modify(0, set, drop)).length;
+  private static long bytesOf(Map<String, Member> set) {
+    return RequestJson.encode(new Request.Modify(0, set, List.of())).length;
+  }
+
+  private Request requestFor(Modifies.Change change) {
+    return new Request.Modify(id, change.set(), change.drop(), change.skipped());
   }
 
   private void sendModify() {
-    Modifies.Change next = isServed() ? modifies.begin() : null;
+    boolean canSkip = session.link.hasFeature("skipped");
+    Modifies.Change next = isServed() ? modifies.begin(canSkip) : null;
     while (next != null && !admit(next)) {
-      next = modifies.begin();
+      next = modifies.begin(canSkip);
     }
     if (next != null) {
       markWorking();
-      session.send(new Request.Modify(id, next.set(), next.drop()));
+      session.send(requestFor(next));
     }
   }
 
@@ -267,9 +272,8 @@ final class Watch extends Subscription {
   }
 
   /** Called on a message, not by a timer: silence must not look like the end of a lag. */
-  boolean endLagIfOver() {
-    if (lag != null
-        && session.environment.monotonicMillis() - lagHeardAtMillis >= LAG_OVER_MILLIS) {
+  boolean endLagIfOver(long cameAtMillis) {
+    if (lag != null && cameAtMillis - lagHeardAtMillis >= LAG_OVER_MILLIS) {
       lag = null;
       review();
     }

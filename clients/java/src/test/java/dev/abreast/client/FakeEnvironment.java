@@ -47,6 +47,8 @@ final class FakeEnvironment implements Environment {
    */
   URI turnedTo;
 
+  boolean turnedToOldest;
+
   private long nowMillis;
   private long sleptMillis;
   private long order;
@@ -87,11 +89,12 @@ final class FakeEnvironment implements Environment {
   }
 
   private FakeSocket newest(boolean accepted) {
-    return sockets.reversed().stream()
-        .filter(socket -> !socket.closed && socket.accepted == accepted)
-        .filter(socket -> !accepted || turnedTo == null || socket.node.equals(turnedTo))
-        .findFirst()
-        .orElse(null);
+    return (accepted && turnedTo != null && turnedToOldest ? sockets : sockets.reversed())
+        .stream()
+            .filter(socket -> !socket.closed && socket.accepted == accepted)
+            .filter(socket -> !accepted || turnedTo == null || socket.node.equals(turnedTo))
+            .findFirst()
+            .orElse(null);
   }
 
   /** Waits for the client to dial, and opens that socket. */

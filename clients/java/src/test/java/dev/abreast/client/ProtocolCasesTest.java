@@ -179,7 +179,10 @@ class ProtocolCasesTest {
           var changed = new Response.Changed((Long) bound(subject), List.of(revision));
           world.socket().listener.onMessage(ResponseJson.encode(changed));
         }
-        case "turnTo" -> world.turnedTo = URI.create((String) bound(subject));
+        case "turnTo" -> {
+          world.turnedTo = URI.create((String) bound(subject));
+          world.turnedToOldest = step.containsKey("oldest");
+        }
         case "part" -> world.socket().listener.onProgress();
         case "sync" -> {
           Group group = groups.get(step.get("group"));
@@ -208,7 +211,13 @@ class ProtocolCasesTest {
           hello.putIfAbsent("cluster", "c");
           world.socket().listener.onMessage(ValueJson.encode(hello));
         }
-        case "node" -> world.socket().listener.onMessage(ValueJson.encode(bound(subject)));
+        case "node" -> {
+          var message = (Map<Object, Object>) bound(subject);
+          if (step.get("padding") instanceof Long length) {
+            message.put("padding", " ".repeat(length.intValue()));
+          }
+          world.socket().listener.onMessage(ValueJson.encode(message));
+        }
         case "token" ->
             unanswered.get(((Long) step.get("request")).intValue()).complete((String) subject);
         case "drop" -> world.socket().listener.onClose((String) subject);

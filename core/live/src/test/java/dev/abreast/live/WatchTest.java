@@ -124,6 +124,19 @@ final class WatchTest {
     assertThat(screen.rows(8, "range")).containsExactly(List.of(25L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"n, 3, false", "n, -1, true", "misspelt, 3, true"})
+  void aModifyIsRefusedForAFaultInAMemberThatItSkips(String name, long value, boolean isRefused) {
+    var sound = new Member("MATCH (t:Truck) RETURN t.id ORDER BY t.id LIMIT $n", Map.of("n", 1L));
+    List<Member> skipped = List.of(sound.withParams(Map.of(name, value)));
+
+    screen.send(
+        new Request.Modify(7, Map.of(isRefused ? "faulty" : "few", sound), List.of(), skipped));
+    node.settle();
+
+    assertThat(screen.read()).hasExactlyElementsOfTypes(isRefused ? Refused.class : Delta.class);
+  }
+
   @Test
   void aModifyOnAQuietClusterHasItCommitAndTakesEffectInOnePush() {
     String fingerprint = screen.state(7).fingerprint();
@@ -395,6 +408,21 @@ final class WatchTest {
     node.pass(5000);
 
     assertThat(screen.read()).isEmpty();
+  }
+
+  @Test
+  void remindersDoNotKeepASlowSocketSlowThoughItHasRoom() {
+    LongStream.range(100, 300).forEach(id -> screen.subscribe(id, Map.of("m", fuelOf(1))));
+    watchManyMore(fuelOf(1));
+    screen.delayMillis = 1600;
+    node.pass(1000);
+    assertThat(idsOfNotices()).containsAll(MANY_IDS);
+
+    node.pass(10_000);
+
+    assertThat(screen.read())
+        .hasOnlyElementsOfType(Response.Lagging.class)
+        .hasSizeBetween(200, 400);
   }
 
   @Test

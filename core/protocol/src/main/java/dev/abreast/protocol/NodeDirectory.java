@@ -160,11 +160,17 @@ public final class NodeDirectory {
     return hintFailed && !hintWorked;
   }
 
-  /** Where a new client should settle: at the node that it reached, or at the best hinted one. */
+  /**
+   * Where a new client should settle: at the node that it reached, or at the best hinted one. A
+   * release that asks nobody to stay leaves it to chance.
+   */
   public URI spreadFrom(URI reached, Response.Hello hello) {
-    return hello.stay()
-        ? reached
-        : hints.stream().filter(node -> !isShunned(node)).findFirst().orElse(reached);
+    if (hello.stay()) {
+      return reached;
+    }
+    List<URI> homes =
+        Stream.concat(hints.stream().filter(node -> !isShunned(node)), Stream.of(reached)).toList();
+    return hello.features().contains("placement") ? homes.get(0) : draw(homes).orElseThrow();
   }
 
   /** The caller's addresses, and then the hints. */

@@ -28,7 +28,8 @@ public final class Protocol {
           "stage",
           "marks",
           "feed_parts",
-          "placement");
+          "placement",
+          "skipped");
 
   /**
    * For how long a write that may have applied can be sent again. A cluster forgets a writer that

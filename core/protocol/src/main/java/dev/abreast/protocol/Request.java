@@ -83,8 +83,17 @@ public sealed interface Request {
   /** Asks for a push of a group at {@code min} or later. */
   record Sync(long id, long min) implements Request {}
 
-  /** Changes a group's members. No name is in both {@code set} and {@code drop}. */
-  record Modify(long id, Map<String, Member> set, List<String> drop) implements Request {}
+  /**
+   * Changes a group's members. No name is in both {@code set} and {@code drop}.
+   *
+   * @param skipped members that are only checked: a fault in one refuses the change
+   */
+  record Modify(long id, Map<String, Member> set, List<String> drop, List<Member> skipped)
+      implements Request {
+    public Modify(long id, Map<String, Member> set, List<String> drop) {
+      this(id, set, drop, List.of());
+    }
+  }
 
   /** Ends a group or a change feed. */
   record Unsubscribe(long id) implements Request {}

@@ -219,6 +219,14 @@ public final class RequestJson {
     } else if (request instanceof Request.Modify modify) {
       members(out, "set", modify.set());
       JsonOutput.field(out, "drop", modify.drop());
+      if (!modify.skipped().isEmpty()) {
+        out.writeArrayPropertyStart("skipped");
+        for (Member member : modify.skipped()) {
+          QueryFields.writeMember(out.writeStartObject(), member);
+          out.writeEndObject();
+        }
+        out.writeEndArray();
+      }
     } else if (request instanceof Request.Changes changes) {
       JsonOutput.field(out, "after", changes.after());
       JsonOutput.optional(out, "mark", changes.mark());

@@ -33,7 +33,7 @@ final class RequestReader {
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
-          "modify", List.of("set", "drop"),
+          "modify", List.of("set", "drop", "skipped"),
           "unsubscribe", List.of(),
           "changes", List.of("after", "mark", "parts"),
           "explain", List.of("members"),
@@ -57,6 +57,7 @@ final class RequestReader {
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
   private List<String> drop = List.of();
+  private List<Member> skipped = List.of();
   private long min = Protocol.NONE;
   private long at = Protocol.NONE;
   private long after = Protocol.NONE;
@@ -133,6 +134,10 @@ final class RequestReader {
       case "deadline" -> deadlineMillis = in.natural();
       case "members", "set" -> members = members(in);
       case "drop" -> drop = in.list(JsonInput::name);
+      case "skipped" -> {
+        skipped = in.list(RequestReader::member);
+        requireFew(in, skipped.size());
+      }
       case "min" -> min = in.natural();
       case "at" -> at = in.natural();
       case "after" -> after = in.natural();
@@ -240,18 +245,27 @@ final class RequestReader {
         throw bad("the member \"" + name + "\" is in both \"set\" and \"drop\"");
       }
     }
-    return new Request.Modify(id, members, drop);
+    return new Request.Modify(id, members, drop, skipped);
   }
 
   private static Map<String, Member> members(JsonInput in) {
-    Map<String, Member> members = in.map(RequestReader::member);
-    if (members.size() > Limits.MEMBERS_IN_GROUP) {
+    Map<String, Member> members = in.map(RequestReader::namedMember);
+    requireFew(in, members.size());
+    return members;
+  }
+
+  private static void requireFew(JsonInput in, int members) {
+    if (members > Limits.MEMBERS_IN_GROUP) {
       throw in.refuse(
           ErrorCode.TOO_LARGE,
-          "has %d members, past the limit of %d"
-              .formatted(members.size(), Limits.MEMBERS_IN_GROUP));
+          "has %d members, past the limit of %d".formatted(members, Limits.MEMBERS_IN_GROUP));
     }
-    return members;
+  }
+
+  private static Member namedMember(JsonInput in) {
+    Member member = member(in);
+    in.checkName(in.fieldName());
+    return member;
   }
 
   private static Member member(JsonInput in) {
@@ -276,7 +290,6 @@ final class RequestReader {
         default -> throw in.unknownField("query, name and params");
       }
     }
-    in.checkName(in.fieldName());
     if ((query == null) == (defined == null)) {
       throw in.bad("needs \"query\" or \"name\", and not both");
     }

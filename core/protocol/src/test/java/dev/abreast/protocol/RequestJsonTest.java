@@ -33,6 +33,7 @@ class RequestJsonTest {
       {"op":"subscribe","id":3,"every_ms":250,"members":{"a":{"query":"Q"}}}
       {"op":"sync","id":3,"min":7}
       {"op":"modify","id":3,"set":{"a":{"query":"Q"}},"drop":["b"]}
+      {"op":"modify","id":3,"set":{"a":{"query":"Q"}},"drop":[],"skipped":[{"name":"q"}]}
       {"op":"unsubscribe","id":-3}
       {"op":"changes","id":4,"after":0}
       {"op":"explain","id":5,"members":{"a":{"query":"Q"}}}

@@ -9,12 +9,14 @@ import org.junit.jupiter.api.Test;
 /** What a node tells its clients of its cluster and the other nodes. */
 class HintsTest extends InShell {
   @Test
-  void aClientOfALoneNodeHearsOfOneThatJoins() throws Exception {
+  void aClientHearsOfEachNodeThatJoins() throws Exception {
     startVoter();
     try (Wire wire = new Wire(port)) {
       assertThat(wire.expect("hello").has("nodes")).isFalse();
-      shell.node("replica", port + 3, List.of(port));
-      Shell.await(() -> wire.expect("alive").path("nodes").toString().contains(":" + (port + 3)));
+      for (int joining : List.of(port + 3, port + 6)) {
+        shell.node("replica-" + joining, joining, List.of(port));
+        Shell.await(() -> wire.expect("alive").path("nodes").toString().contains(":" + joining));
+      }
     }
   }
 

@@ -26,6 +26,12 @@ public final class Console {
   /** This much of a node's lag is only the age of its last question to the leader. */
   private static final long HEALTHY_LAG_MILLIS = 300;
 
+  /**
+   * A slow outlet gets a reminder of lag only this often, which is about a kilobyte a second. More
+   * could keep it slow, and so keep every group lagging.
+   */
+  private static final long SLOW_REMINDER_GAP_MILLIS = 30;
+
   /** What its groups and reads are charged to. Connections of one client may be given the same. */
   public volatile Account account = new Account();
 
@@ -134,10 +140,11 @@ public final class Console {
   public void keepAlive() {
     lane.run(() -> {
       List<Subscription> all = List.copyOf(groups.values());
-      for (int i = 0; i < all.size() && isWritable(); i++) {
+      for (int i = 0; i < all.size() && hasRoomForNotices(Notices.LAGGING_MILLIS); i++) {
         all.get(i).renewNotice();
       }
-      if (isWritable() || all.stream().noneMatch(Subscription::repeatNotice)) {
+      if (hasRoomForNotices(Notices.LAGGING_MILLIS)
+          || all.stream().noneMatch(Subscription::repeatNotice)) {
         renewEachNotice();
         send(ALIVE, ALIVE.length);
       }
@@ -291,8 +298,15 @@ public final class Console {
     }
   }
 
-  boolean takeRoomForNotice(Notices ofGroup) {
-    return isWritable() || noticeQuota().take(ofGroup, groups.size());
+  boolean takeRoomForNotice(Notices ofGroup, long gapMillis) {
+    return hasRoomForNotices(gapMillis) || noticeQuota().take(ofGroup, groups.size());
+  }
+
+  /** Whether the outlet can carry notices for every group with this gap between them. */
+  private boolean hasRoomForNotices(long gapMillis) {
+    return isWritable()
+        && (groups.size() * SLOW_REMINDER_GAP_MILLIS <= Math.max(gapMillis, Notices.LAGGING_MILLIS)
+            || outlet.delayMillis() <= Notices.LAGGING_MILLIS);
   }
 
   private NoticeQuota noticeQuota() {

@@ -112,7 +112,9 @@ final class Modifies {
   }
 
   private static long weigh(Request.Modify modify) {
-    return RequestMemory.weigh(modify.set()) + RequestMemory.weighValue(modify.drop());
+    return RequestMemory.weigh(modify.set())
+        + RequestMemory.weigh(modify.skipped())
+        + RequestMemory.weighValue(modify.drop());
   }
 
   private void plan(Request.Modify modify, Roster old) {
@@ -120,6 +122,7 @@ final class Modifies {
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
     lane.services.reads.plan(
         modify.set(),
+        modify.skipped(),
         subscription.console.caller(),
         subscription.console.account,
         call,

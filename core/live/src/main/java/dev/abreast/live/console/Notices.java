@@ -48,8 +48,9 @@ final class Notices {
 
   /** Urgent news goes however full the outlet is. Any other notice needs room. */
   void tellIfDue(long lagMillis) {
-    if (lane.nowMillis() - toldMillis >= USUAL_GAP_MILLIS
-        && (console.takeRoomForNotice(this) || isUrgent(lagMillis))) {
+    long gapMillis = lane.nowMillis() - toldMillis;
+    if (gapMillis >= USUAL_GAP_MILLIS
+        && (console.takeRoomForNotice(this, gapMillis) || isUrgent(lagMillis))) {
       tell(lagMillis);
     }
   }

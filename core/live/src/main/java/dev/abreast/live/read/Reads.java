@@ -173,6 +173,24 @@ public final class Reads {
     onSlowLane(client, call, () -> resolveOrCatchUp(members, caller, client, call, prepare));
   }
 
+  /** The same, but the call first fails for a fault in any of {@code checked}, which never run. */
+  public void plan(
+      Map<String, Member> members,
+      List<Member> checked,
+      Caller caller,
+      Account client,
+      Call call,
+      Consumer<Roster> next) {
+    Runnable plan = () -> plan(members, caller, client, call, next);
+    if (checked.isEmpty()) {
+      plan.run();
+      return;
+    }
+    Map<String, Member> named = new LinkedHashMap<>();
+    checked.forEach(member -> named.put("skipped " + named.size(), member));
+    onSlowLane(client, call, () -> resolveOrCatchUp(named, caller, client, call, _ -> plan.run()));
+  }
+
   private void index(
       Roster roster, Predicate<IndexDefinition> isWorthIt, Call call, Consumer<Roster> next) {
     Set<IndexDefinition> wanted = new LinkedHashSet<>();

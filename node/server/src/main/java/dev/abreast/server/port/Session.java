@@ -94,7 +94,7 @@ final class Session {
   @Nullable String near;
 
   private long toldEpoch;
-  private boolean hasNamedOthers;
+  private final NamedNodes namedNodes = new NamedNodes();
 
   /** Counts runs of commits. In one run, all have one writer and {@code follows}. */
   private long commitRun;
@@ -265,14 +265,9 @@ final class Session {
     }
     long revision = backend.replication().status().revision();
     toldEpoch = backend.replication().epoch();
-    Object key = near != null ? near : accepted.caller().claims().get(Protocol.NEAR);
-    Placement placement =
-        backend
-            .replication()
-            .place(key == null ? null : key.toString(), backend.traffic().consoles());
+    Placement placement = place(accepted);
     boolean isFull = backend.engine().isFull();
-    List<String> others = placement.others();
-    hasNamedOthers = !others.isEmpty();
+    List<String> others = namedNodes.news(placement.others(), thread.nanoTime());
     send(
         ResponseJson.encode(
             new Response.Hello(
@@ -305,6 +300,25 @@ final class Session {
     }
   }
 
+  private Placement place(Grant client) {
+    Object key = near != null ? near : client.caller().claims().get(Protocol.NEAR);
+    return backend
+        .replication()
+        .place(key == null ? null : key.toString(), backend.traffic().consoles());
+  }
+
+  /** Tells of a later epoch, or of nodes to fail over to, and says whether there was such news. */
+  private boolean tellOfCluster(Grant client, boolean withNodes) {
+    List<String> others =
+        withNodes ? namedNodes.news(place(client).others(), thread.nanoTime()) : List.of();
+    if (backend.replication().epoch() <= toldEpoch && others.isEmpty()) {
+      return false;
+    }
+    toldEpoch = backend.replication().epoch();
+    sendAfterNotices(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
+    return true;
+  }
+
   private static boolean leavesQueue(Grant before, Grant after) {
     return before.caller().isConfined()
         && !(after.caller().isConfined() && after.subject().equals(before.subject()));
@@ -322,19 +336,13 @@ final class Session {
       if (thread.lane().isSweepLate()) {
         console.checkLag();
       }
-      // A client that came while this node knew of no other could never fail over.
-      List<String> others = hasNamedOthers ? List.of() : backend.replication().hints();
-      if (backend.replication().epoch() > toldEpoch || !others.isEmpty()) {
-        hasNamedOthers |= !others.isEmpty();
-        toldEpoch = backend.replication().epoch();
-        sendAfterNotices(ResponseJson.encode(new Response.Alive(toldEpoch, others)));
-      } else if (silent) {
+      if (!tellOfCluster(grant, namedNodes.isCheckDue(thread.nanoTime())) && silent) {
         console.keepAlive();
       }
     }
     long leftMillis = grant == null ? 0 : grant.expiresMillis() - thread.unixMillis();
     return TimeUnit.MILLISECONDS.toNanos(
-        Math.min(leftMillis, hasNamedOthers ? CALM_MILLIS : ALONE_MILLIS));
+        Math.min(leftMillis, namedNodes.isEmpty() ? ALONE_MILLIS : CALM_MILLIS));
   }
 
   private boolean endIfExpired(@Nullable Grant token, long id) {
@@ -354,6 +362,7 @@ final class Session {
   /** Tells the client that the node is stopping, unless it has yet to be greeted. */
   boolean warnOfStop() {
     if (grant != null) {
+      tellOfCluster(grant, true);
       send(ResponseJson.encode(new Response.Stopping()));
     }
     return grant != null;

@@ -34,7 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,10 +110,34 @@ class SessionTest extends WithBackend {
   @ParameterizedTest
   @CsvSource({", 7", "depot, depot"})
   void aClientIsPlacedByItsOwnKeyOrElseByItsTokensClaim(String own, String expected) {
+    Session placed = sessionAmong(key -> List.of("http://node-" + key));
+
+    placed.near = own;
+    placed.accept(
+        new Grant(Role.CONSOLE, "ann", new Caller(Map.of("near", 7L), true), Long.MAX_VALUE));
+
+    assertThat(client.messages).singleElement().asString().contains("http://node-" + expected);
+  }
+
+  @Test
+  void aClientHearsOfNewNodesBeforeItsOwnStops() {
+    var others = new AtomicReference<>(List.of("http://old"));
+    Session placed = sessionAmong(_ -> others.get());
+    placed.accept(Grant.UNRESTRICTED);
+    others.set(List.of("http://new"));
+
+    placed.warnOfStop();
+
+    assertThat(client.received(Response.Alive.class).map(Response.Alive::nodes))
+        .containsExactly(List.of("http://new", "http://old"));
+  }
+
+  /** {@code others} gives the other nodes for a client's key. */
+  private Session sessionAmong(Function<Object, List<String>> others) {
     InvocationHandler placesAtKey =
         (_, method, arguments) ->
             method.getName().equals("place")
-                ? new Placement(false, List.of("http://node-" + arguments[0]))
+                ? new Placement(false, others.apply(arguments[0]))
                 : method.invoke(backend.replication(), arguments);
     var cluster =
         (Replication)
@@ -120,15 +146,8 @@ class SessionTest extends WithBackend {
     var placing =
         new Backend(
             "test", cluster, engine, backend.gate(), backend.traffic(), backend.background());
-    var placed =
-        new Session(
-            client, client, "cluster", placing, new SocketThread(channel.eventLoop(), placing));
-
-    placed.near = own;
-    placed.accept(
-        new Grant(Role.CONSOLE, "ann", new Caller(Map.of("near", 7L), true), Long.MAX_VALUE));
-
-    assertThat(client.messages).singleElement().asString().contains("http://node-" + expected);
+    return new Session(
+        client, client, "cluster", placing, new SocketThread(channel.eventLoop(), placing));
   }
 
   @Test

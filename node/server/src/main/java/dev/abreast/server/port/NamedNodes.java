@@ -1,0 +1,38 @@
+package dev.abreast.server.port;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The other nodes that one client has been told of. Its socket thread owns it. */
+final class NamedNodes {
+  private static final int MOST = 16;
+
+  /** The more nodes a client knows, the longer it can do without news of others. */
+  private static final long NANOS_A_NODE = SECONDS.toNanos(5);
+
+  private List<String> named = List.of();
+  private long checkedNanos;
+
+  boolean isEmpty() {
+    return named.isEmpty();
+  }
+
+  boolean isCheckDue(long nowNanos) {
+    return nowNanos - checkedNanos >= named.size() * NANOS_A_NODE;
+  }
+
+  /**
+   * What to tell the client, which is nothing unless one of {@code best} is new to it. Earlier
+   * nodes stay at the end, since they may only be full or restarting.
+   */
+  List<String> news(List<String> best, long nowNanos) {
+    checkedNanos = nowNanos;
+    if (named.containsAll(best)) {
+      return List.of();
+    }
+    named = Stream.concat(best.stream(), named.stream()).distinct().limit(MOST).toList();
+    return named;
+  }
+}
