@@ -16,18 +16,18 @@ A scan looks for records past a bad one, in case the checkpoint covers the damag
 
 It now starts a segment past a bad record only while an entry after the checkpoint is known to have been flushed, and no earlier segment reaches it. A torn write never meets both conditions. If the entry after the checkpoint may lie past a bad record, though nothing proves it flushed, the log counts as damaged.
 
-Such a text could still pose as a seal or a later record, so that the voter called its log damaged. The scan now passes over the length that a bad record states, unless the checkpoint covers that record.
-After a power cut, a flipped bit in that length could hide flushed entries. So the scan first looks inside for the header of the next entry. If the checksum fits the bytes up to there, the length is what was damaged, and nothing is passed over.
+**One part stays open.** Such a text can still pose as a seal or a later record, so the voter calls its log damaged. That loses nothing, but a lone voter then needs `abreast recover`. Passing over the length that a bad record states was turned down: after a power cut, a flipped bit in that length could hide flushed entries. A secret in each checksum would close it, and needs a new format of segments, which may be written only once the feature level has risen.
 
-**One part stays open.** A power cut may keep the text and lose the page with its record's header. That loses nothing, but a lone voter then needs `abreast recover`. A secret in each checksum would close it. That was not built:
-it needs a new format of segments, and a second place for the secret, since a bad first page would otherwise hide the whole segment.
+## An attempt that failed
+
+We later did make the scan pass over the stated length, unless the checksum showed that the length alone was damaged. A tester of disks, a model, broke it before any release had it.
+With `end` out of date or lost, one flipped bit in a record's checksum and one in its length hid every record behind it. So did one bit in the length, if the record's text looked like the next header.
+A lone voter then started without a warning, held 10 of 200 acknowledged commits, and gave their revisions out again. That is worse than the refusal, so the change was undone.
 
 ## Test
 
-`SegmentLogTest.aTextInATornEntryIsNotTakenForTheLog` and `aTextInATornEntryProvesNoFlush`. `aFlippedLengthHidesNoFlushedEntryAfterAPowerCut` guards the second fix.
+`SegmentLogTest.aTextInATornEntryIsNotTakenForTheLog`. `aDamagedHeaderHidesNoFlushedEntry` fails with that attempt.
 
 ## Cost
 
 A log whose `end` file is lost as well counts as damaged, though its checkpoint covers the bad record.
-
-After a power cut, a record of the last seconds whose length has grown, and which has other damage too, passes for a torn one. Any damage to the very last write already did.

@@ -1,13 +1,9 @@
 // A lone voter has 20 acknowledged commits. The next holds a text whose bytes have the form of the record that seals a segment of the log, and
-// that write is torn as by a power cut, which keeps a later page and loses the first.
-// At its restart the voter takes the text for a seal, calls its sound log damaged, and stays down.
+// the disk refuses that write part of the way. At its restart the voter takes the text for a seal, calls its sound log damaged, and stays down.
 // Good: the voter is ready, with all 20 commits. CONTROL=1 sends a plain text. It needs prlimit.
 // Its scene depends on timing.
 const cp = require("node:child_process");
-const fs = require("node:fs");
 const { commit, CONTROL, log, loneVoter, mustCommit, read, ready, run, until } = require("../lib");
-
-const SEGMENT_HEADER_BYTES = 16;
 
 function crc32c(bytes) {
   let crc = -1;
@@ -37,16 +33,11 @@ run(async () => {
   const n = await loneVoter("1g");
   for (let i = 0; i < 20; i++)
     await mustCommit(n, [{ put: ["Order", i], set: { text: "x".repeat(i < 18 ? 10 : 8.5e6) } }]);
-  const text = (CONTROL ? "" : sealAsText()).padStart(8000, "y").padEnd(200000, "y");
+  const text = (CONTROL ? "" : sealAsText()).padEnd(200000, "y");
   cp.execFileSync("prlimit", ["--pid", `${n.p.pid}`, "--fsize=100000"]);
   const torn = await commit(n, [{ put: ["Note", 1], set: { text } }]);
   if (!torn.code) throw Error("the write was not torn");
   await until(() => !n.up, 60000, "the voter to exit");
-  const segment = fs
-    .readdirSync(`${n.data}/raft`)
-    .map((name) => `${n.data}/raft/${name}`)
-    .find((file) => fs.readFileSync(file).includes("y".repeat(100)));
-  fs.writeFileSync(segment, fs.readFileSync(segment).fill(0, SEGMENT_HEADER_BYTES, 4096));
   if (!(await ready(n.start(), 20000))) {
     log("the voter is not ready:", n.tail(1));
     return false;

@@ -42,51 +42,19 @@ final class LogRecord {
 
   /** The record at {@code offset}, or null unless a whole one that passes its checksum is there. */
   static @Nullable LogRecord at(ByteBuffer file, int offset) {
-    if (!isHeader(file, offset)) {
+    int room = file.limit() - offset - HEADER_BYTES;
+    if (room < 0) {
       return null;
     }
+    byte kind = file.get(offset + KIND_AT);
     int length = file.getInt(offset + LENGTH_AT);
-    if (length > file.limit() - offset - HEADER_BYTES) {
+    // Real indexes and terms are short, which spares a search through garbage most checksums.
+    long highBytes = (file.getLong(offset + INDEX_AT) | file.getLong(offset + TERM_AT)) >>> 48;
+    if (kind < DATA || kind > SEAL || length < 0 || length > room || highBytes != 0) {
       return null;
     }
     ByteBuffer bytes = file.slice(offset, HEADER_BYTES + length);
     return bytes.getInt(0) == checksum(bytes) ? new LogRecord(bytes) : null;
-  }
-
-  /**
-   * What the file has of the record that starts at {@code offset} and fails its checksum, going by
-   * the length that it states. It is null if the header is no entry's, or if that length is shown
-   * to be the damaged part: the checksum then fits the bytes up to the next entry's record.
-   */
-  static @Nullable LogRecord tornAt(ByteBuffer file, int offset) {
-    if (!isHeader(file, offset) || file.get(offset + KIND_AT) != DATA) {
-      return null;
-    }
-    int length = Math.min(file.getInt(offset + LENGTH_AT), file.limit() - offset - HEADER_BYTES);
-    LogRecord torn = new LogRecord(file.slice(offset, HEADER_BYTES + length));
-    for (int shorter = 0; shorter < length; shorter++) {
-      int next = offset + HEADER_BYTES + shorter;
-      if (isHeader(file, next) && file.getLong(next + INDEX_AT) == torn.index() + 1) {
-        return torn.passesWith(shorter) ? null : torn;
-      }
-    }
-    return torn;
-  }
-
-  private boolean passesWith(int payloadBytes) {
-    LogPosition position = new LogPosition(bytes.getLong(TERM_AT), index());
-    ByteBuffer payload = bytes.slice(HEADER_BYTES, payloadBytes);
-    return header(position, bytes.getInt(UNFLUSHED_AT), DATA, payload).getInt(0) == bytes.getInt(0);
-  }
-
-  private static boolean isHeader(ByteBuffer file, int offset) {
-    if (file.limit() - offset < HEADER_BYTES) {
-      return false;
-    }
-    byte kind = file.get(offset + KIND_AT);
-    // Real indexes and terms are short, which spares a search through garbage most checksums.
-    long highBytes = (file.getLong(offset + INDEX_AT) | file.getLong(offset + TERM_AT)) >>> 48;
-    return kind >= DATA && kind <= SEAL && file.getInt(offset + LENGTH_AT) >= 0 && highBytes == 0;
   }
 
   /** What follows the header in the entry's record. */

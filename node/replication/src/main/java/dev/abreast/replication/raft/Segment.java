@@ -274,18 +274,12 @@ final class Segment implements Closeable {
   }
 
   private void scan(ByteBuffer content, long coveredIndex) throws IOException {
-    boolean followsRecord = true;
     for (int at = START; at < content.limit(); ) {
       LogRecord record = LogRecord.at(content, at);
       if (record == null) {
-        // A client's text in a torn entry could pose as records. A covered one was not torn.
-        LogRecord torn = followsRecord ? LogRecord.tornAt(content, at) : null;
-        int skipped = torn != null && torn.index() > coveredIndex ? torn.length() : 1;
-        followsRecord = skipped > 1;
-        at += skipped;
+        at++;
         continue;
       }
-      followsRecord = true;
       flushedBelow = Math.max(flushedBelow, record.flushedBelow());
       boolean followsCoveredDamage =
           !record.isSeal() && record.index() > nextIndex() && record.index() <= coveredIndex + 1;

@@ -173,48 +173,35 @@ class SegmentLogTest {
     assertThat(log.last()).isEqualTo(LogPosition.of(real.getLast()));
   }
 
+  /** The length that a bad record states may reach past sound ones, so a scan must not go by it. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "0, 99", "2, 1", "2, 99"})
-  void aTextInATornEntryProvesNoFlush(int before, int ahead) throws IOException {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aDamagedHeaderHidesNoFlushedEntry(boolean checksumToo, boolean endIsLost)
+      throws IOException {
     reopen(LogPosition.NONE);
-    append(1, 3, 10);
-    reopen(LogPosition.NONE);
-    for (int i = 0; i < before; i++) {
-      append(1, 1, 10);
+    LogEntry first = entry(1, 1, 100);
+    if (!checksumToo) {
+      // A client's text that looks like the start of the next entry hides where this one ends.
+      LogEntry next = entry(1, 2, 3);
+      first.getData().duplicate().put(LogRecord.header(next, next.getData(), 0).putInt(0, 0));
     }
-    long index = 4L + before;
-    LogEntry forged = entry(1, index + ahead, 0);
-    LogEntry torn = entry(1, index, 1_000);
-    torn.getData()
-        .duplicate()
-        .put(LogRecord.header(forged, forged.getData(), 0))
-        .put(LogRecord.seal(index + ahead + 1));
-    assertThat(log.appendEntry(torn)).isTrue();
-    log.close();
-    Path file = Disk.list(folder, Segment.NAMES).get(1);
-    byte[] cut = Arrays.copyOf(Files.readAllBytes(file), 500);
-
-    for (byte[] content : List.of(cut, Arrays.copyOf(cut, 4_096))) {
-      new LogEnd(folder, index).close();
-      reopenOn(file, content);
-      assertThat(damage).isNull();
-      assertThat(log.last().index()).isEqualTo(index - 1);
-    }
-  }
-
-  @Test
-  void aFlippedLengthHidesNoFlushedEntryAfterAPowerCut() throws IOException {
-    reopen(LogPosition.NONE);
-    append(1, 1, 3);
+    assertThat(log.appendEntry(first)).isTrue();
     append(1, 2, 3);
     log.close();
     Path file = Disk.list(folder, Segment.NAMES).getFirst();
-    byte[] good = Arrays.copyOf(Files.readAllBytes(file), 512);
+    byte[] content = Arrays.copyOf(Files.readAllBytes(file), 512);
+    int start = FileFormat.headerBytes(0);
+    if (checksumToo) {
+      content[start] ^= 3;
+    }
 
     for (int bit = 0; bit < Byte.SIZE * LogRecord.HEADER_BYTES; bit++) {
-      byte[] flipped = good.clone();
-      flipped[FileFormat.headerBytes(0) + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      byte[] flipped = content.clone();
+      flipped[start + bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       new LogEnd(folder, 1).close();
+      if (endIsLost) {
+        Files.delete(folder.resolve("end"));
+      }
       reopenOn(file, flipped);
       assertThat(damage).as("bit %d", bit).contains("3 had been written");
     }
