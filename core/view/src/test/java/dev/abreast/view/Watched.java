@@ -31,6 +31,9 @@ final class Watched implements Watches {
   /** How many views its watches stand for. Those of many are filed by their regions. */
   int copies = 1;
 
+  /** What happens between the beginning of an advance and its work. */
+  Runnable onceBegun = () -> {};
+
   int advances;
   int mostWatches;
 
@@ -109,6 +112,7 @@ final class Watched implements Watches {
       advances++;
       view.touchParts(partResults);
       view.begin(at, to, to.timeMillis(), results);
+      onceBegun.run();
       while (!view.proceed(budget)) {}
     }
     at = to;

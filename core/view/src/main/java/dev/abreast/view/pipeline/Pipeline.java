@@ -143,13 +143,13 @@ public final class Pipeline extends ViewState {
           return false;
         }
       }
-    } catch (AbreastException stopped) {
+    } catch (RuntimeException stopped) {
       current.abandon();
-      throw stopped;
-    } catch (ArithmeticException _) {
-      current.abandon();
-      throw new AbreastException(
-          ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted");
+      requireStartInHistory(current);
+      throw stopped instanceof ArithmeticException
+          ? new AbreastException(
+              ErrorCode.TOO_EXPENSIVE, "the query has more matches than can be counted")
+          : stopped;
     } finally {
       var _ = current.leaveScratch();
       endSurge();
@@ -389,12 +389,19 @@ public final class Pipeline extends ViewState {
     plan.start.accept(current, 1);
   }
 
-  private void end(Run current) {
-    // A handle that was deleted after the old revision may be reused once that has left history.
+  /**
+   * A handle that was deleted after the old revision may be reused once that has left history. The
+   * advance then means nothing, and nor does any way in which it fails.
+   */
+  private static void requireStartInHistory(Run current) {
     if (!current.fromScratch && !current.before.isReadable()) {
       throw new AbreastException(
           ErrorCode.COMPACTED, "revision " + current.before.revision() + " has left history");
     }
+  }
+
+  private void end(Run current) {
+    requireStartInHistory(current);
     current.dropTables();
     for (int i = 0; i < plan.stateful.length; i++) {
       Task task = current.tasks[i];
