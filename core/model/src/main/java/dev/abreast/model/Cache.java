@@ -20,8 +20,10 @@ public final class Cache<K, V> {
   private final Queue fresh;
   private final Queue recurring;
 
-  /** Of keys that were dropped. A wrong match only gives a key a better place. */
-  private final int[] droppedHashes = new int[REMEMBERED_HASHES];
+  /**
+   * Of keys that were dropped. A wrong match only gives a key a better place. Null until the first.
+   */
+  private int @Nullable [] droppedHashes;
 
   private static final class Entry<K, V> {
     final K key;
@@ -60,7 +62,7 @@ public final class Cache<K, V> {
       return;
     }
     int hash = key.hashCode();
-    Queue queue = droppedHashes[slotOf(hash)] == hash ? recurring : fresh;
+    Queue queue = droppedHashes != null && droppedHashes[slotOf(hash)] == hash ? recurring : fresh;
     queue.add(new Entry<>(key, value, Math.max(1, weight)));
   }
 
@@ -105,6 +107,7 @@ public final class Cache<K, V> {
       weight -= entry.weight;
       entries.remove(entry.key);
       int hash = entry.key.hashCode();
+      droppedHashes = droppedHashes == null ? new int[REMEMBERED_HASHES] : droppedHashes;
       droppedHashes[slotOf(hash)] = hash;
     }
 
