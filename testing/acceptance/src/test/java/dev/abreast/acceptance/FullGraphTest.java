@@ -74,6 +74,31 @@ class FullGraphTest extends InShell {
     }
   }
 
+  /** A revision would tell the client that no attempt at this commit can apply. */
+  @Test
+  void theRefusalOfAConstraintsIndexSpeaksOnlyForItsAttempt() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    shell.abreast("query", url, "--timeout", 60, "RETURN 1").result();
+    shell
+        .abreast(
+            "commit",
+            url,
+            "{\"do\":[{\"cypher\":\"UNWIND range(1, 2000) AS i CREATE (:Truck {id: i, plate: i})\"}]}")
+        .result();
+    fill(port);
+
+    String create = "CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE";
+    var refusal =
+        json(
+            http(
+                    port,
+                    "/v1/commit",
+                    "{\"writer\":\"w\",\"seq\":1,\"do\":[{\"cypher\":\"%s\"}]}".formatted(create))
+                .body());
+    assertThat(refusal.path("code").asString()).isEqualTo("graph_full");
+    assertThat(refusal.has("revision")).isFalse();
+  }
+
   /** Leaves no room for any further vertex. */
   static void fill(int port) throws Exception {
     for (int id = 0, length = 1 << 19; length > 0; id++) {

@@ -91,7 +91,15 @@ record ConstraintAdoption(
             case Committed done -> inBackground(() -> withRevision.accept(done.revision()));
             case Failure failure when failure.code() == ErrorCode.UNKNOWN_OUTCOME ->
                 answer.accept(ConstraintCommand.UNTRIED);
-            case Failure failure -> answer.accept(failure);
+            // The log doesn't remember this refusal for the client, as a revision would say.
+            case Failure failure ->
+                answer.accept(
+                    new Failure(
+                        failure.code(),
+                        failure.message(),
+                        failure.index(),
+                        Failure.NONE,
+                        failure.retryAfterMillis()));
           }
         });
   }
