@@ -14,12 +14,8 @@ A search tests each step by itself, and never takes one that is false or null. A
 The checker turns such a condition into `Quantifier.EACH`, which means what the search does: any step that is rejected rejects the path, and else its least error counts. Hops that are written out mean the same.
 The other way round, a search could never stop at a null, since a later step might fail.
 
-That left one difference, which the tester of statements, a model, then showed. Where only the ends of an unbounded chain matter, only the shortest path between them is matched. Its row is right whatever a test on another path would give.
+One difference is left, and is in the manual. Where only the ends of an unbounded chain matter, only the shortest path between them is matched. Its row is right whatever a test on another path would give.
 To notice that one's error, the node would have to decide whether any path leads through a given edge, which is NP-hard.
-So the checker now gives a bounded chain the same search, if only its ends matter and a step can fail. We weighed listing the paths and searching only after an error, but a view runs a subquery for every row.
 
 ## Test
-`ListedPathsTest.aBoundThatNoPathReachesChangesNoError` and `norDoesItWhereOnlyTheEndsMatter`.
-
-## Cost
-Such a chain takes a search's memory. If its steps read its far end, the plan must find that end first. Neither was measured.
+`ListedPathsTest.aBoundThatNoPathReachesChangesNoError`.

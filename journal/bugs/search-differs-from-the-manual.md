@@ -10,7 +10,7 @@ The testers of the engine and of the manual, both models.
 `Words` spelled each character out before it looked for the ends of words, dropped U+200B and U+0345 with the invisible characters and accents, and counted UTF-16 units after folding.
 
 ## Fix
-Numerals of two styles are two words, and U+200B is a gap. The iota subscript folds to iota, and a text's word also counts without it, so a search with no accents still finds it.
+Numerals of two styles are two words, and U+200B is a gap. The iota subscript folds to iota, and both sides also count without it. At first only the text did, which a tester noticed.
 The characters of the search are counted as typed. A text's word is kept eight times as long, since cutting both at 64 would make 64 of `ß` miss their own capitals.
 
 ## Test

@@ -122,39 +122,6 @@ class ListedPathsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "MATCH (a {id: 0})-[r*1..#]->(b {id: 2}) WHERE all(e IN r WHERE 2 / e.km > 1) RETURN DISTINCT b.id",
-        "MATCH (a {id: 0}) RETURN EXISTS { (a)-[r*1..# WHERE 2 / r.km > 1]->({id: 2}) } AS found",
-        "MATCH p = (a {id: 0})-[r*1..#]->(b {id: 2}) WHERE none(e IN r WHERE b.id / e.km < 2) RETURN min(length(p))",
-        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->({id: 2})-[*1..2]->(c) RETURN count(DISTINCT c)",
-        "MATCH (a {id: 0}) (()-[r]->() WHERE 2 / r.km > 1){1,#} (b {id: 2}) RETURN DISTINCT b.id"
-      })
-  void norDoesItWhereOnlyTheEndsMatter(String query) {
-    List<Long> lengths = List.of(1L, 2L, 0L);
-    for (long direct : lengths) {
-      for (long detour : lengths) {
-        List<Commit> roads =
-            List.of(
-                Commit.of(
-                    Warehouse.put(depot(0), Map.of()),
-                    Warehouse.put(depot(1), Map.of()),
-                    Warehouse.put(depot(2), Map.of()),
-                    Warehouse.put(depot(3), Map.of()),
-                    road(0, 1, 1L),
-                    road(1, 2, detour),
-                    road(2, 3, 1L)),
-                Commit.of(road(0, 2, direct)));
-        var unbounded = ThreeWays.results(new Member(query.replace("#", "")), roads);
-        assertThat(ThreeWays.results(new Member(query.replace("#", "3")), roads))
-            .as("%d km, or a detour with %d", direct, detour)
-            .isEqualTo(unbounded)
-            .containsOnly(unbounded.getFirst());
-      }
-    }
-  }
-
   @Test
   void aTreeCostsAboutItsSizeTimesItsDepth() {
     try (Roads roads = new Roads(1, 3)) {

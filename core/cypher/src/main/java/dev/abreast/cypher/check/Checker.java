@@ -83,7 +83,7 @@ public final class Checker {
     checker.isOfCommit = true;
     checker.allowsRandomValues = edition.atLeast(Edition.SIXTH);
     Body body = Branch.checkWriting(checker, syntax, writes);
-    if (checker.patterns.hasLongChain && !edition.atLeast(Edition.SIXTH)) {
+    if (!checker.patterns.longChains.isEmpty() && !edition.atLeast(Edition.SIXTH)) {
       throw UnsupportedCypher.searchInCommit();
     }
     Query reads = checker.finish(syntax, body, writes, policies, false);
@@ -121,8 +121,8 @@ public final class Checker {
       boolean isStrict) {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
-    if (!patterns.chains.isEmpty()) {
-      shape = Reachability.require(shape, writes, this);
+    if (!patterns.longChains.isEmpty()) {
+      shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());

@@ -1,7 +1,5 @@
 package dev.abreast.cypher.check;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
@@ -13,23 +11,18 @@ import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.ast.SortKey;
-import dev.abreast.cypher.syntax.Position;
-import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.ScalarFunction;
-import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
-import org.antlr.v4.runtime.ParserRuleContext;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, other
@@ -40,46 +33,42 @@ public final class Reachability {
   /** Whether a chain should be searched, given what its steps have to pass. */
   private final BiPredicate<Hop, Search> isWanted;
 
-  /** Null if the query has been checked, and the searches only save work. */
-  private final @Nullable Checker checker;
+  /** The chains that have to be, and where they were written. */
+  private final Map<Variable, Patterns.LongChain> required;
 
+  private final Edition edition;
   private final RepeatedTests repeatedTests;
-  private boolean hasSearched;
 
-  private Reachability(BiPredicate<Hop, Search> isWanted, @Nullable Checker checker) {
+  private Reachability(
+      BiPredicate<Hop, Search> isWanted,
+      Map<Variable, Patterns.LongChain> required,
+      Edition edition,
+      RepeatedTests repeatedTests) {
+    this.edition = edition;
+    this.repeatedTests = repeatedTests;
     this.isWanted = isWanted;
-    this.checker = checker;
-    repeatedTests = checker == null ? new RepeatedTests() : checker.repeatedTests;
+    this.required = required;
   }
 
   /** The same query, with a search for each chain that may have one and that the caller wants. */
   public static Block rewrite(Block query, BiPredicate<Hop, Search> isWanted) {
-    return new Reachability(isWanted, null).block(query, query.columns(), true);
+    return new Reachability(isWanted, Map.of(), Edition.NEWEST, new RepeatedTests())
+        .block(query, query.columns(), true);
   }
 
   /**
-   * The same for long chains, and for those whose steps may fail, so that a bound changes no error.
-   * Where more than its ends matter, a long one is searched for every path. It replaces each of the
-   * writes in their list.
+   * The same for long chains. Where more than its ends matter, one is searched for every path. It
+   * replaces each of the writes in their list.
    */
-  static Block require(Block query, List<WritingQuery.Step> writes, Checker checker) {
-    var searches =
-        new Reachability(
-            (hop, search) ->
-                isLong(hop)
-                    || (checker.edition.atLeast(Edition.SIXTH) && checker.typing.mayFail(search)),
-            checker);
-    List<WritingQuery.Step> searching = new ArrayList<>(writes);
-    Block searched = searches.statement(query, searching);
-    if (!searches.hasSearched) {
-      return query;
-    }
-    Collections.copy(writes, searching);
-    return searched;
-  }
-
-  private static boolean isLong(Hop hop) {
-    return hop.length() != null && hop.length().max() > QueryLimits.PATH_LENGTH;
+  static Block require(
+      Block query,
+      List<WritingQuery.Step> writes,
+      Map<Variable, Patterns.LongChain> chains,
+      Edition edition,
+      RepeatedTests repeatedTests) {
+    return new Reachability(
+            (hop, _) -> chains.containsKey(hop.edge()), chains, edition, repeatedTests)
+        .statement(query, writes);
   }
 
   /** A slice stands in for each write, since that too counts rows and reads some variables. */
@@ -159,7 +148,7 @@ public final class Reachability {
               block(
                   body,
                   body.columns().stream().filter(read::contains).toList(),
-                  checker == null || checker.edition.atLeast(Edition.FOURTH)
+                  edition.atLeast(Edition.FOURTH)
                       ? body.columns().stream().filter(lengths::has).toList()
                       : List.of(),
                   isCounted),
@@ -196,28 +185,29 @@ public final class Reachability {
         hops.add(hop.with(search.with(search.roles(), all(search.tests()), cost)));
         continue;
       }
-      List<Hop> rivals = rivalsOf(hop, hops, match.hops());
       boolean wantsShortest = match.hops().size() == 1 && lengths.has(hop.edge());
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
         List<Expr> rest = steps.takeFrom(byRank(conditions, barrier), barrier);
-        Search.Goal goal = wantsShortest ? Search.Goal.BEST : Search.Goal.REACH;
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
-            && (isLong(hop) || canAvoid(rivals))
-            && isWanted.test(hop, steps.search(goal, null, null))
-            && repeatedTests.tryAdd(steps)) {
-          hops.add(searched(hop, goal, steps, rivals));
-          conditions = rest;
-          barrier = barrier.withFirst(steps.firstOfStart);
-          continue;
+            && avoidOthers(hop, match.hops(), steps)) {
+          Search reach =
+              steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
+          if (isWanted.test(hop, reach) && repeatedTests.tryAdd(steps)) {
+            hops.add(hop.with(reach));
+            conditions = rest;
+            barrier = barrier.withFirst(steps.firstOfStart);
+            continue;
+          }
         }
       }
-      if (isLong(hop)) {
+      if (required.containsKey(hop.edge())) {
         StepTests steps = new StepTests(hop, match.hops());
         conditions = steps.takeFrom(byRank(conditions, barrier), barrier);
-        repeatedTests.add(steps, Position.of(syntaxOf(hop)));
+        repeatedTests.add(steps, required.get(hop.edge()).position());
         barrier = barrier.withFirst(steps.firstOfStart);
-        hops.add(searched(hop, Search.Goal.EVERY, steps, rivals));
+        avoidOthers(hop, match.hops(), steps);
+        hops.add(hop.with(steps.search(Search.Goal.EVERY, null, null)));
       } else {
         hops.add(hop);
       }
@@ -225,49 +215,35 @@ public final class Reachability {
     return tested.with(barrier).with(match.nodes(), List.copyOf(hops), List.copyOf(conditions));
   }
 
-  /**
-   * The other hops of a match with which a hop could share an edge, and must not.
-   *
-   * @param earlier what has become of those before it
-   */
-  private static List<Hop> rivalsOf(Hop hop, List<Hop> earlier, List<Hop> all) {
-    return Stream.concat(earlier.stream(), all.stream().skip(earlier.size() + 1L))
-        .filter(other -> other.search() == null || !other.search().goal().chooses())
-        .filter(other ->
-            hop.types().isEmpty()
-                || other.types().isEmpty()
-                || !Collections.disjoint(hop.types(), other.types()))
-        .toList();
-  }
-
-  /** A step can be tested only against hops that list all their edges. */
-  private boolean canAvoid(List<Hop> rivals) {
-    return rivals.stream()
-        .allMatch(other -> checker != null && other.search() == null && !isLong(other));
-  }
-
-  private Hop searched(Hop hop, Search.Goal goal, StepTests steps, List<Hop> rivals) {
-    Variable step = null;
-    for (Hop other : rivals) {
-      if (isLong(other)) {
-        throw Position.of(syntaxOf(other))
+  /** A match uses no edge twice. That can be tested only against hops that list all their edges. */
+  private boolean avoidOthers(Hop hop, List<Hop> hops, StepTests steps) {
+    for (Hop other : hops) {
+      boolean isChosen = other.search() != null && other.search().goal().chooses();
+      if (other.equals(hop)
+          || isChosen
+          || !(hop.types().isEmpty()
+              || other.types().isEmpty()
+              || !Collections.disjoint(hop.types(), other.types()))) {
+        continue;
+      }
+      if (!required.containsKey(hop.edge())) {
+        return false;
+      }
+      Patterns.LongChain second = required.get(other.edge());
+      if (second != null) {
+        throw second
+            .position()
             .unsupported(
                 "two unbounded paths of one MATCH must have different types, since they may share no"
                     + " edge; give each a MATCH of its own");
       }
-      step =
-          step != null ? step : requireNonNull(checker).variable(null, Types.EDGE, syntaxOf(hop));
+      Variable step = required.get(hop.edge()).step();
       steps.roles.put(step, Search.Role.EDGE);
       BinaryOperator among = other.length() == null ? BinaryOperator.EQUAL : BinaryOperator.IN;
       steps.tests.add(
           new Expr.Unary(UnaryOperator.NOT, new Expr.Binary(among, step, other.edge())));
     }
-    hasSearched = true;
-    return hop.with(steps.search(goal, null, null));
-  }
-
-  private ParserRuleContext syntaxOf(Hop chain) {
-    return requireNonNull(requireNonNull(checker).patterns.chains.get(chain.edge()));
+    return true;
   }
 
   private static List<Expr> byRank(List<Expr> conditions, Barrier barrier) {

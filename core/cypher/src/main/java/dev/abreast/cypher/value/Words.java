@@ -30,7 +30,10 @@ public final class Words {
 
   /** Whether each word of a search begins some word of a text. */
   static boolean match(String text, String search) {
-    List<String> missing = sought(search);
+    return spellings(search).stream().anyMatch(spelling -> hasAll(text, typedWords(spelling)));
+  }
+
+  private static boolean hasAll(String text, List<String> missing) {
     forEach(
         text,
         word -> {
@@ -40,24 +43,35 @@ public final class Words {
     return missing.isEmpty();
   }
 
-  /** The words of a search. */
+  /** Words of a search, each of which begins a word of any text that matches. */
   public static List<String> sought(String search) {
+    List<String> words = typedWords(search);
+    spellings(search).stream().skip(1).forEach(other -> words.retainAll(typedWords(other)));
+    return words;
+  }
+
+  /** Gives each word of a text to a taker, until that returns false. */
+  public static void forEach(String text, Predicate<String> taker) {
+    split(
+        spellings(text).stream().reduce((a, b) -> a + GAP + b).orElseThrow(),
+        MOST_CHARS_IN_TEXT,
+        taker);
+  }
+
+  private static List<String> typedWords(String search) {
     List<String> words = new ArrayList<>();
     split(search, MOST_CHARS, word -> words.add(word) && words.size() < MOST_SOUGHT);
     return words;
   }
 
-  /**
-   * Gives each word of a text to a taker, until that returns false. An iota subscript is a letter
-   * in capitals, and is also left out as an accent is, so its word comes in both spellings.
-   */
-  public static void forEach(String text, Predicate<String> taker) {
-    String bare =
-        text.chars().anyMatch(each -> each == IOTA_SUBSCRIPT || (each >= 'ᾀ' && each <= 'ῼ'))
-            ? Normalizer.normalize(text, Normalizer.Form.NFD)
-                .replace(Character.toString(IOTA_SUBSCRIPT), "")
-            : null;
-    split(bare == null ? text : text + GAP + bare, MOST_CHARS_IN_TEXT, taker);
+  /** An iota subscript is a letter in capitals, and is also left out as an accent is. */
+  private static List<String> spellings(String text) {
+    return text.chars().anyMatch(each -> each == IOTA_SUBSCRIPT || (each >= 'ᾀ' && each <= 'ῼ'))
+        ? List.of(
+            text,
+            Normalizer.normalize(text, Normalizer.Form.NFD)
+                .replace(Character.toString(IOTA_SUBSCRIPT), ""))
+        : List.of(text);
   }
 
   private static void split(String text, int mostChars, Predicate<String> taker) {

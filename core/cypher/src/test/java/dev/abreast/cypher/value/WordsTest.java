@@ -40,6 +40,9 @@ final class WordsTest {
           Nord\u200bFracht | fracht | true
           Nord\u00adfracht | nordfracht | true
           τραγῳδία | ΤΡΑΓΩΙΔΊΑ | true
+          τραγῳδία | τραγωδια | true
+          ΤΡΑΓΩΙΔΊΑ | τραγῳδία | true
+          ΤΡΑΓΩΔΙΑ | τραγῳδία | true
           """)
   void eachWordOfASearchMustBeginAWordOfTheText(String text, String search, boolean matches) {
     assertThat(Words.match(text, search)).isEqualTo(matches);
