@@ -45,6 +45,11 @@ public interface Query {
     return parameter;
   }
 
+  /** The name that a parameter has in the text, if that is known. */
+  default @Nullable String nameOf(Expr.Parameter parameter) {
+    return null;
+  }
+
   /**
    * The value of each of the shape's parameters: lifted literals, and those given here.
    *

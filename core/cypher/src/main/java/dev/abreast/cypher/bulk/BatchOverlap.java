@@ -143,7 +143,11 @@ final class BatchOverlap {
                         && !commute(write, other, numbers)
                         && meet(write, other, byGraph)))
         .findFirst()
-        .map(this::describe);
+        .map(write ->
+            write.routine() == null || commute(write, write, numbers)
+                ? describe(write)
+                : describe(write)
+                    + ", whose key may be a number in two forms such as 71 and 71.0,");
   }
 
   private boolean commute(Access write, Access other, KeyNumbers numbers) {

@@ -128,6 +128,7 @@ final class Footprint {
   final Map<Routine, Map<String, List<SoughtKey>>> sought = new HashMap<>();
 
   private final Map<Variable, Held> held = new HashMap<>();
+  private final Map<Variable, Integer> phases = new HashMap<>();
   private final Map<Variable, MergeKeys> merged = new HashMap<>();
   private Section section = Section.MATCH;
   private int phase;
@@ -528,7 +529,13 @@ final class Footprint {
         : Set.of();
   }
 
+  /** That in which the element of a pattern is found. */
+  int phaseOf(Variable element) {
+    return phases.getOrDefault(element, LAST_PHASE);
+  }
+
   private void bind(Variable variable, Variable element) {
+    phases.put(variable, phase);
     bind(variable, Held.oneOf(Set.of(element)));
   }
 

@@ -56,8 +56,7 @@ final class KeyNumbers {
       case Expr.Parameter parameter ->
           footprint.query.asWritten(parameter) instanceof Expr.Literal(var value)
               ? hasNoFloat(value)
-              : footprint.query.parameterNames().stream()
-                  .allMatch(name -> noneHas(leader, any("$" + backquote(name), MAY_HOLD_FLOAT)));
+              : hasNoFloatIn(footprint.query.nameOf(parameter));
       case Variable variable ->
           footprint.sources.containsKey(variable)
               && hasNoFloat(footprint.sources.get(variable), phase);
@@ -101,6 +100,16 @@ final class KeyNumbers {
     };
   }
 
+  private boolean hasNoFloatIn(@Nullable String parameter) {
+    return parameter != null
+        && noneHas(
+            leader,
+            any(
+                "CASE WHEN $%1$s IS :: MAP THEN [k IN keys($%1$s) | $%1$s[k]] ELSE $%1$s END"
+                    .formatted(backquote(parameter)),
+                MAY_HOLD_FLOAT));
+  }
+
   private boolean hasOnlyFloats(Expr expr, int phase) {
     return expr instanceof Expr.Property property
         ? !property.name().equals(Entities.ID)
@@ -124,7 +133,7 @@ final class KeyNumbers {
                         .noneMatch(write ->
                             write.element().equals(owner)
                                 || (write.action() == Action.CREATE
-                                    ? write.phase() < phase
+                                    ? write.phase() < footprint.phaseOf(owner)
                                         && sharing.mayFind(owner, write.element())
                                     : sharing.mayShare(write.element(), owner)))
                     && noneStores(owner, name, test)));

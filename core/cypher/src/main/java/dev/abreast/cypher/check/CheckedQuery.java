@@ -26,6 +26,13 @@ record CheckedQuery(
   }
 
   @Override
+  public @Nullable String nameOf(Expr.Parameter parameter) {
+    return Parameters.names(List.of(sources.get(parameter.index()))).stream()
+        .findFirst()
+        .orElse(null);
+  }
+
+  @Override
   public Expr asWritten(Expr.Parameter parameter) {
     return sources.get(parameter.index()) instanceof Parameters.Constant(Object value)
         ? new Expr.Literal(value)

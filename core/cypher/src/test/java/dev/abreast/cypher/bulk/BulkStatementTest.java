@@ -30,7 +30,9 @@ final class BulkStatementTest {
           MATCH (t:Old) SET t:New REMOVE t:Old                                                ~ t ~ Old
           """)
   void theVertexThatItChangesLeads(String text, String variable, String label) {
-    BulkPlan plan = BulkStatement.firstRight(BulkStatement.parse(text).plans(), _ -> true);
+    BulkPlan plan =
+        BulkStatement.firstRight(
+            BulkStatement.parse(text).plans(), BulkStatementTest::asksAboutNoEdge);
     assertThat(plan.leaderName()).isEqualTo(variable);
     assertThat(plan.label()).isEqualTo(label);
     assertThat(Cypher.parse(plan.page("A", ">", 0L, 1, true, Map.of())).columns()).hasSize(3);
@@ -107,7 +109,10 @@ final class BulkStatementTest {
         "MATCH (x:P)-->(call:Call) WHERE call.long WITH x, call SET x.last = call.at"
       })
   void writesThatNoOtherBatchMatchesAreTaken(String text) {
-    assertThat(BulkStatement.firstRight(BulkStatement.parse(text).plans(), _ -> true).leaderName())
+    assertThat(
+            BulkStatement.firstRight(
+                    BulkStatement.parse(text).plans(), BulkStatementTest::asksAboutNoEdge)
+                .leaderName())
         .isEqualTo("x");
   }
 
@@ -163,6 +168,7 @@ final class BulkStatementTest {
         "MERGE (a:C {id: t.a}) ON CREATE SET a.name = t.a MERGE (b:C {id: t.b}) ON CREATE SET b.name = t.b",
         "MERGE (a:C {id: t.a}) ON CREATE SET a.name = toUpper(t.a), a.n = 0 MERGE (b:C {id: t.b}) ON CREATE SET b.n = 0, b.name = toUpper(t.b)",
         "FOREACH (i IN t.a | MERGE (s:S {id: i}) MERGE (t)-[:IS]->(s)) FOREACH (i IN t.b | MERGE (s:S {id: i}))",
+        "WITH t MATCH (t)-[:AT]->(d) MERGE (:C {name: d.name}) MERGE (:C {name: $alias[t.b]})",
         "MERGE (v:J {code: t.codes[0]}) SET v.code = t.codes[0]",
         "MERGE (v:J {code: t.code}) SET v += t {.code, .state}",
         "MERGE (v:J {code: t.old}) SET v.code = t.old REMOVE t.old",
@@ -243,7 +249,7 @@ final class BulkStatementTest {
   @ParameterizedTest
   @ValueSource(strings = {"t.b * 1.0", "2 ^ t.b", "round(t.b)", "t[t.side]"})
   void aKeyThatMayBeEitherTypeIsRefused(String key) {
-    whatBatchesWouldChangeIsRefused(twoMerges(key), "another batch");
+    whatBatchesWouldChangeIsRefused(twoMerges(key), "such as 71 and 71.0");
   }
 
   private static String twoMerges(String key) {
@@ -288,5 +294,9 @@ final class BulkStatementTest {
   void oneThatNoRowCanFindMay() {
     mergesThatGiveOneGraphInAnyBatchesAreTaken(
         "MATCH (t)-[:HAS]->(i:Item) WITH t, i.size AS size CREATE (j:Item) SET j.size = size");
+  }
+
+  private static boolean asksAboutNoEdge(Question question) {
+    return !question.value().contains("-[");
   }
 }
