@@ -83,18 +83,20 @@ class FullGraphTest extends InShell {
         .abreast(
             "commit",
             url,
-            "{\"do\":[{\"cypher\":\"UNWIND range(1, 2000) AS i CREATE (:Truck {id: i, plate: i})\"}]}")
+            "{\"do\":[{\"cypher\":\"UNWIND range(1, 5000) AS i CREATE (:Truck {id: i})\"}]}")
         .result();
-    fill(port);
 
-    String create = "CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE";
-    var refusal =
-        json(
-            http(
-                    port,
-                    "/v1/commit",
-                    "{\"writer\":\"w\",\"seq\":1,\"do\":[{\"cypher\":\"%s\"}]}".formatted(create))
-                .body());
+    HttpResponse<String> answer;
+    int seq = 0;
+    do {
+      answer =
+          http(
+              port,
+              "/v1/commit",
+              "{\"writer\":\"w\",\"seq\":%1$d,\"do\":[{\"cypher\":\"CREATE CONSTRAINT c%1$d FOR (t:Truck) REQUIRE t.p%1$d IS UNIQUE\"}]}"
+                  .formatted(++seq));
+    } while (answer.statusCode() == 200);
+    var refusal = json(answer.body());
     assertThat(refusal.path("code").asString()).isEqualTo("graph_full");
     assertThat(refusal.has("revision")).isFalse();
   }
