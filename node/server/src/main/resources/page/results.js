@@ -8,7 +8,7 @@ const SHOWN_CHARS = 2000;
 
 /** A string like this is shown in quotes, so that the id "2" is not taken for the id 2. */
 const LIKE_ANOTHER_TYPE = [
-  /^\s*(null|true|false|NaN|-?Infinity|-?\d+(\.\d+)?(e[+-]?\d+)?)\s*$/,
+  /^\s*(null|true|false|NaN|-?Infinity|-?\d+(\.\d+)?([eE][+-]?\d+)?)\s*$/,
   /^\s*(["[{]|\(:|point\()/,
   /^\s*([-+]?\d{4,}-\d\d-\d\d(T\S+)?|\d\d:\d\d\S*|PT?-?\d[-\d.YMWDTHS]*[YMWDHS])\s*$/,
 ];
