@@ -17,5 +17,12 @@ The other way round, a search could never stop at a null, since a later step mig
 One difference is left, and is in the manual. Where only the ends of an unbounded chain matter, only the shortest path between them is matched. Its row is right whatever a test on another path would give.
 To notice that one's error, the node would have to decide whether any path leads through a given edge, which is NP-hard.
 
+## An attempt that we undid
+For 0.9.2 the checker gave a bounded chain the same search, if only its ends mattered and a step could fail (`0a5b383f`). Both spellings then agreed. But `e.open` can fail, so that caught everyday queries.
+A tester, a model, found that a watched `NOT EXISTS` over `*1..3` took 22 times the memory. A short chain before another hop of its type ran one search for every edge of the graph, and got `too_expensive` on 20,000 depots. That is worse than the bug.
+
+What is left to try is to list the paths as now, and to turn to the searched form only once the listing has failed. The search has no error that the listing lacks, so a query that doesn't fail would cost nothing.
+Views, statements and guards would each need that second plan.
+
 ## Test
 `ListedPathsTest.aBoundThatNoPathReachesChangesNoError`.

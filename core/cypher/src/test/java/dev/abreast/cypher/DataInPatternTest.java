@@ -33,6 +33,7 @@ final class DataInPatternTest {
         "MATCH (n) WITH {truck: n} AS row WITH row.truck AS t MATCH (t)--(c)",
         "MATCH (n) WITH [n][$i] AS t MATCH (t)--(c)",
         "MATCH (n) UNWIND $none + n AS t MATCH (t)--(c)",
+        "MATCH (n) WITH {a: n} AS m WITH properties(m).a AS t MATCH (t)--(c)",
         "WITH null AS t OPTIONAL MATCH (t)--(c)",
         "UNWIND [] AS t MATCH (t)--(c)",
         "UNWIND [null] AS t MATCH (t)--(c)"

@@ -44,11 +44,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks patterns, and writes each as one MATCH, and a LET for its named paths. */
 final class Patterns {
-  /** Where each chain is written that doesn't choose among its paths. */
-  final Map<Variable, RelationshipContext> chains = new HashMap<>();
+  /** Where a chain is written, and a spare variable for the edge of one step. */
+  record LongChain(Position position, Variable step) {}
 
-  /** Whether one of those is too long to be written out as hops. */
-  boolean hasLongChain;
+  /** The chains that are too long to be written out as hops. */
+  final Map<Variable, LongChain> longChains = new HashMap<>();
 
   /** Whether any pattern has such a chain, or a shortest or cheapest path. */
   boolean searches;
@@ -334,9 +334,9 @@ final class Patterns {
       } else if (detail != null) {
         addDetail(detail, edge, length != null);
       }
-      if (chosen == null && length != null) {
-        chains.put(edge, link);
-        hasLongChain |= isLong;
+      if (chosen == null && isLong) {
+        longChains.put(
+            edge, new LongChain(Position.of(link), checker.variable(null, Types.EDGE, link)));
       }
       Hop.Direction direction = Hop.Direction.EITHER;
       if ((syntax.LT() == null) != (syntax.GT() == null)) {

@@ -6,7 +6,6 @@ import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
-import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
@@ -18,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +60,8 @@ final class Typing {
       case Expr.Property(var subject, _) -> isElement(subject) || isPlain(subject);
       case Expr.Call(var function, var arguments) ->
           switch (function) {
-            case RANGE, SPLIT, KEYS, LABELS, PROPERTIES -> true;
+            case RANGE, SPLIT, KEYS, LABELS -> true;
+            case PROPERTIES -> isElement(arguments.getFirst());
             case INDEX, SLICE, HEAD, LAST, TAIL, REVERSE -> isPlain(arguments.getFirst());
             default -> false;
           };
@@ -94,49 +93,36 @@ final class Typing {
     }
   }
 
-  /** False only if no step can make a search fail. */
-  boolean mayFail(Search search) {
-    return search.tests().stream()
-        .anyMatch(test ->
-            !(test instanceof Expr.Tentative)
-                && mayFail(test, each -> isElement(each) || search.roles().containsKey(each)));
-  }
-
   /** False only if no row can make a condition fail. */
   boolean mayFail(Expr condition) {
-    return mayFail(condition, this::isElement);
-  }
-
-  private static boolean mayFail(Expr condition, Predicate<Expr> isElement) {
     return switch (condition) {
       case Expr.Literal _ -> false;
-      case Expr.HasLabel(var subject, _) -> !isElement.test(subject);
+      case Expr.HasLabel(var subject, _) -> !isElement(subject);
       case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
-          tests.stream().anyMatch(each -> mayFail(each, isElement));
+          tests.stream().anyMatch(this::mayFail);
       case Expr.Binary(var operator, var left, var right) ->
-          operator.canFail() || !isSafe(left, isElement) || !isSafe(right, isElement);
+          operator.canFail() || !isSafe(left) || !isSafe(right);
       case Expr.Unary(var operator, var operand) ->
-          operator == UnaryOperator.NOT ? mayFail(operand, isElement) : !isSafe(operand, isElement);
-      case Expr.And _, Expr.Or _ ->
-          condition.children().stream().anyMatch(each -> mayFail(each, isElement));
+          operator == UnaryOperator.NOT ? mayFail(operand) : !isSafe(operand);
+      case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(this::mayFail);
       case Expr.Exists(var body) ->
           !body.clauses().stream()
               .allMatch(clause ->
                   clause instanceof Clause.Match match
                       && match.hops().stream().allMatch(hop -> hop.search() == null)
-                      && match.conditions().stream().noneMatch(each -> mayFail(each, isElement)));
+                      && match.conditions().stream().noneMatch(this::mayFail));
       default -> true;
     };
   }
 
   /** The opposite, for a value of any type. */
   boolean neverFails(Expr value) {
-    return isSafe(value, this::isElement) || !mayFail(value);
+    return isSafe(value) || !mayFail(value);
   }
 
-  private static boolean isSafe(Expr value, Predicate<Expr> isElement) {
+  private boolean isSafe(Expr value) {
     return value instanceof Expr.Property property
-        ? isElement.test(property.subject())
+        ? isElement(property.subject())
         : (value.children().isEmpty() && !(value instanceof Expr.Subquery));
   }
 
