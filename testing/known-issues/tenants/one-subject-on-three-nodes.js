@@ -51,7 +51,9 @@ run(async () => {
   };
   const open = tabs.map(upload);
   for (; now() < end; await sleep(50)) {
-    open.push(others.bob.call("save", { text: "y".repeat(setting("BOB_KB", 70) * 1000) }).then(note("bob")));
+    open.push(
+      others.bob.call("save", { text: "y".repeat(setting("BOB_KB", 70) * 1000) }).then(note("bob")),
+    );
     open.push(
       others.writer
         .ask({ op: "commit", do: [{ put: ["Truck", 1], set: { at: now() } }] })
