@@ -31,7 +31,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -91,10 +93,12 @@ final class ConnectionOptions implements Http {
       builder.cluster(cluster);
     }
     String bearer = token();
-    if (bearer != null) {
-      builder.token(bearer);
-    } else {
+    if (bearer == null) {
       requireOpenCluster();
+    } else if (token == null && tokenFile != null && Files.isRegularFile(tokenFile)) {
+      builder.tokens(() -> CompletableFuture.supplyAsync(() -> renewed(bearer)));
+    } else {
+      builder.token(bearer);
     }
     if (trusted != null) {
       builder.sslContext(trust(trusted));
@@ -344,6 +348,15 @@ final class ConnectionOptions implements Http {
             ? token
             : tokenFile != null ? Files.readString(tokenFile) : System.getenv("ABREAST_TOKEN");
     return given == null || given.isBlank() ? null : given.strip();
+  }
+
+  /** The file may be empty or gone while it is replaced. The client then asks again. */
+  private String renewed(String first) {
+    try {
+      return Objects.requireNonNullElse(token(), first);
+    } catch (IOException _) {
+      return first;
+    }
   }
 
   private static String describe(IOException failure) {
