@@ -18,7 +18,8 @@ Every read of edges passes over those with a key, which also mends the audit's c
 
 Leaving only keyed edges alone was not enough, since `CREATE` gives an edge no key.
 
-One case stays. A client's only keyless edge on a `NULL` foreign key whose columns are not stored is still removed. There the graph and the stream are exactly what they would be had PostgreSQL held that reference. Only a mark on every copied edge could tell them apart, and that would change what queries return from every copy.
+One case stays. A client's only keyless edge on a `NULL` foreign key whose columns are not stored is still removed. There the graph and the stream are exactly what they would be had PostgreSQL held that reference. A mark on every copied edge could tell them apart, but would change what queries return from every copy.
+So could a count of the follower's edges in its bookmark, compared with the graph before each removal. That read took 4.5, 3.0 and 2.6 s for a million edges on a busy machine. Every batch that changes such a key would pay it, so it was not built.
 
 ## Test
 

@@ -15,6 +15,7 @@ The follower [waits for a second lock only while no deadlock check is due](queue
 ## Fix
 
 **None; it is still a known issue.** Waiting longer aborted migrations, which is worse.
+The wait is no longer silent: `LockWaits` names the table for which the follower's sessions keep waiting. `FollowLocksTest.itSaysWhichLockItWaitsFor` shows that.
 
 ## Test
 

@@ -14,11 +14,12 @@ The catalog is checked before the slot. No release had this.
 
 ## Fix
 
-A stop is kept only if the database has the follower's slot. A clone that has the slot too can't be told from a failover, and still stops it.
+A stop is kept only if the database has the follower's slot. Since release 0.9.2 it is not kept either if the slot's stream begins with another transaction than the graph's last, which each start finds again.
+A clone that has the slot and the graph's last transaction can't be told from a failover, and still stops it.
 
 ## Test
 
-`FollowSchemaTest.aDatabaseWithoutTheSlotIsNotTheOneThatAStopIsKeptFor`.
+`FollowSchemaTest.aDatabaseWithoutTheSlotIsNotTheOneThatAStopIsKeptFor` and `FollowHistoryTest.aMigrationInACloneWithTheSlotLeavesNoStopForTheRealDatabase`.
 
 ## Cost
 

@@ -1,5 +1,5 @@
 // At each of two tables, four workers take turns with LOCK TABLE, for 300 ms each. The follower waits its turn at one. While it holds that lock, it waits
-// for at most half of deadlock_timeout, so it leaves the other queue before its turn comes. It never makes its first copy, and says nothing.
+// for at most half of deadlock_timeout, so it leaves the other queue before its turn comes. It never makes its first copy.
 // Good: it copies. The control holds each lock for 50 ms.
 // Depends on timing.
 const { CONTROL, follow, log, nodeAndPostgres, now, run, setting } = require("../lib");

@@ -1,5 +1,5 @@
 // Four workers take turns with LOCK TABLE at one partition, for 300 ms each, and it is vacuumed in full once. The follower's user may read it only through its table,
-// so the follower holds that table's lock as it waits, for half of deadlock_timeout, and its turn never comes. It applies nothing more, of any table, and says nothing.
+// so the follower holds that table's lock as it waits, for half of deadlock_timeout, and its turn never comes. It applies nothing more, of any table.
 // Good: it gets its turn. The control holds each lock for 15 ms.
 // Depends on timing.
 const { CONTROL, follow, log, nodeAndPostgres, run, setting, sleep } = require("../lib");

@@ -1,5 +1,5 @@
 // At each of two tables, four workers take turns with LOCK TABLE, for 15 ms each. In the same database, other sessions queue for an advisory lock for about a second.
-// The follower counts those as about to look for a deadlock, so it never waits for its second lock at all. It never copies, and says nothing.
+// The follower counts those as about to look for a deadlock, so it never waits for its second lock at all. It never copies.
 // Good: it copies, since each queue takes under a tenth of a second. The control has no advisory lock.
 // Depends on timing.
 const { CONTROL, follow, log, nodeAndPostgres, now, run, sleep } = require("../lib");

@@ -17,8 +17,8 @@ const sh = (...c) => cp.execFileSync(...asOwner(c), { cwd: os.tmpdir(), stdio: "
 const shAsync = (...c) =>
   new Promise((r) => cp.execFile(...asOwner(c), { cwd: os.tmpdir() }, (e) => r(!e)));
 
-/** Starts a server. With `original`, it is a standby on a copy of that stopped server's folder. */
-async function postgres(settings = {}, port = PORT + 20, original = undefined) {
+/** Starts a server. */
+async function postgres(settings = {}, port = PORT + 20) {
   const top = sh("mktemp", "-d", path.join(os.tmpdir(), "abreast-pg-XXXXXX")).trim();
   const dir = `${top}/data`;
   const pg = { top, dir, port, url: `postgres://postgres@127.0.0.1:${port}/postgres` };
@@ -26,7 +26,6 @@ async function postgres(settings = {}, port = PORT + 20, original = undefined) {
   pg.start = async () => {
     if (!(await pg.ctl("-w", "start"))) throw Error(`PostgreSQL did not start: ${pg.log()}`);
   };
-  pg.stop = () => pg.ctl("-w", "-m", "fast", "stop");
   pg.log = () => fs.readFileSync(`${top}/log`, "utf8").slice(-3000);
   pg.session = async (database = "postgres") => {
     const c = new Client({ host: "127.0.0.1", port, user: "postgres", database });
@@ -51,23 +50,20 @@ async function postgres(settings = {}, port = PORT + 20, original = undefined) {
     } catch {}
     fs.rmSync(top, { recursive: true, force: true });
   });
-  if (original) {
-    sh("cp", "-a", original.dir, dir);
-    sh("touch", `${dir}/standby.signal`);
-  } else
-    await shAsync(
-      program("initdb"),
-      "-D",
-      dir,
-      "-U",
-      "postgres",
-      "-A",
-      "trust",
-      "-E",
-      "UTF8",
-      "--locale=C",
-      "--no-sync",
-    );
+
+  await shAsync(
+    program("initdb"),
+    "-D",
+    dir,
+    "-U",
+    "postgres",
+    "-A",
+    "trust",
+    "-E",
+    "UTF8",
+    "--locale=C",
+    "--no-sync",
+  );
   const all = {
     port,
     listen_addresses: "127.0.0.1",

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -394,6 +395,61 @@ class FollowEdgesTest extends WithDatabase {
 
     awaitRows(follower, "MATCH (d:Depot|depots) RETURN count(d)", "[[4]]");
     expectStop(follow("--name", "old"), "shared a label with the follower abreast");
+  }
+
+  @Test
+  void edgesThatAreLinkedWhileAJoinTableIsReloadedStay() throws Exception {
+    Program follower = followFleet();
+    database.execute("INSERT INTO trucks SELECT generate_series(100, 5099)");
+    awaitRows(follower, "MATCH (t:trucks) RETURN count(t)", "[[5002]]");
+    database.execute(
+        """
+        TRUNCATE visits; INSERT INTO depots SELECT generate_series(3, 20000);
+        INSERT INTO visits SELECT 7, id FROM depots\
+        """);
+    var linked = new AtomicInteger();
+    Shell.await(() -> {
+      // Each truck gets its first such edge at another moment.
+      write(
+          "MATCH (t:trucks {id: %d}) CREATE (t)-[:VISITS]->(:Fair {id: t.id})"
+              .formatted(100 + linked.getAndIncrement()));
+      return !follower.process().isAlive()
+          || !rows("MATCH (d:depots {id: 3}) RETURN d.id").isEmpty();
+    });
+    assertThat(rows("MATCH (f:Fair) WHERE NOT EXISTS { (f)<--() } RETURN f.id")).isEmpty();
+    awaitRows(follower, "MATCH ()-[v:VISITS]->(:depots) RETURN count(v)", "[[20000]]");
+  }
+
+  @Test
+  void aFirstCopyKeepsTheVerticesThatCameWhileItWaited() throws Exception {
+    database.execute(FLEET);
+    Program follower;
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      follower = follow();
+      awaitRows(follower, "MATCH (b:AbreastFollower) RETURN count(b)", "[[1]]");
+      write("CREATE (:depots {id: 9})");
+    }
+    follower.awaitOutput("Following");
+    assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[1], [2], [9]]");
+  }
+
+  @Test
+  void aCopyReadsEveryCharacterOfAKeyAsTheStreamDoes() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE tags (id text PRIMARY KEY, note text);
+        CREATE TABLE posts (id serial PRIMARY KEY, tag text REFERENCES tags);
+        INSERT INTO tags SELECT prefix || chr(i) FROM generate_series(1, 127) i, unnest(ARRAY['', chr(92)]) prefix;
+        INSERT INTO tags VALUES ('', ''), ('Köln', NULL)\
+        """);
+    Program follower = follow().awaitOutput("Following");
+    database.execute("INSERT INTO posts (tag) SELECT id FROM tags");
+    awaitRows(
+        follower,
+        "MATCH (p:posts)-->(t) WHERE p.tag = t.id RETURN count(t), count(t.note)",
+        "[[256, 1]]");
   }
 
   private void interruptAfterClaim(Object... options) throws Exception {

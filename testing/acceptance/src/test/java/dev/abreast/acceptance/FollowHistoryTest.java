@@ -73,6 +73,19 @@ class FollowHistoryTest extends WithDatabase {
     followTo("[[1]]");
   }
 
+  @Test
+  void aMigrationInACloneWithTheSlotLeavesNoStopForTheRealDatabase() throws Exception {
+    followTo("[[0]]");
+    database.backUp();
+    add(1, 5);
+    followTo("[[5]]");
+    database.restore();
+    add(100, 5000);
+    database.execute("ALTER TABLE orders RENAME id TO number");
+    expectStop(follow(), "has been dropped or changed");
+    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.stop")).hasToString("[[null]]");
+  }
+
   private void add(int first, int last) throws Exception {
     database.execute("INSERT INTO orders SELECT generate_series(%d, %d)".formatted(first, last));
   }

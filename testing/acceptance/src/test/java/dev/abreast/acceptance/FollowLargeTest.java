@@ -156,16 +156,7 @@ class FollowLargeTest extends WithDatabase {
         CREATE TABLE docs (id int PRIMARY KEY, body text);
         INSERT INTO docs SELECT generate_series(1, 400), repeat('x', 200000)\
         """);
-    Program follower =
-        shell.start(
-            "env",
-            "ABREAST_JAVA_OPTS=-Xmx64m",
-            Shell.LAUNCHER,
-            "follow",
-            database.url,
-            url,
-            "--in-steps");
-    awaitRows(follower, DOCS, "[[400]]");
+    awaitRows(followInSmallHeap(), DOCS, "[[400]]");
   }
 
   @Test
@@ -265,5 +256,64 @@ class FollowLargeTest extends WithDatabase {
       signal("CONT", node);
     }
     awaitRows(follower, DOCS, "[[6000]]");
+  }
+
+  @Test
+  void wideRowsAfterNarrowOnesFitASmallHeap() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id int PRIMARY KEY, body text);
+        INSERT INTO docs SELECT generate_series(1, 1023), 'x';
+        INSERT INTO docs SELECT generate_series(1024, 1400), repeat('x', 200000)\
+        """);
+    awaitRows(followInSmallHeap(), DOCS, "[[1400]]");
+  }
+
+  @Test
+  void aBacklogWithTooManyKeysToCompareStopsItUnlessATruncateEndsThem() throws Exception {
+    shell.abreast("sandbox", "--port", port).awaitOutput("http://");
+    database.execute(
+        """
+        CREATE TABLE docs (id text PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE rest PARTITION OF docs DEFAULT\
+        """);
+    follow().awaitOutput("Following").process().destroyForcibly().waitFor();
+    for (int i = 0; i < 80; i++) {
+      database.execute(
+          "INSERT INTO docs SELECT i || repeat('x', 900) || %d FROM generate_series(1, 1000) i; DELETE FROM docs"
+              .formatted(i));
+    }
+    database.execute("VACUUM FULL rest");
+    expectStop(followInSmallHeap(), "too many rows of public.docs");
+    database.execute("TRUNCATE docs; INSERT INTO docs VALUES ('last')");
+    followInSmallHeap().awaitOutput("Following").process().destroyForcibly().waitFor();
+    awaitRows(follow(), "MATCH (d:docs) RETURN d.id", "[[last]]");
+  }
+
+  @Test
+  void newsOfTheSchemaWaitForDeletesInAFullGraph() throws Exception {
+    shell.loneVoter("data", port, "--graph-mib", 1).awaitOutput("serves clients");
+    database.execute("CREATE TABLE docs (id int PRIMARY KEY)");
+    Program follower = follow("--timeout=180").awaitOutput("Following");
+    database.execute("INSERT INTO docs SELECT generate_series(1, 100)");
+    awaitRows(follower, DOCS, "[[100]]");
+    FullGraphTest.fill(port);
+
+    database.execute("VACUUM FULL docs");
+    assertThat(follower.process().waitFor(3, TimeUnit.SECONDS)).as(follower.err()).isFalse();
+    database.execute("DELETE FROM docs WHERE id > 1");
+    awaitRows(follower, DOCS, "[[1]]");
+  }
+
+  private Program followInSmallHeap() throws Exception {
+    return shell.start(
+        "env",
+        "ABREAST_JAVA_OPTS=-Xmx64m",
+        Shell.LAUNCHER,
+        "follow",
+        database.url,
+        url,
+        "--in-steps");
   }
 }

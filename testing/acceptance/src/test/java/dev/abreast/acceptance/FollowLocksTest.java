@@ -351,6 +351,18 @@ class FollowLocksTest extends WithDatabase {
     migrateAsItStarts("LOCK ONLY visits IN SHARE MODE");
   }
 
+  @Test
+  void itSaysWhichLockItWaitsFor() throws Exception {
+    database.execute("CREATE TABLE busy (id int PRIMARY KEY)");
+    Shell.Program follower;
+    try (var open = database.connect();
+        var statement = open.createStatement()) {
+      statement.execute("BEGIN; LOCK busy");
+      follower = follow().awaitOutput("other sessions of PostgreSQL lock public.busy");
+    }
+    follower.awaitOutput("Following");
+  }
+
   /**
    * The migration waits for its other locks once the follower's session has looked for a deadlock
    * and found none, so it would be the one to be aborted.

@@ -1,5 +1,6 @@
 package dev.abreast.follow;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -35,6 +37,7 @@ final class Audit implements RowChanges {
   private static final long WAIT_MILLIS = 250;
   private static final int CHECK_TRANSACTIONS = 10_000;
   private static final int PAGE_CHARS = 4 << 20;
+  private static final long MOST_STREAMED_BYTES = Runtime.getRuntime().maxMemory() / 3 * 2;
 
   private final Connection connection;
   private final Slot slot;
@@ -58,6 +61,7 @@ final class Audit implements RowChanges {
 
   private final List<String> overfullLabels = new ArrayList<>();
   private final List<Long> rowsAtPlace = new ArrayList<>();
+  private long streamedBytes;
   private long pageChars;
   private boolean doubtsEarlierStates;
 
@@ -122,6 +126,11 @@ final class Audit implements RowChanges {
       requireCount(count.getKey(), count.getValue());
     }
     for (var entry : streamed.entrySet()) {
+      if (entry.getValue().isForgotten()) {
+        throw new CannotFollow(
+            "the backlog changes too many rows of %s to compare them in this process's memory: raise -Xmx in ABREAST_JAVA_OPTS, or run with --recopy"
+                .formatted(entry.getKey().relation.name()));
+      }
       compareColumns(entry.getKey(), entry.getValue());
       if (doubts.isOfAllRows() || isRewritten(entry.getKey())) {
         compare(entry.getKey(), entry.getValue());
@@ -205,8 +214,16 @@ final class Audit implements RowChanges {
   private void note(Table table, Consumer<StreamedRows> change) {
     StreamedRows rows = streamed.get(table);
     if (rows != null && snapshot.shows(decoder.transaction())) {
+      streamedBytes -= rows.heapBytes();
       change.accept(rows);
       doubtsEarlierStates |= doubts.columns().containsKey(table.relation.name());
+      streamedBytes += rows.heapBytes();
+      if (streamedBytes > MOST_STREAMED_BYTES) {
+        StreamedRows largest =
+            Collections.max(streamed.values(), comparingLong(StreamedRows::heapBytes));
+        streamedBytes -= largest.heapBytes();
+        largest.forget();
+      }
     }
   }
 

@@ -2,7 +2,6 @@ package dev.abreast.follow;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
-import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Batch implements RowChanges {
   private static final int ROW_BYTES = 200;
   private static final int VALUE_BYTES = 48;
+  private static final int UNLINK_BYTES = 100;
 
   /**
    * @param values null if the row is deleted
@@ -132,7 +132,7 @@ final class Batch implements RowChanges {
 
   @Override
   public void truncate(Table table) {
-    truncated.add(table);
+    boolean isFirst = truncated.add(table);
     rows.replaceAll((_, row) -> row.table().equals(table) ? new Row(table, null, false) : row);
     Table.Reference link = table.link;
     if (link == null) {
@@ -149,23 +149,25 @@ final class Batch implements RowChanges {
               });
       return;
     }
+    if (isFirst) {
+      unlinkAll(table.start.label(), link);
+    }
+  }
+
+  /** Each edge is named, since a pattern would also take those that a client links meanwhile. */
+  private void unlinkAll(String label, Table.Reference link) {
     List<VertexId> starts = new ArrayList<>();
     GraphReader graph = before.get();
     graph.vertices(
-        table.start.label(),
+        label,
         vertex -> {
-          charge(ROW_BYTES);
+          charge(VALUE_BYTES);
           starts.add(vertex);
         });
-    // Edges to other labels are the user's own, so a pattern won't do where there are any.
-    Set<VertexId> mixed = graph.leadingElsewhere(starts, link.type(), link.to().label());
-    starts.stream()
-        .filter(start -> !mixed.contains(start))
-        .forEach(
-            start -> unlinks.add(new Change.Unlink(new EdgePattern(start, link.type(), null, ""))));
-    if (!mixed.isEmpty()) {
-      for (EdgeId edge : graph.edgesAt(List.copyOf(mixed), true, link.type(), link.to().label())) {
-        charge(ROW_BYTES);
+    for (List<VertexId> page : GraphReader.pages(starts)) {
+      for (EdgeId edge : graph.edgesAt(page, true, link.type(), link.to().label())) {
+        charge(
+            UNLINK_BYTES + (edge.to().id() instanceof String id ? VALUE_BYTES + id.length() : 0));
         unlinks.add(Table.removal(edge));
       }
     }

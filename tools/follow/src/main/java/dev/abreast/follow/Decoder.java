@@ -97,10 +97,8 @@ final class Decoder {
   }
 
   private void begin(ByteBuffer in) {
-    long commitLsn = in.getLong();
-    long commitMicros = in.getLong();
-    transaction = in.getInt();
-    open = new Place.Transaction(commitLsn, commitMicros, Integer.toUnsignedLong(transaction));
+    open = Place.Transaction.read(in);
+    transaction = (int) open.id();
     if (isRepeating && !open.equals(place.last())) {
       throw CannotFollow.otherHistory(place);
     }

@@ -88,7 +88,7 @@ public final class Follower {
   public void run() throws SQLException, InterruptedException {
     while (true) {
       String trouble;
-      try (Sessions sessions = new Sessions(postgres)) {
+      try (Sessions sessions = new Sessions(postgres, notes)) {
         trouble = attempt(sessions);
       } catch (SQLException e) {
         if (!hasReachedBoth || !Postgres.isTransient(e)) {
@@ -161,12 +161,12 @@ public final class Follower {
     }
     requireOwnRows(bookmark.labels());
     Sender sender = new Sender(client, slot.name, bookmark.place(), false);
+    Streams streams = new Streams(sessions, slot, sender, graph, notes);
     try (Repeater _ = new Repeater(DRAFT_RETRY_MILLIS, slot::tryDropDraft)) {
       Runnable onReady = () -> lastTrouble = "";
-      new Streams(sessions, slot, sender, graph, notes).follow(bookmark, onReady);
+      streams.follow(bookmark, onReady);
     } catch (CannotFollow stop) {
-      // A database without the slot may be a clone, which says nothing of the real one.
-      if (stop.mustBeKept && slot.confirmedLsn() != null) {
+      if (stop.mustBeKept && !streams.isOfAnotherHistory()) {
         remember(stop);
         throw stop;
       }
@@ -277,7 +277,8 @@ public final class Follower {
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
       List<String> departed = departures.takeChange().orElse(List.of());
       Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
-      for (String label : replaced) {
+      // Any other label was unused as this began, so what it has by now is a client's.
+      for (String label : options.recopy() ? replaced : owned) {
         if (options.inSteps()) {
           graph.drain(label, delete, sender::flush);
         } else {

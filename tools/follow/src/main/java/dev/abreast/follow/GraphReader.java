@@ -12,10 +12,8 @@ import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -230,24 +228,6 @@ final class GraphReader {
     return edges;
   }
 
-  /**
-   * Those of these vertices, all of one label, that have an edge of a type to any other than {@code
-   * label}.
-   */
-  Set<VertexId> leadingElsewhere(List<VertexId> vertices, String type, String label) {
-    Set<VertexId> found = new LinkedHashSet<>();
-    for (List<VertexId> page : pages(vertices)) {
-      String own = page.getFirst().label();
-      String query =
-          "UNWIND $ids AS id MATCH (v:%s {id: id})-[:%s]->(other) WHERE labels(v)[0] = $own AND labels(other)[0] <> $label RETURN DISTINCT id"
-              .formatted(quoted(own), quoted(type));
-      List<Object> ids = page.stream().map(VertexId::id).toList();
-      rows(query, Map.of("ids", ids, "own", own, "label", label))
-          .forEach(row -> found.add(new VertexId(own, requireNonNull(row.getFirst()))));
-    }
-    return found;
-  }
-
   /** How many edges of a type lead from these vertices to a label, or else the other way. */
   long countEdges(List<VertexId> vertices, boolean isOutward, String type, String label) {
     return sum(rowsAt(vertices, isOutward, type, label, "count(*)"));
@@ -304,7 +284,7 @@ final class GraphReader {
     }
   }
 
-  private static <T> List<List<T>> pages(List<T> all) {
+  static <T> List<List<T>> pages(List<T> all) {
     return all.stream().gather(Gatherers.windowFixed(PAGE_IDS)).toList();
   }
 

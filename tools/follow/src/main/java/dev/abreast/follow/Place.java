@@ -1,5 +1,6 @@
 package dev.abreast.follow;
 
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 record Place(long lsn, Place.@Nullable Transaction last, boolean isCopy) {
   /** {@code commitLsn} is where its commit begins in the log. */
-  record Transaction(long commitLsn, long commitMicros, long id) {}
+  record Transaction(long commitLsn, long commitMicros, long id) {
+    /** Reads the body of the stream's message that begins one. */
+    static Transaction read(ByteBuffer in) {
+      return new Transaction(in.getLong(), in.getLong(), Integer.toUnsignedLong(in.getInt()));
+    }
+  }
 
   static Place ofCopy(long lsn) {
     return new Place(lsn, null, true);

@@ -1,5 +1,6 @@
 package dev.abreast.follow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.sql.Connection;
@@ -13,13 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Reads a table's rows from PostgreSQL, in the form that a {@link Table} takes. */
 final class Rows {
-  private static final int FETCH_ROWS = 1000;
+  /** The letters that stand for {@link #ESCAPED} after a backslash. Others stand for themselves. */
+  private static final String ESCAPES = "bfnrtv";
 
-  /** A fetch takes fewer rows if so many of the widest in the last one would pass this. */
-  private static final int FETCH_CHARS = 8 << 20;
+  private static final String ESCAPED = "\b\f\n\r\t\013";
 
   private Rows() {}
 
@@ -29,7 +32,7 @@ final class Rows {
 
   static void read(Connection connection, Table table, Consumer<@Nullable Object[]> out)
       throws SQLException {
-    read(connection, table, List.of(), List.of(), out);
+    copy(connection, select(table, List.of()), out);
   }
 
   /** Reads those of these partitions that the table has, or all its rows if none are given. */
@@ -40,7 +43,7 @@ final class Rows {
     if (oids.isEmpty()) {
       read(connection, table, out);
     } else {
-      read(connection, table, List.of("tableoid = ANY (?)"), List.of(list), out);
+      copy(connection, select(table, List.of("tableoid = ANY ('%s')".formatted(list))), out);
     }
   }
 
@@ -52,45 +55,69 @@ final class Rows {
             .map(place -> Postgres.quoted(table.columns.get(place).name()) + " = ?")
             .toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
-    read(connection, table, conditions, List.copyOf(texts.values()), rows::add);
-    return rows;
-  }
-
-  private static void read(
-      Connection connection,
-      Table table,
-      List<String> conditions,
-      List<String> parameters,
-      Consumer<@Nullable Object[]> out)
-      throws SQLException {
-    List<String> names = table.columns.stream().map(c -> Postgres.quoted(c.name())).toList();
-    String sql =
-        "SELECT %s FROM %s".formatted(String.join(", ", names), Slot.only(table.relation))
-            + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      statement.setFetchSize(1);
-      for (int i = 0; i < parameters.size(); i++) {
-        statement.setObject(i + 1, parameters.get(i), Types.OTHER);
+    try (PreparedStatement statement = connection.prepareStatement(select(table, conditions))) {
+      int number = 0;
+      for (String text : texts.values()) {
+        statement.setObject(++number, text, Types.OTHER);
       }
       try (ResultSet result = statement.executeQuery()) {
-        long widest = 1;
-        int size = 1;
-        int unread = size;
         while (result.next()) {
-          @Nullable Object[] row = new @Nullable Object[names.size()];
+          @Nullable Object[] row = new @Nullable Object[table.columns.size()];
           for (int i = 0; i < row.length; i++) {
             row[i] = result.getString(i + 1);
           }
-          widest = Math.max(widest, Table.chars(row));
-          if (--unread == 0) {
-            size = Math.clamp(Math.min(2L * size, FETCH_CHARS / widest), 1, FETCH_ROWS);
-            result.setFetchSize(size);
-            unread = size;
-            widest = 1;
-          }
-          out.accept(row);
+          rows.add(row);
         }
       }
     }
+    return rows;
+  }
+
+  private static String select(Table table, List<String> conditions) {
+    List<String> names = table.columns.stream().map(c -> Postgres.quoted(c.name())).toList();
+    return "SELECT %s FROM %s".formatted(String.join(", ", names), Slot.only(table.relation))
+        + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+  }
+
+  /**
+   * Only {@code COPY} gives one row at a time. A cursor fetches by count, however wide the rows
+   * are. If {@code out} throws, the connection is fit only to be closed.
+   */
+  private static void copy(Connection connection, String query, Consumer<@Nullable Object[]> out)
+      throws SQLException {
+    CopyOut lines =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query + ") TO STDOUT");
+    for (byte[] line; (line = lines.readFromCopy()) != null; ) {
+      List<@Nullable Object> row = new ArrayList<>();
+      int start = 0;
+      for (int end = 0; end < line.length; end++) {
+        if (line[end] == '\t' || line[end] == '\n') {
+          row.add(field(line, start, end));
+          start = end + 1;
+        }
+      }
+      out.accept(row.toArray());
+    }
+  }
+
+  /** It undoes the escapes within {@code line}, since a field may have megabytes. */
+  private static @Nullable String field(byte[] line, int start, int end) {
+    if (line[start] == '\\' && line[start + 1] == 'N') {
+      return null;
+    }
+    int length = 0;
+    for (int at = start; at < end; ) {
+      byte next = line[at++];
+      if (next == '\\') {
+        next = line[at++];
+        int escape = ESCAPES.indexOf(next);
+        next = escape < 0 ? next : (byte) ESCAPED.charAt(escape);
+      }
+      line[start + length++] = next;
+    }
+    return new String(line, start, length, UTF_8);
   }
 }

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * The connections of one attempt to follow, which end together.
@@ -24,9 +25,11 @@ final class Sessions implements AutoCloseable {
 
   private final Postgres postgres;
   private final Map<Connection, String> processIds = new ConcurrentHashMap<>();
+  private final LockWaits waits;
   private final Repeater pings;
 
-  Sessions(Postgres postgres) throws SQLException {
+  Sessions(Postgres postgres, Consumer<String> notes) throws SQLException {
+    waits = new LockWaits(notes);
     this.postgres = postgres;
     main = postgres.connect();
     try {
@@ -67,6 +70,7 @@ final class Sessions implements AutoCloseable {
           abort(entry.getKey());
         }
       }
+      waits.look(main, expected.values());
     } catch (SQLException _) {
       abortAll();
     }

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes transactions from a slot to the graph. Those that wait together go in one commit. */
@@ -202,15 +203,18 @@ final class SlotForwarder {
       throws SQLException {
     Place read = decoder.place();
     if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
-      // An empty batch makes no room for the findings, so they may have to wait for a later one.
-      boolean mayWait = !unsaved.isEmpty() && batch.size() == 0 && news.isEmpty();
-      news.add(Bookmark.count(slot.name, read, counts.pass(batch, this::settledGraph)));
-      if (!mayWait) {
+      // An empty batch makes no room for the news, so they may have to wait for a later one.
+      unsaved = Stream.concat(unsaved.stream(), news.stream()).toList();
+      boolean mayWait = !unsaved.isEmpty() && batch.size() == 0;
+      Change count = Bookmark.count(slot.name, read, counts.pass(batch, this::settledGraph));
+      if (mayWait) {
+        sender.awaitAll(); // The refusal of an earlier batch must not pass for this one's.
+      } else {
         pace.sending(batch.transactions(), read.lsn());
       }
-      unsaved.forEach(sender);
       batch.write(outdated, sender);
-      news.forEach(sender);
+      unsaved.forEach(sender);
+      sender.accept(count);
       sender.finish(Bookmark.moveTo(slot.name, read), read);
       if (!mayWait || sender.awaitAllUnlessFull()) {
         unsaved = List.of();

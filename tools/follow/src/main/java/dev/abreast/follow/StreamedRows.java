@@ -2,6 +2,8 @@ package dev.abreast.follow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class StreamedRows {
   private static final int UNSENT = 0;
   private static final int NULL = 1;
+  private static final int ENTRY_BYTES = 100;
+  private static final int ARRAY_HOLDER_BYTES = 40;
 
   /**
    * A row as the stream left it.
@@ -40,6 +44,8 @@ final class StreamedRows {
   private final Map<Object, Entry> entries = new HashMap<>();
   private boolean isTruncated;
   private boolean hasInsertedTwice;
+  private boolean isForgotten;
+  private long heapBytes;
 
   StreamedRows(Table table) {
     this.table = table;
@@ -64,9 +70,26 @@ final class StreamedRows {
   }
 
   void truncate() {
-    entries.clear();
+    forget();
+    isForgotten = false;
     isTruncated = true;
     hasInsertedTwice = false;
+  }
+
+  /** About how much memory it takes. */
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Frees its memory. It then knows nothing of the rows, until a truncate has removed them all. */
+  void forget() {
+    entries.clear();
+    heapBytes = 0;
+    isForgotten = true;
+  }
+
+  boolean isForgotten() {
+    return isForgotten;
   }
 
   boolean isTruncated() {
@@ -107,8 +130,24 @@ final class StreamedRows {
   }
 
   private void put(Object key, @Nullable Row row) {
+    if (isForgotten) {
+      return;
+    }
     Entry earlier = entries.get(key);
     entries.put(key, new Entry(row, earlier == null ? row != null : earlier.isNew()));
+    heapBytes +=
+        bytesOf(row) + (earlier == null ? ENTRY_BYTES + bytesOf(key) : -bytesOf(earlier.row()));
+  }
+
+  /** What a key or a row adds to the smallest entry. */
+  private static long bytesOf(@Nullable Object part) {
+    return switch (part) {
+      case Row row -> ARRAY_HOLDER_BYTES + (long) Integer.BYTES * row.digests().length;
+      case EdgeId edge -> 2 * ARRAY_HOLDER_BYTES + bytesOf(edge.from()) + bytesOf(edge.to());
+      case VertexId vertex -> bytesOf(vertex.id());
+      case String id -> ARRAY_HOLDER_BYTES + id.length();
+      case null, default -> 0;
+    };
   }
 
   private static int[] digests(@Nullable Object[] values, @Nullable Row earlier) {

@@ -3,6 +3,7 @@ package dev.abreast.follow;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import org.postgresql.replication.LogSequenceNumber;
 final class Streams {
   private static final int RELEASE_POLLS = 200;
   private static final long RELEASE_POLL_MILLIS = 10;
+  private static final long FIRST_MESSAGE_MILLIS = 60_000;
 
   private final Sessions sessions;
   private final Slot slot;
@@ -67,6 +69,37 @@ final class Streams {
       for (int i = 0; i < RELEASE_POLLS && slot.isActive(); i++) {
         Thread.sleep(RELEASE_POLL_MILLIS);
       }
+    }
+  }
+
+  /**
+   * Whether the database is known not to go on from the graph's place. It may then be a clone,
+   * whose changes of schema say nothing of the real one.
+   */
+  boolean isOfAnotherHistory() throws SQLException, InterruptedException {
+    if (slot.confirmedLsn() == null) {
+      return true;
+    }
+    Place place = sender.acknowledged();
+    try {
+      return !isReady && place.last() != null && beginsOtherwise(place);
+    } catch (SQLException _) {
+      return false; // A change of the publication can keep the stream from starting.
+    }
+  }
+
+  private boolean beginsOtherwise(Place place) throws SQLException, InterruptedException {
+    if (slot.endOfLog() < place.lsn()) {
+      return true;
+    }
+    try (Connection replication = sessions.openForReplication();
+        SlotStream stream = new SlotStream(replication, slot.name, place.resumeLsn())) {
+      slot.sendHeartbeat();
+      ByteBuffer first = stream.next(FIRST_MESSAGE_MILLIS);
+      return first != null
+          && first.get() == 'B'
+          && !Place.Transaction.read(first).equals(place.last())
+          && Objects.requireNonNullElse(slot.confirmedLsn(), 0L) <= place.resumeLsn();
     }
   }
 
