@@ -24,4 +24,9 @@ A tester of the fix, a model, found two faults in its first form. The last seq c
 
 ## Cost
 
-Two more reads, and a writer name for a day. A run that is paused for longer than that is not stopped.
+Two more reads, and a writer name for a day.
+
+## A run that was paused for a day
+The cluster had forgotten the writer by then, so such a run could still apply every line twice. It now stops if 20 hours have passed, by its own clock, since it began or last sent a batch. A deadline on the claim would have depended on the leader's clock too.
+`ImportRerunTest.aRunThatHasStoodStillForADayLoadsNothing` shows it. That test needs the new clock, so it was not seen to fail first.
+A line with its own `writer`, or a first line whose guard may see the bookmark, can still apply twice if it is held up for a day after that check.

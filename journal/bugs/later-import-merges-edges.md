@@ -1,27 +1,25 @@
-# A later import merged its edges into earlier ones in silence
+# A later import overwrote the edges of an earlier one
 
 ## Who found it
-
 It was known from [the design of parallel edges](../import-and-export.md#parallel-edges).
 
 ## How it showed
-
-Two files of payments had no ids. The second import overwrote the first one's payment between the same accounts, and said nothing.
+Two files of payments had no ids. The second import overwrote the first one's payment between the same accounts.
 
 ## Cause
-
 A row with no key is named by its ends and its number within one command.
 
 ## Fix
+After `1,2,10`, the file `1,2,20` may be a corrected amount or a second payment, and the bytes are the same. Release 0.9.1 therefore only warned.
+Now each such row is compared with its edge before anything loads, parallel ones too, and the import is refused if a value would change. `--overwrite-edges` says that the rows are corrections. The same or a longer file needs no option.
 
-The merging stays, and only the silence ends: the import counts such rows, and names the first.
+The first form compared all rows by a query, which went through all parallel edges for each batch. A rerun with 200,000 of them did not end in three minutes. From the tenth on they are now compared by guards, for which an added property is a difference too.
 
-No rule can be right for every user. After `1,2,10`, the file `1,2,20` may be a corrected amount or a second payment, and the bytes are the same. Adding an edge would double every corrected row. Refusing would stop the reload of an edited file, which the manual promises, and would still merge two equal payments.
+Adding an edge would double every corrected row. Telling a correction by the file's path would need a record that stays in the graph, and would still merge a daily `payments.csv`.
+Two equal payments still merge, with a warning, since they look like a rerun. So do the edges of two imports that both check before either loads.
 
 ## Test
-
-`ImportRerunTest.rowsThatMeetTheEdgesOfAnEarlierImportAreCounted`.
+`ImportRerunTest.aRowOverwritesAnEdgeWithNoKeyOnlyIfAskedTo` and `eachParallelEdgeIsComparedWithItsOwnRow`.
 
 ## Cost
-
-If the graph has edges of a type already, the import reads its files once more, and makes a read for each 2,000 rows. That was not measured.
+A job that reloads edited edges with no key needs the option. If the graph has edges of a type already, the import reads its files once more, and makes a read for each batch. That was not measured.

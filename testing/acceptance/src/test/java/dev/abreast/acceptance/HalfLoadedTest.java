@@ -110,6 +110,35 @@ class HalfLoadedTest extends WithTenants {
     assertThat(read("MATCH (v) RETURN count(v)")).isEqualTo("[[0]]");
   }
 
+  @Test
+  void everyCommandThatCarriesAClosedGraphSaysSo() throws Exception {
+    commit("{'put':['_Import','loading'],'set':{'abandoned':''}}");
+    run("backup", "closed").result();
+    commit("{'delete':['_Import','loading']}");
+    saveAndWipe("backup");
+    var restore = run("restore", "closed");
+    assertThat(restore.exitCode()).isEqualTo(1);
+    assertThat(restore.err()).contains("stays closed");
+    for (var other :
+        List.of(run("export", "text"), shell.abreast("restore", "closed", "--data", "new"))) {
+      other.result();
+      assertThat(other.err()).contains("half loaded");
+    }
+  }
+
+  @Test
+  void aMovingImportThatOpensNothingDoesNotHideAnAbandonedLoad() throws Exception {
+    run("export", "saved").result();
+    commit("{'put':['_Import','loading'],'set':{'abandoned':''}}");
+    var load = run("import", "saved");
+    Shell.await(() -> {
+      commit("{'put':['_Import','rows'],'add':{'batches':1}}");
+      return !load.process().isAlive();
+    });
+    assertThat(load.exitCode()).isEqualTo(1);
+    assertThat(load.err()).contains("stays closed");
+  }
+
   private void saveAndWipe(String command) throws Exception {
     run(command, "saved").result();
     commit(eachScan("{'delete':['Scan',%d]}"));

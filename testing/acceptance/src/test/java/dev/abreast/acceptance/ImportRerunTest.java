@@ -2,10 +2,20 @@ package dev.abreast.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.abreast.client.Client;
 import dev.abreast.model.Limits;
+import dev.abreast.transfer.Dialect;
+import dev.abreast.transfer.FirstLook;
+import dev.abreast.transfer.IdType;
+import dev.abreast.transfer.Import;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -392,7 +402,7 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void rowsThatMeetTheEdgesOfAnEarlierImportAreCounted() throws Exception {
+  void aRowOverwritesAnEdgeWithNoKeyOnlyIfAskedTo() throws Exception {
     commit("{'put':['A',1]},{'put':['A',2]},{'put':['A',3]}");
     String header = ":START_ID(A),:END_ID(A),amount";
     write("may.csv", 2, i -> i == 0 ? header : "1,2,10");
@@ -400,9 +410,51 @@ class ImportRerunTest extends InShell {
     var first = load("--edges=PAID=may.csv");
     first.result();
     assertThat(first.err()).doesNotContain("already");
-    var second = load("--edges=PAID=june.csv");
-    second.result();
-    assertThat(second.err()).contains("1 rows have no key", "june.csv, line 3");
+    String amounts = "MATCH ()-[p:PAID]->() RETURN p.amount";
+    var refused = load("--edges=PAID=june.csv");
+    assertThat(refused.exitCode()).isEqualTo(2);
+    assertThat(refused.err()).contains("has no key", "june.csv, line 3");
+    assertThat(rows(amounts)).isEqualTo("[[10]]");
+    load("--edges=PAID=june.csv", "--overwrite-edges").result();
+    assertThat(rows(amounts)).isEqualTo("[[20],[20]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void eachParallelEdgeIsComparedWithItsOwnRow(int count) throws Exception {
+    commit("{'put':['A',1]},{'put':['A','b#2']}");
+    String header =
+        ":START_ID(A),:END_ID(A),n,x:double,at:datetime,tags:string[],for:duration,p:point";
+    String row = "1,b#2,%d,NaN,2027-01-05T10:00+02:00,a;b,P1M,'{latitude: 52.5, longitude: 13.4}'";
+    write("paid.csv", count + 1, i -> i == 0 ? header : row.formatted(i));
+    load("--edges=PAID=paid.csv").result();
+    write("paid.csv", count + 2, i -> i == 0 ? header : row.formatted(i));
+    var longer = load("--edges=PAID=paid.csv");
+    longer.result();
+    assertThat(longer.err()).contains(count + " rows have no key");
+    write("other.csv", count + 1, i -> i == 0 ? header : row.formatted(i == count ? i + 1 : i));
+    var other = load("--edges=PAID=other.csv");
+    assertThat(other.exitCode()).isEqualTo(2);
+    assertThat(other.err()).contains("other.csv, line " + (count + 1));
+    assertThat(rows("MATCH ()-[p]->() RETURN count(DISTINCT p.n)")).isEqualTo("[[%d]]", count + 1);
+  }
+
+  @Test
+  void theFirstOfSeveralFaultyLinesInABatchIsNamed() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT one FOR (a:Account) REQUIRE a.n IS UNIQUE'}");
+    String line = "{'do':[{'put':['Account',%d],'set':{'n':%d},'add':{'balance':10}}]}";
+    String dangling = "{'do':[{'link':[['Account',1],'AT',['Bank',1]]}]}";
+    write(
+        "pay.jsonl",
+        LINES,
+        i -> i == 1500 ? dangling : line.formatted(i, i == 1200 || i == 1300 ? 0 : i));
+    var refused = load("pay.jsonl");
+    assertThat(refused.exitCode()).isEqualTo(3);
+    assertThat(refused.err()).contains("pay.jsonl, line 1201", "constraint");
+    assertThat(rows("MATCH (a:Account) RETURN count(a)")).isEqualTo("[[1200]]");
+    write("pay.jsonl", LINES, i -> line.formatted(i, i));
+    load("pay.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
   }
 
   @Test
@@ -413,6 +465,58 @@ class ImportRerunTest extends InShell {
     var refused = load("--nodes=Dock=docks.csv", "--edges=AT=at.csv");
     assertThat(refused.awaitOutput("first label").exitCode()).isEqualTo(3);
     assertThat(rows("MATCH (v) RETURN count(v)")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aRunThatHasStoodStillForADayLoadsNothing() throws Exception {
+    var rules = new Import.Rules(IdType.AUTO, Map.of(), false, false, false);
+    var files = List.of(shell.folder.resolve("pay.jsonl"));
+    var job =
+        new Import(
+            new Import.Input(List.of(), List.of(), List.of(), files, Dialect.DEFAULT, rules));
+    try (Client client =
+        Client.builder(List.of("http://" + at(0)))
+            .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
+            .connect()) {
+      var look = new FirstLook(client, () -> Instant.now().plus(Duration.ofDays(1)));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> job.load(client, look, null, false, _ -> {}, _ -> {}))
+          .withMessageContaining("stood still");
+    }
+    assertThat(rows("MATCH (v) RETURN count(v)")).isEqualTo("[[0]]");
+  }
+
+  @Test
+  void rowsThatPassOnAUniqueValueCanBeLoadedAgain() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS KEY'}");
+    // The rows that matter are each in a batch of their own.
+    var special =
+        new HashMap<>(
+            Map.of(
+                0,
+                "id,plate",
+                1,
+                "1,A",
+                1500,
+                "1,B",
+                2500,
+                "2,A",
+                3500,
+                "3,B",
+                4500,
+                "1,C",
+                5500,
+                "4,B"));
+    IntFunction<String> row = i -> special.getOrDefault(i, (10 + i) + ",P" + i);
+    write("plates.csv", 6000, row);
+    assertThat(load("--nodes=Truck=plates.csv").awaitOutput("line 3501").exitCode()).isEqualTo(3);
+    special.put(3500, "3,D");
+    write("plates.csv", 6000, row);
+    for (int run = 0; run < 2; run++) {
+      load("--nodes=Truck=plates.csv").result();
+      assertThat(rows("MATCH (t:Truck) WHERE t.id < 10 RETURN t.plate ORDER BY t.id"))
+          .isEqualTo("[['C'],['A'],['D'],['B']]".replace('\'', '"'));
+    }
   }
 
   private void startNode(String data) throws Exception {

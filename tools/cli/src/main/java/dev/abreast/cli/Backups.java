@@ -46,6 +46,13 @@ final class Backups {
             leftOut > 0 ? "a part of " : "", graph.stats().vertices(), graph.stats().edges());
   }
 
+  static void warnIfHalfLoaded(Graph graph) {
+    if (graph.isHalfLoaded()) {
+      System.err.println(
+          "Warning: this graph was saved while it was half loaded, so consoles and followers wait wherever it is loaded. Finish the restore or import that it lacks, or delete the vertex [\"_Import\",\"loading\"] to open it as it is");
+    }
+  }
+
   /** Fails a command that has done all that it could, if that was not all. */
   static void requireWhole(long leftOut) throws IOException {
     if (leftOut > 0) {

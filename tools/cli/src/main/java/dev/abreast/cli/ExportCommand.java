@@ -67,6 +67,7 @@ final class ExportCommand implements Callable<Integer> {
       System.err.printf(
           "Exported %s, at revision %d%n",
           Backups.describe(graph, export.leftOut()), graph.revision());
+      Backups.warnIfHalfLoaded(graph);
       return export.leftOut();
     }
   }

@@ -99,6 +99,16 @@ final class ImportCommand implements Callable<Integer> {
       description = "Make one edge of rows that have the same ends and type, and no :KEY.")
   private boolean mergeParallelEdges;
 
+  /**
+   * Lets a corrected file replace the values of its edges, and saves the reads that compare them.
+   * It is off since a second file of payments would overwrite the first. Turn it on to load
+   * corrections. See journal/bugs/later-import-merges-edges.md.
+   */
+  @Option(
+      names = "--overwrite-edges",
+      description = "Let a row with no key change the edge that the graph has between its ends.")
+  private boolean overwriteEdges;
+
   @Mixin private DialectOptions dialect;
 
   @Option(
@@ -120,12 +130,13 @@ final class ImportCommand implements Callable<Integer> {
       return Exit.OK;
     }
     try (Client client = connection.client()) {
-      FirstLook look = new FirstLook(client);
+      FirstLook look = new FirstLook(client, connection.clock);
       Import job = check(input);
       job.load(
           client,
           look,
           connection,
+          overwriteEdges,
           System.err::println,
           revision -> {
             System.out.printf(

@@ -62,6 +62,7 @@ final class RestoreCommand implements Callable<Integer> {
         System.out.printf(
             "%s now starts a new cluster, with %s at revision %d.%nStart a voter on it, and every other node on an empty folder.%n",
             data, Backups.describe(graph, 0), cluster.revision());
+        Backups.warnIfHalfLoaded(graph);
       }
     }
     return Exit.OK;

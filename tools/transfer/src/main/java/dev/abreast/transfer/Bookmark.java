@@ -51,6 +51,9 @@ record Bookmark(
     boolean isOvertaken) {
   static final String LABEL = HalfLoaded.MARK.label();
 
+  /** Keeps a commit that is only a question from applying. */
+  static final Guard NEVER = new Guard.Exists(new VertexId(LABEL, "never"), Map.of());
+
   /** One that is not in the graph yet. */
   Bookmark(String id, List<?> files, long refusedLine) {
     this(id, 0, 0, files, refusedLine, null, "", List.of(), false, false);

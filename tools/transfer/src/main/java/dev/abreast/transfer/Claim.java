@@ -108,6 +108,7 @@ final class Claim {
     if (fence == null || goesOn) {
       commit(client, new Commit(guards, changes));
     } else {
+      fence.look().requireNoLongPause();
       fence.pass(key -> commit(client, new Commit(guards, changes, key, Commit.NO_DEADLINE)));
     }
     // An earlier run's batches may have applied up to the claim.
@@ -123,6 +124,13 @@ final class Claim {
     return new AbreastException(
         ErrorCode.GUARD_FAILED,
         "another import of the same files has taken this one's place, or its _Import vertex was deleted");
+  }
+
+  /** Throws if this run has stood still for so long that its next batch could apply twice. */
+  void requireNoLongPause() {
+    if (fence != null) {
+      fence.look().requireNoLongPause();
+    }
   }
 
   /** How many batches earlier runs have applied. */
@@ -158,11 +166,11 @@ final class Claim {
     return commit(client, new Commit(List.of(isAt(0)), with(closure.open(), bookmark.delete())));
   }
 
-  /** Commits what is left of the batch with this number before the line {@code part}. */
-  void applyPart(long number, List<Change> changes, long part) {
+  /** The commit of what is left of the batch with this number before the line {@code part}. */
+  Commit chainedPart(long number, List<Change> changes, long part) {
     List<Change> counted = with(writeAll(number - 1), bookmark.set(Map.of("part", part)));
     List<Change> all = Stream.concat(changes.stream(), counted.stream()).toList();
-    commit(client, after(number - 1, List.of(), all, Commit.NO_DEADLINE));
+    return after(number - 1, List.of(), all, Commit.NO_DEADLINE);
   }
 
   /**

@@ -64,7 +64,7 @@ record Closure(String id, String note, List<String> replaced) {
    * hides it.
    */
   static void requireNoneAbandoned(Client client) throws IOException, InterruptedException {
-    if (Reruns.allStandStill(client) && !readAll(client).isEmpty()) {
+    if (Reruns.allStandStill(client, readAll(client).keySet()) && !readAll(client).isEmpty()) {
       throw new IOException(
           "these files are loaded, but the graph stays closed, since the other load has stopped");
     }

@@ -118,7 +118,7 @@ final class CommitFile implements Source {
   }
 
   /** A Cypher change doesn't count, since all those of a commit share one budget. */
-  private static boolean hasOnlyChanges(Commit commit) {
+  static boolean hasOnlyChanges(Commit commit) {
     return commit.equals(new Commit(List.of(), commit.changes()))
         && commit.changes().stream().noneMatch(Change.Cypher.class::isInstance);
   }

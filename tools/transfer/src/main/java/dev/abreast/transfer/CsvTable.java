@@ -114,6 +114,15 @@ final class CsvTable {
     private boolean beganWithComments;
     private long comments;
 
+    /** How many fields the header's line has, with any blank ones at its end. */
+    private int headerWidth;
+
+    /** The fewest and the most fields of a row in the file that is being read. */
+    private int leastWidth;
+
+    private int mostWidth;
+    private long widestLine;
+
     Reading(Syntax syntax, Consumer<List<String>> onHeader, Consumer<Row> onRow) {
       this.syntax = syntax;
       this.onHeader = onHeader;
@@ -150,6 +159,8 @@ final class CsvTable {
       comments += preamble.comments();
       beganWithComments |= file.equals(files.getFirst()) && preamble.comments() > 0;
       isAtTopOfPart = true;
+      leastWidth = Integer.MAX_VALUE;
+      mostWidth = 0;
       if (!isQuotedThroughout.containsKey(file)) {
         isQuotedThroughout.put(file, quotesEveryField(file, preamble));
       }
@@ -161,9 +172,27 @@ final class CsvTable {
           (line, fields, literal) -> {
             quoted = literal;
             blame(file, line, () -> take(file, line, withoutMark(fields)));
+            requireEvenRows(file);
             return true;
           });
       quotesUnlikeHeader |= isFileQuoted && !isHeaderQuoted;
+    }
+
+    /**
+     * Blank fields may pad every row alike. One more in some rows may come from a stray separator.
+     */
+    private void requireEvenRows(TextFile file) {
+      if (mostWidth > Math.max(leastWidth, headerWidth)) {
+        throw file.fault(
+            widestLine,
+            "this row has %d fields, and another has %d%s"
+                .formatted(mostWidth, leastWidth, quotingAdvice()));
+      }
+    }
+
+    private String quotingAdvice() {
+      return "; put quotes around a field that holds the separator, "
+          + shown(String.valueOf(syntax.delimiter()));
     }
 
     /** Only what may be a row counts, up to the last column. */
@@ -208,6 +237,7 @@ final class CsvTable {
       }
       boolean fits = used <= header.size() && fields.size() >= header.size();
       if (header.isEmpty()) {
+        headerWidth = fields.size();
         takeHeader(fields.subList(0, used));
       } else if ((!fits || beganWithComments) && isComment(fields, quoted, fits)) {
         if (fields.stream().anyMatch(field -> field.lines().count() > 1)) {
@@ -219,6 +249,11 @@ final class CsvTable {
       } else if (!takeLaterHeader(fields.subList(0, fits ? header.size() : used))) {
         if (!fits) {
           throw misfit(fields, used);
+        }
+        leastWidth = Math.min(leastWidth, fields.size());
+        if (fields.size() > mostWidth) {
+          mostWidth = fields.size();
+          widestLine = line;
         }
         onRow.accept(row(file, line, fields));
       }
@@ -293,8 +328,7 @@ final class CsvTable {
               ? ""
               : dialect.quote() == null && fields.stream().anyMatch(text -> text.startsWith("'"))
                   ? "; " + SingleQuotes.ADVICE
-                  : "; put quotes around a field that holds the separator, "
-                      + shown(String.valueOf(syntax.delimiter()));
+                  : quotingAdvice();
       return new IllegalArgumentException(
           "this row has %d fields, and the header has %d%s"
               .formatted(fields.size(), header.size(), advice));

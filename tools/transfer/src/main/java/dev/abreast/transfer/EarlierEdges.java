@@ -1,56 +1,87 @@
 package dev.abreast.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Guard;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the rows that have no key, and whose ends the graph already joins. Such a row is taken for
- * the edge that is there, though its user may have meant a further one.
+ * Finds the rows that have no key, and whose edges the graph already has. Such a row may correct
+ * that edge or be a further one, and nothing shows which. So it must not change a value.
+ *
+ * <p>A query finds an edge only by going through all that are parallel to it. So it is asked about
+ * the first few between two ends, and guards, which can name a key, about the rest.
  */
 final class EarlierEdges {
-  private static final int ROWS_IN_A_READ = 2000;
+  /** No key, or just the number of a parallel edge. */
+  private static final Pattern NO_KEY = Pattern.compile("(#\\d+)?");
+
+  private static final String LAST_QUERIED_KEY = "#9";
 
   private record Shape(String from, String type, String to) {}
 
-  private record Asked(EdgeId edge, TextFile file, long line) {}
+  private record Asked(Change.Link link, long line, LongFunction<String> origin) {
+    long pair() {
+      EdgeId edge = link.edge();
+      return HashBag.hash(HashBag.hash(HashBag.hash(0, edge.type()), edge.from()), edge.to());
+    }
+
+    boolean isForQuery() {
+      return link.edge().key().length() <= LAST_QUERIED_KEY.length();
+    }
+
+    IllegalArgumentException overwrites() {
+      return new IllegalArgumentException(
+          origin.apply(line)
+              + ": this row has no key, and would overwrite other values on an edge that the graph already has between its ends, so nothing is loaded. To add edges, give the rows an id or a :KEY. To correct those that are there, pass --overwrite-edges");
+    }
+  }
 
   private final Client client;
-  private final Map<Shape, List<Asked>> pending = new LinkedHashMap<>();
-  private long taken;
-  private long found;
-  private String first = "";
+
+  /** The pairs of ends with many rows, of which the latest had an edge. */
+  private final LongSet expected = new LongOpenHashSet();
+
+  private long repeats;
+  private String firstRepeat = "";
 
   EarlierEdges(Client client) {
     this.client = client;
   }
 
-  /** Returns a note on them, if there are any. */
-  List<String> find(List<CsvSource> sources, Collection<String> types) throws IOException {
+  /** Throws if one would change a value. Otherwise it returns a note on them, if there are any. */
+  List<String> check(List<CsvSource> sources, Collection<String> types) throws IOException {
     List<String> inUse = types.stream().filter(this::mayBeInUse).toList();
     for (CsvSource source : sources) {
       if (!inUse.isEmpty() && source.keepsRowsApart()) {
-        source.forEachEdge((row, edge) -> {
-          if (edge.key().isEmpty() && inUse.contains(edge.type())) {
-            take(row, edge);
-          }
-        });
+        source.read(batch -> take(batch, inUse));
       }
     }
-    askAll();
-    return found == 0
+    return repeats == 0
         ? List.of()
         : List.of(
-            "Warning: %,d rows have no key, and the graph already has an edge of their type between their ends. They overwrite what an earlier import put there. To add edges instead, give the rows an id or a :KEY. The first is in %s"
-                .formatted(found, first));
+            "Warning: %,d rows have no key, and are taken for edges that the graph already has between their ends, since no value differs. To add edges instead, give the rows an id or a :KEY. The first is in %s"
+                .formatted(repeats, firstRepeat));
   }
 
   private boolean mayBeInUse(String type) {
@@ -58,49 +89,147 @@ final class EarlierEdges {
     try {
       return Loader.firstValue(client, query, Map.of()) != null;
     } catch (RuntimeException e) {
-      if (AbreastException.find(e).filter(f -> f.code() == ErrorCode.TOO_EXPENSIVE).isEmpty()) {
+      if (!isTooMuch(e)) {
         throw e;
       }
       return true;
     }
   }
 
-  private void take(Row row, EdgeId edge) {
-    pending
-        .computeIfAbsent(
-            new Shape(edge.from().label(), edge.type(), edge.to().label()), _ -> new ArrayList<>())
-        .add(new Asked(edge, row.file(), row.line()));
-    if (++taken % ROWS_IN_A_READ == 0) {
-      askAll();
+  private void take(Batch batch, List<String> types) {
+    List<Asked> guarded = new ArrayList<>();
+    Map<Shape, List<Asked>> byShape = new LinkedHashMap<>();
+    List<Change> changes = batch.commit().changes();
+    for (int i = 0; i < changes.size(); i++) {
+      Change.Link link = (Change.Link) changes.get(i);
+      EdgeId edge = link.edge();
+      if (types.contains(edge.type()) && NO_KEY.matcher(edge.key()).matches()) {
+        Shape shape = new Shape(edge.from().label(), edge.type(), edge.to().label());
+        Asked row = new Asked(link, batch.lineOf(i), batch.origin());
+        (row.isForQuery() ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded)
+            .add(row);
+      }
+    }
+    byShape.forEach(this::askInParts);
+    askByGuards(guarded);
+  }
+
+  /**
+   * An edge must have its row's values or be absent. This guesses which, and mends wrong guesses.
+   */
+  private void askByGuards(List<Asked> rows) {
+    for (int next = 0, mended = -1; next < rows.size(); ) {
+      int wrong = next + firstFailing(rows.subList(next, rows.size()));
+      rows.subList(next, wrong).stream()
+          .filter(row -> expected.contains(row.pair()))
+          .forEach(this::countRepeat);
+      if (wrong == mended) {
+        throw rows.get(wrong).overwrites();
+      }
+      if (wrong < rows.size() && !expected.remove(rows.get(wrong).pair())) {
+        expected.add(rows.get(wrong).pair());
+      }
+      next = wrong;
+      mended = wrong;
     }
   }
 
-  private void askAll() {
-    pending.forEach(this::ask);
-    pending.clear();
+  /** The place of the first row whose guess is wrong, or else the number of rows. */
+  private int firstFailing(List<Asked> rows) {
+    List<Guard> guards =
+        Stream.concat(rows.stream().map(this::guess), Stream.of(Bookmark.NEVER)).toList();
+    try {
+      var _ = client.commit(new Commit(guards, List.of())).join();
+      return rows.size();
+    } catch (RuntimeException e) {
+      return AbreastException.find(e)
+          .filter(f -> f.code() == ErrorCode.GUARD_FAILED)
+          .orElseThrow(() -> e)
+          .index();
+    }
+  }
+
+  private Guard guess(Asked row) {
+    EdgeId id = row.link().edge();
+    EdgePattern edge = new EdgePattern(id.from(), id.type(), id.to(), id.key());
+    Map<String, @Nullable Object> values = new HashMap<>(row.link().update().set());
+    values.values().removeIf(EarlierEdges::hasNaN); // A guard finds it equal to nothing.
+    return expected.contains(row.pair()) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
+  }
+
+  private static boolean hasNaN(@Nullable Object value) {
+    return value instanceof List<?> list
+        ? list.stream().anyMatch(EarlierEdges::hasNaN)
+        : value instanceof Double number && number.isNaN();
+  }
+
+  private void countRepeat(Asked row) {
+    if (repeats++ == 0) {
+      firstRepeat = row.origin().apply(row.line());
+    }
+  }
+
+  /** Only the node knows what a read costs, so one that it refuses is made in halves. */
+  private void askInParts(Shape shape, List<Asked> rows) {
+    try {
+      ask(shape, rows);
+    } catch (RuntimeException e) {
+      if (rows.size() == 1 || !isTooMuch(e)) {
+        throw e;
+      }
+      askInParts(shape, rows.subList(0, rows.size() / 2));
+      askInParts(shape, rows.subList(rows.size() / 2, rows.size()));
+    }
   }
 
   private void ask(Shape shape, List<Asked> rows) {
+    Map<List<Object>, Map<String, Object>> byEnds = new LinkedHashMap<>();
+    for (int place = 0; place < rows.size(); place++) {
+      Asked row = rows.get(place);
+      EdgeId edge = row.link().edge();
+      List<Object> values = new ArrayList<>();
+      row.link().update().set().forEach((name, value) -> values.add(Arrays.asList(name, value)));
+      byEnds
+          .computeIfAbsent(List.of(edge.from().id(), edge.to().id()), _ -> new HashMap<>())
+          .put(
+              edge.key().isEmpty() ? "key" : "key#'%s'".formatted(edge.key()),
+              List.of((long) place, values));
+    }
+    List<Object> pairs = new ArrayList<>();
+    byEnds.forEach((ends, byKey) -> pairs.add(List.of(ends.getFirst(), ends.getLast(), byKey)));
+    // A pair has two ids, and its rows by what follows the end in their edges' element ids. A row
+    // has its place, and its properties as names and values. Two NaNs don't differ.
     String query =
         """
-        UNWIND $rows AS row MATCH (a:%1$s {id: row[1]}), (b:%3$s {id: row[2]})
-        WHERE labels(a)[0] = $from AND labels(b)[0] = $to AND EXISTS { (a)-[:%2$s]->(b) }
-        RETURN count(*), min(row[0])
+        UNWIND $pairs AS pair MATCH (a:%1$s {id: pair[0]}), (b:%3$s {id: pair[1]})
+        WHERE labels(a)[0] = $from AND labels(b)[0] = $to
+        MATCH (a)-[e:%2$s]->(b)
+        WITH e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
+        WHERE row IS NOT NULL
+        RETURN coalesce(any(p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1])),
+          false) AS differs, row[0] AS place ORDER BY place
         """
             .formatted(
                 Loader.quoted(shape.from()),
                 Loader.quoted(shape.type()),
                 Loader.quoted(shape.to()));
-    List<List<Object>> ends = new ArrayList<>();
-    rows.forEach(
-        row -> ends.add(List.of((long) ends.size(), row.edge().from().id(), row.edge().to().id())));
-    var answer =
-        Loader.rows(client, query, Map.of("rows", ends, "from", shape.from(), "to", shape.to()))
-            .getFirst();
-    if (found == 0 && answer.getLast() instanceof Long place) {
-      Asked row = rows.get(place.intValue());
-      first = row.file().at(row.line());
+    for (var answer :
+        Loader.rows(
+            client, query, Map.of("pairs", pairs, "from", shape.from(), "to", shape.to()))) {
+      Asked row = rows.get(((Long) requireNonNull(answer.getLast())).intValue());
+      if ((Boolean) requireNonNull(answer.getFirst())) {
+        throw row.overwrites();
+      }
+      countRepeat(row);
+      if (row.link().edge().key().equals(LAST_QUERIED_KEY)) {
+        expected.add(row.pair());
+      }
     }
-    found += (Long) Objects.requireNonNull(answer.getFirst());
+  }
+
+  private static boolean isTooMuch(RuntimeException thrown) {
+    return AbreastException.find(thrown)
+        .filter(f -> f.code() == ErrorCode.TOO_EXPENSIVE || f.code() == ErrorCode.TOO_LARGE)
+        .isPresent();
   }
 }

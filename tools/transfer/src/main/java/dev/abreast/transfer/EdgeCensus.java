@@ -132,6 +132,11 @@ final class EdgeCensus {
     }
   }
 
+  /** Makes {@link #apart} start again, for another pass over the rows. */
+  void numberAnew() {
+    byType.values().forEach(rows -> rows.separate().restartTurns());
+  }
+
   /** A line for each edge type, and any notes. */
   List<String> describe() {
     List<String> lines = new ArrayList<>();

@@ -11,6 +11,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.Vertex;
+import dev.abreast.protocol.Exportable;
 import dev.abreast.protocol.RequestJson;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongToIntFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -87,6 +89,8 @@ public final class Export {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Line(byte[] bytes, int changes) {}
     forEachCommit(
+        // A constraint may require several properties at once.
+        Exportable::fits,
         (commit, json) -> new Line(encoding.apply(lineOf(json)), commit.changes().size()),
         line -> {
           try {
@@ -120,14 +124,22 @@ public final class Export {
    * this one, in order.
    */
   <T> void forEachCommit(BiFunction<Commit, byte[], T> prepare, Consumer<T> out) {
+    // An interrupted restore counts on these cuts.
+    forEachCommit(_ -> false, prepare, out);
+  }
+
+  /** A change of over {@link Batch#MAX_CHARS} is cut by property, unless it {@code staysWhole}. */
+  private <T> void forEachCommit(
+      Predicate<Change> staysWhole, BiFunction<Commit, byte[], T> prepare, Consumer<T> out) {
+    Function<Iterator<Change>, Run<T>> runOf = changes -> new Run<>(changes, staysWhole, prepare);
     var work = new InOrder<Run<T>>(run -> run.handOn(out));
-    var puts = new Chunks<>(vertex -> (int) vertex, this::put, prepare, work);
+    var puts = new Chunks<>(vertex -> (int) vertex, this::put, runOf, work);
     Cursor vertices = new Cursor();
     for (snapshot.vertices(null, vertices); vertices.next(); ) {
       puts.add(vertices.vertex());
     }
     puts.flush();
-    var links = new Chunks<>(snapshot::to, this::link, prepare, work);
+    var links = new Chunks<>(snapshot::to, this::link, runOf, work);
     Cursor edges = new Cursor();
     for (snapshot.vertices(null, vertices).prefetchVertices(); vertices.next(); ) {
       for (snapshot.edges(vertices.vertex(), null, Direction.OUT, edges); edges.next(); ) {
@@ -200,18 +212,18 @@ public final class Export {
   private final class Chunks<T> {
     private final LongToIntFunction coldVertexOf;
     private final LongFunction<Change> changeOf;
-    private final BiFunction<Commit, byte[], T> prepare;
+    private final Function<Iterator<Change>, Run<T>> runOf;
     private final InOrder<Run<T>> work;
     private LongList handles = new LongArrayList();
 
     Chunks(
         LongToIntFunction coldVertexOf,
         LongFunction<Change> changeOf,
-        BiFunction<Commit, byte[], T> prepare,
+        Function<Iterator<Change>, Run<T>> runOf,
         InOrder<Run<T>> work) {
       this.coldVertexOf = coldVertexOf;
       this.changeOf = changeOf;
-      this.prepare = prepare;
+      this.runOf = runOf;
       this.work = work;
     }
 
@@ -227,7 +239,7 @@ public final class Export {
       handles = new LongArrayList(Batch.MAX_CHANGES);
       work.submit(() -> {
         graph.prefetch(chunk.longStream().mapToInt(coldVertexOf).toArray());
-        Run<T> run = new Run<>(chunk.longStream().mapToObj(changeOf).iterator(), prepare);
+        Run<T> run = runOf.apply(chunk.longStream().mapToObj(changeOf).iterator());
         run.fill();
         return run;
       });
@@ -237,12 +249,17 @@ public final class Export {
   /** The commits of one chunk. They are made a few at a time, since values may be large. */
   private final class Run<T> {
     private final Iterator<Change> changes;
+    private final Predicate<Change> staysWhole;
     private final BiFunction<Commit, byte[], T> prepare;
     private final Batch.Packer packer = new Batch.Packer(_ -> "", this::add);
     private final List<T> ready = new ArrayList<>();
 
-    Run(Iterator<Change> changes, BiFunction<Commit, byte[], T> prepare) {
+    Run(
+        Iterator<Change> changes,
+        Predicate<Change> staysWhole,
+        BiFunction<Commit, byte[], T> prepare) {
       this.changes = changes;
+      this.staysWhole = staysWhole;
       this.prepare = prepare;
     }
 
@@ -250,7 +267,7 @@ public final class Export {
       while (ready.size() < COMMITS_AHEAD && changes.hasNext()) {
         Change change = changes.next();
         int chars = chars(change);
-        if (chars <= Batch.MAX_CHARS) {
+        if (chars <= Batch.MAX_CHARS || staysWhole.test(change)) {
           packer.add(0, List.of(change), chars);
         } else {
           byProperty(change).forEach(part -> packer.add(0, List.of(part), chars(part)));

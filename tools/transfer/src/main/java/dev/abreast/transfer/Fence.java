@@ -5,11 +5,8 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
 import dev.abreast.model.RetryKey;
-import dev.abreast.model.VertexId;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -85,9 +82,9 @@ record Fence(Client client, String input, FirstLook look) {
 
   /** Whether no run has begun or ended after this time. It asks by a commit that can't apply. */
   private boolean isLatest(long millis) {
-    Guard never = new Guard.Exists(new VertexId(Bookmark.LABEL, "never"), Map.of());
+
     try {
-      Commit question = new Commit(List.of(never), List.of());
+      Commit question = new Commit(List.of(Bookmark.NEVER), List.of());
       var _ = client.commit(question.withRetryKey(timeKey(2 * millis + 1))).join();
       return true;
     } catch (CompletionException e) {

@@ -2,7 +2,9 @@ package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Protocol;
 import java.lang.management.ManagementFactory;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 
@@ -19,9 +21,28 @@ public final class FirstLook {
   /** When this process began, which may be long before it could connect. */
   final long startMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
 
-  public FirstLook(Client client) {
+  private final InstantSource clock;
+  private long awakeMillis;
+
+  /** {@code clock} must go on while the machine sleeps. */
+  public FirstLook(Client client, InstantSource clock) {
+    this.clock = clock;
+    awakeMillis = startMillis;
     revision = revisionOf(client);
     bookmarks = Bookmark.readAll(client);
+  }
+
+  /**
+   * Throws if so long has passed since the last call, or since the process began, that the cluster
+   * may have forgotten the writers of a run that ended meanwhile.
+   */
+  void requireNoLongPause() {
+    long nowMillis = clock.millis();
+    if (nowMillis - awakeMillis > Protocol.RESEND_MILLIS) {
+      throw new IllegalArgumentException(
+          "this import has stood still for so long that it can't tell whether another run has loaded its files meanwhile. If none has, run the same command again to go on");
+    }
+    awakeMillis = nowMillis;
   }
 
   static long revisionOf(Client client) {

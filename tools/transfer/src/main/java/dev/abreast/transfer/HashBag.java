@@ -72,6 +72,10 @@ final class HashBag {
     return repeats().containsKey(hash) ? repeats().addTo(hash, 1) + 1 : 1;
   }
 
+  void restartTurns() {
+    repeats = null;
+  }
+
   private Long2IntOpenHashMap repeats() {
     if (repeats == null) {
       var found = new Long2IntOpenHashMap();

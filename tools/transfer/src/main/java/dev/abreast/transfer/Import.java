@@ -5,6 +5,7 @@ import dev.abreast.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +69,7 @@ public final class Import {
   private final List<Source> sources = new ArrayList<>();
   private final List<CsvSource> edgeSources = new ArrayList<>();
   private final List<CsvTable> tables = new ArrayList<>();
+  private final Map<Path, TextFile> opened = new HashMap<>();
   private final Reach reach = new Reach();
 
   /** For each table of vertices. */
@@ -218,10 +220,16 @@ public final class Import {
   /**
    * Applies what an interrupted or refused run on this input has not.
    *
+   * @param overwritesEdges whether a row with no key may change the values of an edge in the graph
    * @param report takes lines of progress
    */
   public void load(
-      Client client, FirstLook look, Http http, Consumer<String> report, Announcement done)
+      Client client,
+      FirstLook look,
+      Http http,
+      boolean overwritesEdges,
+      Consumer<String> report,
+      Announcement done)
       throws IOException, InterruptedException {
     Lookup graph = (label, ids) -> existing(client, label, ids);
     List<Bookmark> first = Bookmark.readAll(client);
@@ -248,7 +256,14 @@ public final class Import {
       reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
         catalog.labels().forEach(label -> refuseTwins(graph, label));
-        new EarlierEdges(client).find(edgeSources, edges.typesOfSeparateRows()).forEach(report);
+        // Input that starts over meets its own edges.
+        boolean startsOver =
+            existing.stream()
+                .anyMatch(other -> !other.isUnused() && other.id().equals(bookmark.id()));
+        if (!overwritesEdges && !startsOver) {
+          new EarlierEdges(client).check(edgeSources, edges.typesOfSeparateRows()).forEach(report);
+          edges.numberAnew();
+        }
       } else {
         report.accept("Going on from " + start + ", where an earlier run was refused");
       }
@@ -265,6 +280,10 @@ public final class Import {
     Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
     Closure closure = hasExport ? closureAmong(unfinished) : Closure.NONE;
     boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
+    PassedValues passed = new PassedValues(client);
+    if (start == null) {
+      passed.find(sources.stream().filter(source -> !edgeSources.contains(source)).toList());
+    }
     Claim claim =
         Claim.take(
             client, bookmark, existing, canGoOn(existing), replaced, refusal, fence, closure);
@@ -279,7 +298,7 @@ public final class Import {
             reruns.markRefusal(source, line).forEach(marks::add);
             return marks;
           };
-      Consumer<Batch> out = batch -> loader.add(batch, atRefusal);
+      Consumer<Batch> out = batch -> loader.add(passed.replaceIn(batch), atRefusal);
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {
@@ -368,8 +387,12 @@ public final class Import {
   }
 
   private TextFile open(String use, Path path) throws IOException {
-    TextFile file = new TextFile(path);
-    fingerprint.append('\n').append(use).append(' ').append(file.fingerprint());
+    TextFile file = opened.get(path);
+    if (file == null) {
+      file = new TextFile(path, new FileBytes(path));
+      opened.put(path, file);
+    }
+    fingerprint.append('\n').append(use).append(' ').append(file.bytes().fingerprint());
     paths.append(List.of(use, path.toAbsolutePath().normalize()));
     return file;
   }

@@ -17,7 +17,6 @@ import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +61,8 @@ final class Loader {
    */
   private record Sent(Step step, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
 
+  private record Refusal(long line, Failure failure) {}
+
   private final Client client;
   private final Http http;
   private final Claim claim;
@@ -105,7 +106,7 @@ final class Loader {
     add(batch, null);
   }
 
-  /** If the data refuses a line, {@code atRefusal}'s changes commit with the lines before it. */
+  /** If the data refuses a line, {@code atRefusal}'s changes follow the lines before it. */
   void add(Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {
     Step whole = new Step(++batches, batch, batch.commit(), atRefusal);
     if (batches <= claim.earlierBatches()) {
@@ -195,6 +196,7 @@ final class Loader {
   }
 
   private CompletableFuture<Outcome> send(Step step) {
+    claim.requireNoLongPause();
     Commit commit = claim.chained(step.number(), step.commit());
     inFlight.add(new Sent(step, inFlight.isEmpty(), commit(commit)));
     return inFlight.getLast().outcome();
@@ -203,9 +205,10 @@ final class Loader {
   /** Applies a batch that is safe to repeat, and then counts it in the commit {@code after}. */
   private void sendAlone(Step step, Supplier<@Nullable Failure> sender, Commit after) {
     awaitAll();
+    claim.requireNoLongPause();
     Failure failure = sender.get();
     if (failure != null) {
-      throw stop(step, failure);
+      throw stop(step, applyLinesBefore(step, failure));
     }
     var _ = send(new Step(step.number(), step.batch(), after, null));
   }
@@ -254,9 +257,16 @@ final class Loader {
           }
           sendAllAgain(oldest.step());
         }
-        case Failure failure when failure.code() == ErrorCode.TOO_LARGE ->
-            sendAllAgain(applyLinesBefore(oldest.step(), failure));
-        case Failure failure -> throw stop(oldest.step(), failure);
+        case Failure failure -> {
+          Step step = oldest.step();
+          Refusal refusal = applyLinesBefore(step, failure);
+          // Lines that share a commit share its limits, so one is too large only if it comes first.
+          if (refusal.failure().code() != ErrorCode.TOO_LARGE
+              || step.batch().before(refusal.line()).isEmpty()) {
+            throw stop(step, refusal);
+          }
+          sendAllAgain(step.from(refusal.line()));
+        }
       }
     }
   }
@@ -269,19 +279,31 @@ final class Loader {
   }
 
   /**
-   * Lines that share a commit share its limits, so one is too large only if it comes first.
-   *
-   * @return what is left of the step
+   * Applies the lines of a refused step up to its first faulty one, and returns that line's
+   * refusal. The cluster blames just one fault, so the lines before that one may be refused too.
    */
-  private Step applyLinesBefore(Step step, Failure failure) {
-    long line = step.batch().lineOf(failure.index());
-    List<Change> before = step.batch().before(line);
-    if (before.isEmpty()) {
-      throw stop(step, failure);
+  private Refusal applyLinesBefore(Step step, Failure ofAll) {
+    Batch batch = step.batch();
+    int tried = batch.commit().changes().size();
+    for (Failure failure = ofAll; ; ) {
+      if (saysNothingOf(batch, failure.code())) {
+        throw interruption(failure);
+      }
+      boolean keepsPart = step.atRefusal() != null || failure.code() == ErrorCode.TOO_LARGE;
+      long line = batch.lineOf(keepsPart ? Math.min(failure.index(), tried - 1) : 0);
+      List<Change> before = batch.before(line);
+      if (before.isEmpty()
+          || !(commit(claim.chainedPart(step.number(), before, line)).join()
+              instanceof Failure next)) {
+        progress.add(before.size());
+        return new Refusal(line, failure);
+      }
+      if (next.code() == ErrorCode.GUARD_FAILED) {
+        throw Claim.lost();
+      }
+      failure = next;
+      tried = before.size();
     }
-    claim.applyPart(step.number(), before, line);
-    progress.add(before.size());
-    return step.from(line);
   }
 
   /** The oldest was refused, so the others in flight are refused too. */
@@ -294,30 +316,30 @@ final class Loader {
     }
   }
 
-  /** Leaves the graph in a state that the message can describe, and returns that message. */
-  private AbreastException stop(Step step, Failure failure) {
-    Batch batch = step.batch();
-    ErrorCode code = failure.code();
+  private static boolean saysNothingOf(Batch batch, ErrorCode code) {
     boolean wasOvertaken =
         code == ErrorCode.EXPIRED
             && batch.commit().deadlineMillis() == Commit.NO_DEADLINE
             && batch.commit().retryKey() == null;
-    if (wasOvertaken
+    return wasOvertaken
         || code.isTransient()
         || code == ErrorCode.UNAUTHORIZED
-        || code == ErrorCode.FORBIDDEN) {
-      return interruption(failure);
-    }
+        || code == ErrorCode.FORBIDDEN;
+  }
+
+  /** Leaves the graph in a state that the message can describe, and returns that message. */
+  private AbreastException stop(Step step, Refusal refusal) {
+    Batch batch = step.batch();
+    Failure failure = refusal.failure();
+    ErrorCode code = failure.code();
     if (step.atRefusal() == null) {
       return new AbreastException(
           code,
           "%s. The cluster holds only a part of %s; once it can take the rest, run the same command again to go on"
               .formatted(failure.message(), batch.origin().apply(batch.lineOf(0))));
     }
-    long line = batch.lineOf(code == ErrorCode.GUARD_FAILED ? 0 : failure.index());
-    List<Change> last = new ArrayList<>(batch.before(line));
-    last.addAll(step.atRefusal().apply(line));
-    claim.stopAt(step.number(), last);
+    long line = refusal.line();
+    claim.stopAt(step.number(), step.atRefusal().apply(line));
     return new AbreastException(
         code,
         "%s: %s. %s".formatted(batch.origin().apply(line), failure.message(), advice(batch, code)));

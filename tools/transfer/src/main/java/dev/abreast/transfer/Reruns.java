@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -145,13 +147,19 @@ final class Reruns {
     }
   }
 
-  /** Waits until it shows whether every import and restore has stopped. */
-  static boolean allStandStill(Client client) throws InterruptedException {
-    List<Bookmark> before = Bookmark.readAll(client);
+  /** Waits until it shows whether the loads with these {@link Closure#id}s have all stopped. */
+  static boolean allStandStill(Client client, Set<String> loads) throws InterruptedException {
+    // One that goes on from a refused line has another id, and is never safe to repeat.
+    Supplier<List<Bookmark>> look =
+        () ->
+            Bookmark.readAll(client).stream()
+                .filter(each -> loads.contains(each.id()) || !each.isRepeatable())
+                .toList();
+    List<Bookmark> before = look.get();
     long startNanos = System.nanoTime();
     while (!before.isEmpty() && System.nanoTime() - startNanos < STANDSTILL.toNanos()) {
       Thread.sleep(LOOK_EVERY);
-      if (!Bookmark.readAll(client).equals(before)) {
+      if (!look.get().equals(before)) {
         return false;
       }
     }

@@ -91,7 +91,9 @@ public final class Restore {
     }
     definitions.storeConstraints();
     definitions.storeNames(export.omissions());
-    claim.release(done, loader.finish(), report);
+    if (claim.release(done, loader.finish(), report)) {
+      Closure.requireNoneAbandoned(client);
+    }
   }
 
   /** {@code replaced} are the bookmarks of other input that have loaded nothing. */

@@ -3,29 +3,25 @@ package dev.abreast.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 
 /** A file of UTF-8 text, which is compressed if its name ends in {@code .gz} or {@code .zip}. */
-record TextFile(Path path) {
+record TextFile(Path path, FileBytes bytes) {
   private static final int BUFFER_BYTES = 1 << 16;
   static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final char REPLACEMENT = '\uFFFD';
@@ -40,13 +36,6 @@ record TextFile(Path path) {
     void read(BufferedReader text) throws IOException;
   }
 
-  TextFile {
-    if (Files.exists(path) && !Files.isRegularFile(path)) {
-      throw new IllegalArgumentException(
-          path + " is not a regular file: an import reads its input twice");
-    }
-  }
-
   /** Reads from after any byte-order mark. */
   void read(Reading reading) throws IOException {
     try (var text = new BufferedReader(new InputStreamReader(open(), UTF_8.newDecoder()))) {
@@ -59,17 +48,6 @@ record TextFile(Path path) {
       throw explain(Objects.requireNonNull(e.getCause()));
     } catch (IOException e) {
       throw explain(e);
-    }
-  }
-
-  /** Stands for the file's bytes. */
-  String fingerprint() throws IOException {
-    return fingerprint(path);
-  }
-
-  static String fingerprint(Path path) throws IOException {
-    try (var in = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
-      return in.transferTo(OutputStream.nullOutputStream()) + ":" + in.getChecksum().getValue();
     }
   }
 
@@ -108,9 +86,7 @@ record TextFile(Path path) {
     if (name.endsWith(".zip")) {
       return openOnlyEntry();
     }
-    return name.endsWith(".gz")
-        ? new WholeGzip(Files.newByteChannel(path), BUFFER_BYTES)
-        : Files.newInputStream(path);
+    return name.endsWith(".gz") ? new WholeGzip(bytes.open(), BUFFER_BYTES) : bytes.open();
   }
 
   /** Passes over folders and hidden files, such as those that macOS adds. */
@@ -128,9 +104,7 @@ record TextFile(Path path) {
           "%s holds %d files, not one: unpack it, and name them".formatted(path, names.size()));
     }
     // Unlike a ZipFile's streams, this one checks the entry's checksum.
-    var in =
-        new ZipInputStream(
-            new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES), ENTRY_NAMES);
+    var in = new ZipInputStream(bytes.open(), ENTRY_NAMES);
     for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
       if (entry.getName().equals(names.getFirst())) {
         return in;

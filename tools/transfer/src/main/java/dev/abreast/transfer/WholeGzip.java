@@ -1,8 +1,6 @@
 package dev.abreast.transfer;
 
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.SeekableByteChannel;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
@@ -10,26 +8,26 @@ import java.util.zip.ZipException;
 final class WholeGzip extends GZIPInputStream {
   private static final int TRAILER_BYTES = 8;
 
-  private final SeekableByteChannel file;
+  private final FileBytes.Reading file;
 
-  /** Where the bytes end that the inflater has been given. */
-  private long filledTo;
+  /** How many bytes follow those that the inflater has been given. */
+  private long unfilled;
 
-  WholeGzip(SeekableByteChannel file, int bufferBytes) throws IOException {
-    super(Channels.newInputStream(file), bufferBytes);
+  WholeGzip(FileBytes.Reading file, int bufferBytes) throws IOException {
+    super(file, bufferBytes);
     this.file = file;
   }
 
   @Override
   protected void fill() throws IOException {
     super.fill();
-    filledTo = file.position();
+    unfilled = file.remaining();
   }
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
     int count = super.read(buffer, offset, length);
-    if (count < 0 && filledTo - inf.getRemaining() + TRAILER_BYTES != file.size()) {
+    if (count < 0 && unfilled + inf.getRemaining() != TRAILER_BYTES) {
       throw new ZipException("the file is damaged or cut short");
     }
     return count;

@@ -49,6 +49,16 @@ class ExportTest {
     assertThat(ahead).hasSize(20).allMatch(count -> count <= 2);
   }
 
+  @Test
+  void aVertexThatFitsARequestIsOneChange() throws IOException {
+    var update = Update.setting(Map.of("title", "Terms", "body", "x".repeat(2 * Batch.MAX_CHARS)));
+    assertThat(graph.apply(0, Commit.of(new Change.Put(new VertexId("Doc", 1), update))))
+        .isInstanceOf(Committed.class);
+    var out = new ByteArrayOutputStream();
+    new Export(graph, _ -> {}).writeTo(out);
+    assertThat(out.toString(UTF_8).split("\"put\"", -1).length).isEqualTo(1 + 1);
+  }
+
   private void put(int vertices, Object value) {
     for (int id = 0; id < vertices; id++) {
       var put = new Change.Put(new VertexId("A", id), Update.setting(Map.of("value", value)));

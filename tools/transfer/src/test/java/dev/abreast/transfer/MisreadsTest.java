@@ -403,6 +403,19 @@ class MisreadsTest extends WithFiles {
     assertThat(loaded()).endsWith("{'do':[{'link':[['Person',3],'R',['Person',2]]}]}\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,balance,note\n1,20,late\n2,1,234.50,\n",
+        "id,balance,note\n\n2,1,234.50,\n1,20,late\n",
+        "id,balance,note,\n1,20,late,\n2,1,234.50,,\n",
+        "id,balance,note\n1,20,late,\n2,1,234.50,,\n"
+      })
+  void aStraySeparatorIsRefusedThoughTheLastColumnIsEmpty(String text) throws IOException {
+    addVertices("Customer", text);
+    assertRefused("line 3", "put quotes around");
+  }
+
   private void headerless(String header, String rows) throws IOException {
     vertices.clear();
     vertices.add(new Import.Csv("A", List.of(write(rows)), List.of(header.split(","))));

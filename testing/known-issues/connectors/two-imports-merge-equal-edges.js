@@ -1,5 +1,5 @@
-// Two files each have one payment between the same two accounts, with no key. Imported together, they make two edges.
-// Imported one after the other, the second overwrites the first, and only then warns.
+// Two files each have an equal payment between the same two accounts, with no key. Imported together, they make two edges.
+// Imported one after the other, the second passes for a repeat of the first, with a warning.
 // Good: both payments are there, or the second import is refused. CONTROL=1 imports the files together.
 const { CONTROL, log, loneVoter, read, run, runAgainst, writeFile } = require("../lib");
 
@@ -13,9 +13,9 @@ run(async () => {
       `Account=${writeFile("accounts.csv", "id\n1\n2\n")}`,
       ...args,
     );
-  const payments = [500, 700].map((cents) => [
+  const payments = ["may", "june"].map((month) => [
     "--edges",
-    `PAID=${writeFile(`paid-${cents}.csv`, `:START_ID,:END_ID,cents\n1,2,${cents}\n`)}`,
+    `PAID=${writeFile(`paid-${month}.csv`, ":START_ID,:END_ID,cents\n1,2,500\n")}`,
   ]);
   if ((await load(...(CONTROL ? payments.flat() : payments[0]))).rc)
     throw Error("the first import failed");
