@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** How each pattern and filter of one query is to run. That follows from its text alone. */
 final class Plans {
   final Counting counting = new Counting();
+  final Veil veil = new Veil();
 
   private final Edition edition;
   private final Query query;
@@ -156,6 +157,7 @@ final class Plans {
 
   private void adopt(Clause.Match match, List<List<Move>> ways, @Nullable Limit limit) {
     plans.put(match, ways);
+    veil.add(match.barrier(), ways.getFirst());
     plansOf(match).stream().skip(1).map(Move::indexesOf).forEach(rivalIndexes::addAll);
     for (Move move : plansOf(match).getFirst()) {
       indexes.addAll(Move.indexesOf(List.of(move)));

@@ -116,6 +116,12 @@ public final class Transaction {
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard, Program prepared) {
+    return prepared.veil.isNeeded(reader)
+        ? budget.<@Nullable String>veiled(() -> runGuard(guard, prepared))
+        : runGuard(guard, prepared);
+  }
+
+  private @Nullable String runGuard(Guard.ByQuery guard, Program prepared) {
     Run run = new Run(prepared, guard.query().params(), this);
     try {
       List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
@@ -162,6 +168,12 @@ public final class Transaction {
 
   /** Runs a statement, and returns what its RETURN gives. */
   public Rows run(Member statement, Program prepared) {
+    return prepared.veil.isNeeded(reader)
+        ? budget.veiled(() -> runStatement(statement, prepared))
+        : runStatement(statement, prepared);
+  }
+
+  private Rows runStatement(Member statement, Program prepared) {
     Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));

@@ -128,7 +128,7 @@ final class WalkChoice {
   }
 
   /**
-   * Lets the equalities among the filters join the groups, if those hold all the first conditions .
+   * Lets the equalities among the filters join the groups, if those hold all the first conditions.
    * The index then finds no vertex that these hide, whatever value the caller gives.
    */
   void addFilters(List<Expr> untested) {
@@ -173,7 +173,16 @@ final class WalkChoice {
     if (property == null && needsGroups) {
       property = Entities.ID;
     }
-    return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);
+    return property == null
+        ? move
+        : walk(stretch(label, property, false), false, null, null, seek);
+  }
+
+  /** Whether a lookup goes by a filter alone, where the groups would find only allowed vertices. */
+  private boolean findsHidden(Move.@Nullable Seek seek) {
+    return seek != null
+        && findsOnlyAllowed
+        && !barrier.finds(requireNonNull(grouped.get(seek.index().property())), node.variable());
   }
 
   /** Whether a walk could tell that the rows which it leaves out do not fail. */
@@ -208,7 +217,7 @@ final class WalkChoice {
             ? requireNonNull(limit.demandsBesideFlagsOf(node.variable()))
             : List.of();
     return new Move.Walk(
-        node, stretch, stops, range, flags, demands, demands.isEmpty() ? null : otherwise, usually);
+        node, stretch, stops, range, flags, demands, demands.isEmpty() ? null : otherwise, findsHidden(usually) ? null : usually);
   }
 
   private @Nullable String sortKey() {

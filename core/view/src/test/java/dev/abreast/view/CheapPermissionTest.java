@@ -149,6 +149,12 @@ final class CheapPermissionTest {
       for (String match :
           List.of(
               "(l:Load {ref: 'R7', carrier: $auth.sub})",
+              "(l:Load {ref: 'R7'}) WHERE l.carrier IN [$auth.sub, 'other']",
+              "(l:Load {ref: 'R7'}) WHERE l.public OR l.carrier = $auth.sub",
+              "(l:Load {ref: 'R7'}) WHERE EXISTS { (u:User {id: $auth.sub}) WHERE u.carrier = l.carrier }",
+              "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.ref < $auth.sub",
+              "(l:Load {ref: 'R7'}) WHERE l.carrier IN [$auth.sub] WITH l WHERE NOT (l)<-[:SEALS]-()",
+              "(l:Load) WHERE l.ref IN ['R7', 'none'] AND l.carrier = $auth.sub",
               "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.done IS NULL AND NOT (l)-[:ON]->()",
               "(u:User {id: $auth.sub}), (l:Load {ref: 'R7', carrier: u.carrier})",
               "(u:User {id: $auth.sub}), (l:Load {ref: u.last, carrier: u.carrier})")) {
@@ -166,6 +172,16 @@ final class CheapPermissionTest {
                 Committed.class,
                 done -> assertThat(done.results().getFirst().rows()).containsExactly(List.of(1L)));
       }
+
+      String permission = " WHERE $auth.admin OR l.carrier IN $auth.carriers";
+      Map<String, Object> claims = Map.of("auth.admin", false, "auth.carriers", List.of("bolt"));
+      var absent = new Member("MATCH (l:Load {ref: 'none'})" + permission + " RETURN l", claims);
+      assertThat(graph.apply(now + 10_000, new Commit(List.of(new Guard.None(absent)), List.of())))
+          .isInstanceOf(Committed.class);
+
+      String each = "UNWIND range(1, 200) AS i MATCH (l:Load {ref: 'R' + i})";
+      assertThat(workOf(new Member(each + permission + " RETURN count(*)", claims), graph, 200))
+          .isLessThan(1_000_000);
     }
   }
 

@@ -345,6 +345,28 @@ final class TenantsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load {price: $free}) WHERE l.carrier <> $auth.rival",
+        "MATCH (l:Load {price: $free}) WHERE NOT (l)-[:AT]->({id: $auth.rival})",
+        "MATCH (l:Load {price: $free, carrier: $auth.rival}) WHERE NOT (l)-[:AT]->({id: 'acme'})"
+            + " AND (l)-[:HAS]->()",
+        "MATCH (s:Carrier {id: $auth.sub})-[:RUNS]->(d), (l:Load)"
+            + " WHERE l.late = s.active AND l.carrier = d.owner"
+      })
+  void aFullBudgetDoesNotTellWhatRanBeforeThePermission(String clauses) {
+    var query =
+        new Member(
+            clauses + " RETURN l.id",
+            Map.of("auth.sub", "bolt", "auth.rival", "acme", "free", "free"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      List.of(one, other).forEach(World::addManyHiddenLoads);
+      same(query, one, other, world -> world.stepsLeftAfter(query));
+    }
+  }
+
   @Test
   void aCommitMakesAllComparisonsThatCouldBeThePermission() {
     var query =

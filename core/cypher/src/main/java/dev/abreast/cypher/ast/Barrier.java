@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  *     them, except by an id or by a first condition
  * @param tied those of the sealed that only a comparison joins to the user. An index may find one
  *     by the first condition in turn that reads it
+ * @param declared those of the sealed that a policy is about
  */
 public record Barrier(
     List<Expr> permissions,
@@ -42,7 +43,8 @@ public record Barrier(
     List<Expr> second,
     Map<Variable, Set<Variable>> witnesses,
     Set<Variable> sealed,
-    Set<Variable> tied) {
+    Set<Variable> tied,
+    Set<Variable> declared) {
 
   public static final Barrier NONE = rejecting(List.of());
 
@@ -52,7 +54,7 @@ public record Barrier(
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
     return new Barrier(
-        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), Set.of());
+        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), Set.of(), Set.of());
   }
 
   public boolean hidesAny() {
@@ -134,13 +136,22 @@ public record Barrier(
 
   /** The same order, with other conditions that reject a row for which they fail. */
   public Barrier withPermissions(List<Expr> others) {
-    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed, tied);
+    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed, tied, declared);
+  }
+
+  /**
+   * Lets a filter's index find the rows under a written permission, for a plan that can't afford to
+   * go through them all. Its work then depends on how many hidden rows the index finds.
+   */
+  public Barrier unsealed() {
+    return new Barrier(
+        permissions, policies, first, inTurn, second, witnesses, declared, tied, declared);
   }
 
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, tied);
+    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, tied, declared);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -151,7 +162,7 @@ public record Barrier(
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
     return new Barrier(
-        permissions, policies, first, inTurn, second, others, all.apply(sealed), all.apply(tied));
+        permissions, policies, first, inTurn, second, others, all.apply(sealed), all.apply(tied), all.apply(declared));
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
@@ -165,6 +176,7 @@ public record Barrier(
             change.apply(second),
             witnesses,
             sealed,
-            tied);
+            tied,
+            declared);
   }
 }

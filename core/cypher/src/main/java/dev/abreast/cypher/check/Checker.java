@@ -144,7 +144,7 @@ public final class Checker {
       }
       shape = StepTests.alsoWithoutSearch(shape, writes);
       if (isStrict) {
-        shape = new StrictPermissions().block(shape);
+        shape = new StrictPermissions(typing).block(shape);
       }
     }
     return new CheckedQuery(

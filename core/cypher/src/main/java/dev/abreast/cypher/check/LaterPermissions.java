@@ -27,6 +27,7 @@ final class LaterPermissions extends Traversal {
 
   private final Typing typing;
   private final Origins origins;
+  private final boolean isOfCommit;
 
   /** The variables that the clauses so far have joined to a claim. */
   private final Set<Expr> joined = new HashSet<>();
@@ -36,6 +37,7 @@ final class LaterPermissions extends Traversal {
 
   LaterPermissions(Checker checker) {
     typing = checker.typing;
+    isOfCommit = checker.isOfCommit;
     origins = new Origins(checker.parameters);
   }
 
@@ -92,9 +94,15 @@ final class LaterPermissions extends Traversal {
       }
     }
     if (moved.stream().allMatch(each -> canMove(each, match))) {
+      moved.removeIf(this::findsRowsOfCommit);
       edit(clauses, 0, conditions -> conditions.removeAll(moved));
       edit(clauses, farthest, conditions -> conditions.addAll(moved));
     }
+  }
+
+  /** A commit needs the index of such a filter, which has no error that could tell of a row. */
+  private boolean findsRowsOfCommit(Expr filter) {
+    return isOfCommit && Forms.isEquality(filter) && !typing.mayFail(filter);
   }
 
   /** Such a condition, as {@code membership.active} is, may be part of this clause's permission. */

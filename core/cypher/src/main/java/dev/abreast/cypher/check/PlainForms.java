@@ -393,7 +393,8 @@ final class PlainForms extends Traversal {
         further.isEmpty() ? second : further,
         witnesses,
         sealed(witnesses.keySet(), permissions, match),
-        tied(filter(permissions, first::contains), inTurn, match));
+        tied(filter(permissions, first::contains), inTurn, match),
+        Set.of());
   }
 
   /** The variables that one of the comparisons in turn is the first to join to the user. */

@@ -334,7 +334,8 @@ final class Sealing extends Traversal {
         own.second(),
         all,
         Set.copyOf(sealed),
-        Set.copyOf(tied));
+        Set.copyOf(tied),
+        Set.copyOf(witnesses.keySet()));
   }
 
   private boolean isPlainClaim(Expr condition) {

@@ -27,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -42,15 +43,19 @@ public final class Decider {
   /** Such a step takes as long as this many of a query. */
   private static final int COST_OF_PLAIN_STEP = 4;
 
+  /** Every graph that decides a commit in place has to come to the same outcome. */
+  private static final double SLACK_IN_PLACE = 0.5;
+
   /**
    * What all of a leader's deciders share.
    *
    * @param newStem as in {@link Transaction}
+   * @param slack as in {@link Budget#drawSlackFrom}
    */
   record Shared(
-      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid) {
+      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid, DoubleSupplier slack) {
     Shared with(QueryShare other) {
-      return new Shared(indexes, other, newStem, newUuid);
+      return new Shared(indexes, other, newStem, newUuid, slack);
     }
   }
 
@@ -81,7 +86,7 @@ public final class Decider {
       var decider =
           new Decider(
               new Shared(
-                  writer.indexes, writer.queryShare, () -> revision + 1, uuidsAfter(revision)));
+                  writer.indexes, writer.queryShare, () -> revision + 1, uuidsAfter(revision), () -> SLACK_IN_PLACE));
       return requireNonNull(decider.decide(commit, footing, clockMillis, false)).logged();
     };
   }
@@ -262,6 +267,7 @@ public final class Decider {
           readClock = true;
           return timeMillis;
         };
+    run.budget.drawSlackFrom(shared.slack());
     var transaction =
         new Transaction(
             draft, run.budget, shared.newStem(), clock, shared.newUuid(), Edition.NEWEST);

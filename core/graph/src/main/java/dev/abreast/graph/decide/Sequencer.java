@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import dev.abreast.transaction.Veil;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -72,7 +73,7 @@ public final class Sequencer {
     /** A clock that never jumps. */
     long steadyMillis();
 
-    /** A number that no other leader is likely ever to draw. */
+    /** A number that no other leader is likely ever to draw. Any thread may call it. */
     long draw();
 
     /** Runs a task soon, and never inside the call, on a stack that any query fits. */
@@ -343,7 +344,7 @@ public final class Sequencer {
     if (plan == null || plan.isOutdated(graph)) {
       Turn opening = new Turn(standing.position(), host.draw() >>> 2);
       var shared =
-          new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet, UUID::randomUUID);
+          new Decider.Shared(graph.queryIndexes(), share, stems::incrementAndGet, UUID::randomUUID, () -> Veil.slackOf(host.draw()));
       boolean decides = standing.level().atLeast(FeatureLevel.SEVEN);
       Settler settler = decides ? new Settler(graph, opening, shared, counts) : null;
       plan = new Plan(opening, settler, standing.clockMillis());

@@ -1,0 +1,63 @@
+package dev.abreast.view.plan;
+
+import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.value.Entities;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A plan goes through all the rows that a written permission finds, so that its work tells nothing
+ * of hidden values. Where that could pass the limit on work, this {@linkplain Barrier#unsealed lets
+ * a filter's index find them}: if they are millions, or many for each of many values.
+ */
+final class Unsealing {
+  private static final double MOST_VISITS = 2_000_000;
+  private static final double MOST_VISITS_FOR_EACH = 2_000;
+
+  /** An index has to spare all but this share of the visits. */
+  private static final double WORTHWHILE_SHARE = 0.25;
+
+  /** The vertices that the plan has found by one id, which is the same for all its rows. */
+  private final Set<Variable> singles = new HashSet<>();
+
+  /** Takes each match of a plan in turn, and gives the one to plan in its place. */
+  Clause.Match affordable(Clause.Match match, Draft draft) {
+    match.conditions().forEach(this::noteSingle);
+    Barrier barrier = match.barrier();
+    if (barrier.sealed().equals(barrier.declared())) {
+      return match;
+    }
+    double visits = MoveOrder.of(match, draft).visits();
+    if (visits <= MOST_VISITS_FOR_EACH) {
+      return match;
+    }
+    Clause.Match open = match.with(barrier.unsealed());
+    MoveOrder.Chosen order = MoveOrder.of(open, draft);
+    boolean isTooMuch = visits > MOST_VISITS || order.moves().stream().anyMatch(this::repeats);
+    return isTooMuch && order.visits() < WORTHWHILE_SHARE * visits ? open : match;
+  }
+
+  private void noteSingle(Expr condition) {
+    if (Forms.isEquality(condition)
+        && condition instanceof Expr.Binary(_, Expr.Property(Variable vertex, var name), var id)
+        && name.equals(Entities.ID)
+        && singles.containsAll(Parts.freeVariables(id))) {
+      singles.add(vertex);
+    }
+  }
+
+  private boolean repeats(Move move) {
+    Expr value =
+        switch (move) {
+          case Move.Seek seek -> seek.value();
+          case Move.SeekEdges seek -> seek.value();
+          default -> null;
+        };
+    return value != null && !singles.containsAll(Parts.freeVariables(value));
+  }
+}
