@@ -107,6 +107,9 @@ final class Plans {
         plan(clauses.get(i));
       }
       List<Clause> later = clauses.subList(next, end);
+      if (clauses.get(i) instanceof Clause.Match match && readsClaims()) {
+        veil.addLater(match, later);
+      }
       counting.add(clauses.get(i), later, isCounted);
       if (clauses.get(i) instanceof Clause.Match match
           && later.stream().allMatch(Plans::keepsSomeRow)

@@ -1,6 +1,9 @@
 package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +17,8 @@ public final class Veil {
   /** The indexes that may find hidden vertices. */
   private final List<Data.Index> indexes = new ArrayList<>();
 
-  /** Whether it makes several comparisons in turn, of which any may be the permission. */
-  private boolean comparesInTurn;
+  /** Whether a filter may be tested before the permission, even with no index. */
+  private boolean filtersEarly;
 
   Veil() {}
 
@@ -33,7 +36,8 @@ public final class Veil {
 
   /** Notes one of the query's plans, while that is being compiled. */
   void add(Barrier barrier, List<Move> plan) {
-    comparesInTurn |= !barrier.tied().isEmpty() && barrier.inTurn().size() > 1;
+    // Any of several comparisons in turn may be the permission.
+    filtersEarly |= !barrier.tied().isEmpty() && barrier.inTurn().size() > 1;
     for (Move move : plan) {
       if (move instanceof Move.Seek seek && mayBeHidden(seek.node().variable(), barrier)) {
         indexes.addAll(Move.indexesOf(List.of(seek)));
@@ -44,12 +48,26 @@ public final class Veil {
     }
   }
 
+  /** Notes the clauses after a match, in a query that reads claims. They may hide its rows. */
+  void addLater(Clause.Match match, List<Clause> later) {
+    filtersEarly |=
+        match.conditions().stream().anyMatch(each -> isLookup(each, match.barrier()))
+            && later.stream()
+                .anyMatch(each -> each instanceof Clause.Match || each instanceof Clause.Filter);
+  }
+
+  private static boolean isLookup(Expr condition, Barrier barrier) {
+    return Forms.isLookup(condition)
+        && !Forms.readsOnlyIds(condition)
+        && !barrier.first().contains(condition);
+  }
+
   private static boolean mayBeHidden(Variable found, Barrier barrier) {
     return barrier.hides(found) && !barrier.declared().contains(found);
   }
 
   /** A small label has no index, and is gone through whatever its values are. */
   boolean isNeeded(Reader reader) {
-    return comparesInTurn || (!indexes.isEmpty() && indexes.stream().anyMatch(reader::has));
+    return filtersEarly || (!indexes.isEmpty() && indexes.stream().anyMatch(reader::has));
   }
 }

@@ -33,6 +33,12 @@ public final class Forms {
     return condition instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL;
   }
 
+  /** Whether it is an equality or an {@code IN}, which an index of values may answer. */
+  public static boolean isLookup(Expr condition) {
+    return isEquality(condition)
+        || (condition instanceof Expr.Binary test && test.operator() == BinaryOperator.IN);
+  }
+
   /** Whether it compares nothing of the graph but ids. */
   public static boolean readsOnlyIds(Expr condition) {
     return condition instanceof Expr.Binary

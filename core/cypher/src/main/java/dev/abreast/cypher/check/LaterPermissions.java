@@ -35,6 +35,9 @@ final class LaterPermissions extends Traversal {
   /** Those of them that a condition on the claims reads. */
   private final Set<Variable> claimed = new HashSet<>();
 
+  /** The variables that hold each element of a list. */
+  private final Set<Variable> unwound = new HashSet<>();
+
   LaterPermissions(Checker checker) {
     typing = checker.typing;
     isOfCommit = checker.isOfCommit;
@@ -51,6 +54,7 @@ final class LaterPermissions extends Traversal {
         joined.addAll(Reach.around(joined, List.of(), linksOf(let)));
       } else if (clauses.get(i) instanceof Clause.Unwind unwind) {
         origins.derive(unwind.element(), unwind.list());
+        unwound.add(unwind.element());
       } else if (match != null) {
         note(match);
         int end = Math.min(clauses.size(), i + 2 + MOST_CLAUSES_PASSED);
@@ -94,15 +98,41 @@ final class LaterPermissions extends Traversal {
       }
     }
     if (moved.stream().allMatch(each -> canMove(each, match))) {
-      moved.removeIf(this::findsRowsOfCommit);
+      moved.removeAll(neededLookups(moved, match));
       edit(clauses, 0, conditions -> conditions.removeAll(moved));
       edit(clauses, farthest, conditions -> conditions.addAll(moved));
     }
   }
 
-  /** A commit needs the index of such a filter, which has no error that could tell of a row. */
-  private boolean findsRowsOfCommit(Expr filter) {
-    return isOfCommit && Forms.isEquality(filter) && !typing.mayFail(filter);
+  /**
+   * The filters that stay, since a commit needs their index, as does a read for each element of a
+   * list. One that may fail stays only alone, or its error would tell what the others have found.
+   */
+  private List<Expr> neededLookups(List<Expr> filters, Clause.Match match) {
+    List<Expr> lookups =
+        filters.stream()
+            .filter(each -> looksUp(each, match))
+            .filter(each -> isOfCommit || !Collections.disjoint(Parts.freeVariables(each), unwound))
+            .toList();
+    List<Expr> safe = lookups.stream().filter(each -> !typing.mayFail(each)).toList();
+    boolean picksRow =
+        match.conditions().stream().anyMatch(each -> givesId(each) && origins.isSteered(each));
+    return safe.isEmpty() && !picksRow ? lookups.stream().limit(1).toList() : safe;
+  }
+
+  /** Whether it compares a property of a new vertex with a value that the clause is given. */
+  private static boolean looksUp(Expr filter, Clause.Match match) {
+    Set<Variable> found = new HashSet<>();
+    match.nodes().stream().filter(node -> !node.bound()).forEach(node -> found.add(node.variable()));
+    match.hops().forEach(hop -> found.add(hop.edge()));
+    List<Expr> own =
+        filter.children().stream()
+            .filter(side -> !Collections.disjoint(Parts.freeVariables(side), found))
+            .toList();
+    return Forms.isLookup(filter)
+        && own.size() == 1
+        && own.getFirst() instanceof Expr.Property(Variable _, _)
+        && (Forms.isEquality(filter) || own.getFirst().equals(filter.children().getFirst()));
   }
 
   /** Such a condition, as {@code membership.active} is, may be part of this clause's permission. */

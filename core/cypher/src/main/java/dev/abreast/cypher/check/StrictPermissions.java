@@ -54,7 +54,7 @@ final class StrictPermissions extends Traversal {
           List<Expr> risks = new ArrayList<>();
           if (failsOnlyByClaims(permission, risks)) {
             gated.add(permission);
-            all.addAll(gate(risks));
+            all.addAll(risks.isEmpty() ? List.of() : gate(risks));
           }
         }
         all.addAll(inSteps(refusing(tests, gated), requireNonNull(asMatch(written)).conditions()));
