@@ -2,9 +2,9 @@ package dev.abreast.transaction;
 
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,8 +23,8 @@ public final class Veil {
   Veil() {}
 
   /**
-   * Turns random bits into a slack between 0 and 1, and mostly near a half. Its chances fade out towards both ends, since
-   * a sharp edge would be a fixed limit again.
+   * Turns random bits into a slack between 0 and 1, and mostly near a half. Its chances fade out
+   * towards both ends, since a sharp edge would be a fixed limit again.
    */
   public static double slackOf(long randomBits) {
     double sum = 0;

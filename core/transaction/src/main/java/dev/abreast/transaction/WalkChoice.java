@@ -173,9 +173,7 @@ final class WalkChoice {
     if (property == null && needsGroups) {
       property = Entities.ID;
     }
-    return property == null
-        ? move
-        : walk(stretch(label, property, false), false, null, null, seek);
+    return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);
   }
 
   /** Whether a lookup goes by a filter alone, where the groups would find only allowed vertices. */
@@ -217,7 +215,14 @@ final class WalkChoice {
             ? requireNonNull(limit.demandsBesideFlagsOf(node.variable()))
             : List.of();
     return new Move.Walk(
-        node, stretch, stops, range, flags, demands, demands.isEmpty() ? null : otherwise, findsHidden(usually) ? null : usually);
+        node,
+        stretch,
+        stops,
+        range,
+        flags,
+        demands,
+        demands.isEmpty() ? null : otherwise,
+        findsHidden(usually) ? null : usually);
   }
 
   private @Nullable String sortKey() {

@@ -8,6 +8,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
@@ -175,10 +176,16 @@ final class CheapPermissionTest {
       }
 
       String permission = " WHERE $auth.admin OR l.carrier IN $auth.carriers";
-      Map<String, Object> claims = Map.of("auth.admin", false, "auth.carriers", List.of("bolt"));
-      var absent = new Member("MATCH (l:Load {ref: 'none'})" + permission + " RETURN l", claims);
-      assertThat(graph.apply(now + 10_000, new Commit(List.of(new Guard.None(absent)), List.of())))
-          .isInstanceOf(Committed.class);
+      Map<String, Object> claims =
+          Map.of("auth.sub", "bolt", "auth.admin", false, "auth.carriers", List.of("bolt"));
+      for (String rest :
+          List.of(permission, ", (u:User {id: $auth.sub}) WHERE l.carrier IN u.carriers")) {
+        var absent = new Member("MATCH (l:Load {ref: 'none'})" + rest + " RETURN l", claims);
+        now += 10_000;
+        assertThat(graph.apply(now, new Commit(List.of(new Guard.None(absent)), List.of())))
+            .as(rest)
+            .isInstanceOf(Committed.class);
+      }
 
       String each = "UNWIND range(1, 200) AS i MATCH (l:Load {ref: 'R' + i})";
       assertThat(workOf(new Member(each + permission + " RETURN count(*)", claims), graph, 200))

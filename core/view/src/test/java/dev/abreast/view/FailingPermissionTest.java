@@ -80,6 +80,10 @@ final class FailingPermissionTest {
         "MATCH (l:Load) WHERE (l.price / l.km > 1 AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
         "MATCH (l:Load) WHERE any(c IN [$auth.carrier] WHERE c = l.carrier AND l.price / l.km > 1)",
         "MATCH (l:Load) WHERE size([c IN [$auth.carrier] WHERE c = l.carrier AND l.price / l.km > 1]) > 0",
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price > $least"
+            + " AND (l.owner = $auth.sub OR l.price / $least > 1)",
+        "MATCH (l:Load) WHERE l.price > $least"
+            + " AND any(c IN [$auth.carrier] WHERE c = l.carrier AND l.price / $least > 1)",
         "MATCH (l:Load) WHERE CASE WHEN l.carrier = $auth.carrier THEN l.price / l.km > $least END",
         "MATCH (l:Load) WHERE EXISTS { (l)<-[:OWNS]-({id: $auth.carrier}) WHERE l.price / l.km > $least }"
       })
@@ -88,12 +92,37 @@ final class FailingPermissionTest {
         .containsOnly(ErrorCode.QUERY_FAILED);
   }
 
+  /** The code may be a second way to be allowed, so its error must not tell of the price. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 9})
+  void anErrorThatTheCallerCausesCountsWhateverTheBound(long least) {
+    String query =
+        "MATCH (l:Load) WHERE l.price > $least AND l.carrier = $auth.carrier"
+            + " AND (l.owner = $auth.sub OR l.code = 1 / ($least - $least)) RETURN 1";
+    assertThat(answers(FeatureLevel.SEVEN, member(query, least)))
+        .containsOnly(ErrorCode.QUERY_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH l, 1 / (l.km - $least) AS n WHERE NOT (l)-[:BARRED]->() RETURN n",
+        "WITH l, 1 / (l.km - $least) AS n WHERE n > 0 AND l.owner = $auth.sub RETURN n",
+        "WHERE 1 / (l.km - $least) <> 5 MATCH (l)-[:BARRED*]->({id: $auth.sub}) RETURN DISTINCT l.id",
+        "WHERE 1 / (l.km - $least) <> 5 MATCH (l)<-[r:OWNS*]-()<-[:MEMBER]-({id: $auth.sub})"
+            + " WHERE all(e IN r WHERE e.inherit) RETURN DISTINCT l.id"
+      })
+  void anErrorDoesNotCountForARowThatAFurtherPermissionHides(String rest) {
+    String query = "MATCH (l:Load {carrier: $auth.carrier}) " + rest;
+    assertThat(answers(FeatureLevel.SEVEN, member(query, 0)))
+        .containsExactly(0, 0, ErrorCode.GUARD_FAILED);
+  }
+
   /** Such an error would tell whether a row that the caller may not see passes the bound. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "l.owner = $auth.sub OR l.price / l.km > 1",
-        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR l.code = 1 / $least)",
         "(l.price / l.km > 1 AND l.owner = $auth.sub) OR $auth.sub = 'root'",
         "(l.carrier <> $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'",
         "any(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
@@ -111,7 +140,9 @@ final class FailingPermissionTest {
       strings = {
         "MATCH (l:Load) WHERE l.price > $least AND l.carrier IN $auth.sub",
         "MATCH (l:Load) WHERE l.price > $least AND any(g IN $auth.grants WHERE " + GRANT + ")",
-        "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub"
+        "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub",
+        "MATCH (u:User {id: $auth.sub}), (l:Load) WHERE l.price > $least AND l.carrier IN u.carrier",
+        "MATCH (l:Load) WHERE l.price > $least AND ($auth.sub OR l.carrier = $auth.sub)"
       })
   void aGuardThatWantsNoRowRefusesWhateverTheBound(String clauses) {
     try (Graph graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN)) {

@@ -54,7 +54,15 @@ public record Barrier(
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
     return new Barrier(
-        permissions, List.of(), List.of(), List.of(), List.of(), Map.of(), Set.of(), Set.of(), Set.of());
+        permissions,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        Set.of(),
+        Set.of(),
+        Set.of());
   }
 
   public boolean hidesAny() {
@@ -151,7 +159,8 @@ public record Barrier(
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(permissions, policies, all, inTurn, second, witnesses, sealed, tied, declared);
+    return new Barrier(
+        permissions, policies, all, inTurn, second, witnesses, sealed, tied, declared);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -162,7 +171,15 @@ public record Barrier(
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
     return new Barrier(
-        permissions, policies, first, inTurn, second, others, all.apply(sealed), all.apply(tied), all.apply(declared));
+        permissions,
+        policies,
+        first,
+        inTurn,
+        second,
+        others,
+        all.apply(sealed),
+        all.apply(tied),
+        all.apply(declared));
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {

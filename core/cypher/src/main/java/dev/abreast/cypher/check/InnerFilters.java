@@ -24,7 +24,13 @@ final class InnerFilters {
   private final Typing typing;
   private final boolean hasOuterFilter;
 
-  /** {@code hasOuterFilter} says whether the clause also tries a caller's value on its rows. */
+  /** Whether it has marked a test that the caller can make fail for every row. */
+  boolean hasMarkedWilful;
+
+  /**
+   * {@code hasOuterFilter} says whether the clause also tries a caller's value on its rows, in a
+   * condition that can't be made to {@linkplain #unlessFailed stand back}.
+   */
   InnerFilters(Origins origins, Typing typing, boolean hasOuterFilter) {
     this.origins = origins;
     this.typing = typing;
@@ -46,6 +52,16 @@ final class InnerFilters {
                 : each);
   }
 
+  /**
+   * A filter that accepts each row for which a permission has failed. That error then counts
+   * whatever the filter would say, and so tells nothing of it.
+   */
+  static Expr unlessFailed(Expr filter, List<Expr> permissions) {
+    List<Expr> tests = permissions.stream().<Expr>map(Expr.Tentative::orFalse).toList();
+    Expr allHold = tests.size() == 1 ? tests.getFirst() : new Expr.And(tests);
+    return new Expr.Case(null, List.of(new Expr.When(allHold, filter)), new Expr.Literal(true));
+  }
+
   private static boolean isMarked(Expr part) {
     return part instanceof Expr.Handled test && test.handling() == Handling.COUNTS;
   }
@@ -62,6 +78,7 @@ final class InnerFilters {
             && typing.mayFail(test)
             && !Forms.isFlag(test)
             && !(hasOuterFilter && mayFailAtWill(test));
+    hasMarkedWilful |= counts && mayFailAtWill(test);
     return counts ? new Expr.Handled(test, Handling.COUNTS) : test;
   }
 

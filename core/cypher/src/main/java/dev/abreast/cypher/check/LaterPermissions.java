@@ -1,7 +1,9 @@
 package dev.abreast.cypher.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.Predicate.not;
 
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -45,7 +47,8 @@ final class LaterPermissions extends Traversal {
   }
 
   @Override
-  List<Clause> clauses(List<Clause> written) {
+  List<Clause> clauses(List<Clause> given) {
+    List<Clause> written = withPermissionsBeforeColumns(given);
     List<Clause> clauses = new ArrayList<>(written);
     for (int i = 0; i < clauses.size(); i++) {
       Clause.Match match = asMatch(written.get(i));
@@ -63,6 +66,48 @@ final class LaterPermissions extends Traversal {
       clauses.set(i, clause(clauses.get(i)));
     }
     return List.copyOf(clauses);
+  }
+
+  /**
+   * In {@code WITH l, 1 / (l.price - $guess) AS n WHERE NOT (l)<-[:SEALS]-()}, the column's error
+   * would tell a sealed price. So a further permission that needs no column, and can't fail, goes
+   * first.
+   */
+  private List<Clause> withPermissionsBeforeColumns(List<Clause> written) {
+    List<Clause> all = new ArrayList<>();
+    boolean followsClaim = !joined.isEmpty();
+    for (Clause clause : written) {
+      if (followsClaim
+          && clause instanceof Clause.Filter filter
+          && !all.isEmpty()
+          && all.getLast() instanceof Clause.Let let
+          && !let.bindings().stream().allMatch(each -> typing.neverFails(each.value()))) {
+        List<Variable> columns = let.bindings().stream().map(each -> each.variable()).toList();
+        List<Expr> early =
+            filter.conditions().stream()
+                .filter(each -> origins.readsClaim(each) || origins.isFixedSubquery(each))
+                .filter(each -> !typing.mayFail(each) || isClaimOnly(each))
+                .filter(each -> Collections.disjoint(Parts.freeVariables(each), columns))
+                .toList();
+        if (!early.isEmpty()) {
+          all.add(all.size() - 1, new Clause.Filter(let.stage(), early, Barrier.NONE));
+          all.add(filter.with(filter.conditions().stream().filter(not(early::contains)).toList()));
+          continue;
+        }
+      }
+      all.add(clause);
+      Clause.Match tests = asMatch(clause);
+      followsClaim |= tests != null && tests.conditions().stream().anyMatch(origins::readsClaim);
+    }
+    return all;
+  }
+
+  /** Such a test, as {@code l.carrier IN $auth.carriers} is, only rejects a row if it fails. */
+  private boolean isClaimOnly(Expr test) {
+    return Forms.isLookup(test)
+        && origins.readsClaim(test)
+        && !origins.isSteered(test)
+        && !Forms.isCostly(test);
   }
 
   private void note(Clause.Match match) {
@@ -123,7 +168,9 @@ final class LaterPermissions extends Traversal {
   /** Whether it compares a property of a new vertex with a value that the clause is given. */
   private static boolean looksUp(Expr filter, Clause.Match match) {
     Set<Variable> found = new HashSet<>();
-    match.nodes().stream().filter(node -> !node.bound()).forEach(node -> found.add(node.variable()));
+    match.nodes().stream()
+        .filter(node -> !node.bound())
+        .forEach(node -> found.add(node.variable()));
     match.hops().forEach(hop -> found.add(hop.edge()));
     List<Expr> own =
         filter.children().stream()
@@ -177,7 +224,7 @@ final class LaterPermissions extends Traversal {
         continue;
       }
       Clause.Match next = asMatch(later.get(i));
-      if (next == null || next.hops().stream().anyMatch(hop -> hop.search() != null)) {
+      if (next == null || next.hops().stream().anyMatch(PlainForms::choosesPaths)) {
         break;
       }
       rows = Reach.around(rows, next.hops(), List.of());

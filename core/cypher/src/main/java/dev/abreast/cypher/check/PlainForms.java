@@ -212,9 +212,10 @@ final class PlainForms extends Traversal {
             : barrier(match, permissions, anchors);
     List<Expr> written = match.conditions();
     List<Expr> conditions = new ArrayList<>(written);
+    List<Expr> wilful = new ArrayList<>();
     conditions.replaceAll(each ->
         permissions.contains(each)
-            ? withFilters(permission(each), each, match, permissions)
+            ? withFilters(permission(each), each, match, permissions, wilful)
             : each);
     admitted.stream().filter(probed::contains).forEach(objections::noteLatePermission);
     origins.accepted.addAll(admitted);
@@ -225,7 +226,12 @@ final class PlainForms extends Traversal {
         boolean isInner =
             isInPermission && origins.isSteered(other) && Origins.namedBy(other) == null;
         Expr next = condition(other);
-        conditions.set(i, isInner ? withFilters(next, other, match, permissions) : next);
+        if (isInner) {
+          next = withFilters(next, other, match, permissions, wilful);
+        } else if (!wilful.isEmpty() && searches(other) && !origins.storedIn(other).isEmpty()) {
+          next = InnerFilters.unlessFailed(next, wilful);
+        }
+        conditions.set(i, next);
       }
     }
     return InnerFilters.letThrough(
@@ -237,22 +243,36 @@ final class PlainForms extends Traversal {
             .with(barrier.following(written, conditions)));
   }
 
-  /** Marks the {@link InnerFilters} of a condition, on the rows that the others have allowed. */
+  /**
+   * Marks the {@link InnerFilters} of a condition, on the rows that the others have allowed. If the
+   * caller can make one fail at will, it adds the condition to {@code wilful}.
+   */
   private Expr withFilters(
-      Expr condition, Expr written, Clause.Match match, List<Expr> permissions) {
-    Set<Variable> reads = origins.storedIn(written);
-    if (!checker.typing.mayFail(condition)
-        || match.hops().stream()
-            .anyMatch(hop -> hop.length() != null && reads.contains(hop.edge()))) {
+      Expr condition, Expr written, Clause.Match match, List<Expr> permissions, List<Expr> wilful) {
+    if (!checker.typing.mayFail(condition) || readsChain(written, match)) {
       return condition;
     }
     Set<Variable> anchors = new HashSet<>(origins.accepted);
     List<Expr> others = filter(permissions, each -> !each.equals(written));
     filter(others, origins::readsClaim).forEach(each -> anchors.addAll(origins.storedIn(each)));
     boolean hasOuterFilter =
-        match.conditions().stream().anyMatch(each -> !each.equals(written) && searches(each));
-    return new InnerFilters(origins, checker.typing, hasOuterFilter)
-        .mark(condition, Reach.around(anchors, match.hops(), others));
+        match.conditions().stream()
+            .anyMatch(each ->
+                !each.equals(written)
+                    && searches(each)
+                    && (isInPermission || permissions.contains(each) || readsChain(each, match)));
+    var filters = new InnerFilters(origins, checker.typing, hasOuterFilter);
+    Expr marked = filters.mark(condition, Reach.around(anchors, match.hops(), others));
+    if (filters.hasMarkedWilful) {
+      wilful.add(condition);
+    }
+    return marked;
+  }
+
+  private boolean readsChain(Expr condition, Clause.Match match) {
+    Set<Variable> reads = origins.storedIn(condition);
+    return match.hops().stream()
+        .anyMatch(hop -> hop.length() != null && reads.contains(hop.edge()));
   }
 
   /** Whether it tries a caller's value, other than an id. */
@@ -425,7 +445,7 @@ final class PlainForms extends Traversal {
         anchors, match.hops().stream().filter(hop -> !choosesPaths(hop)).toList(), List.of());
   }
 
-  private static boolean choosesPaths(Hop hop) {
+  static boolean choosesPaths(Hop hop) {
     return hop.search() != null && hop.search().goal().chooses();
   }
 

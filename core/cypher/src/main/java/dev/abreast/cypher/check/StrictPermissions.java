@@ -11,8 +11,6 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Quantifier;
-import dev.abreast.cypher.value.BinaryOperator;
-import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -32,10 +30,10 @@ final class StrictPermissions extends Traversal {
   /** The least stage of the current clause and its subqueries. */
   private int firstStage = Integer.MAX_VALUE;
 
-  private final Typing typing;
+  private final ClaimGates gates;
 
   StrictPermissions(Typing typing) {
-    this.typing = typing;
+    gates = new ClaimGates(typing);
   }
 
   @Override
@@ -49,15 +47,8 @@ final class StrictPermissions extends Traversal {
       if (tests == null) {
         all.add(clause);
       } else {
-        List<Expr> gated = new ArrayList<>();
-        for (Expr permission : tests.nodes().isEmpty() ? List.<Expr>of() : writtenIn(tests)) {
-          List<Expr> risks = new ArrayList<>();
-          if (failsOnlyByClaims(permission, risks)) {
-            gated.add(permission);
-            all.addAll(risks.isEmpty() ? List.of() : gate(risks));
-          }
-        }
-        all.addAll(inSteps(refusing(tests, gated), requireNonNull(asMatch(written)).conditions()));
+        Clause.Match rest = gates.putBefore(tests, firstStage, all);
+        all.addAll(inSteps(refusing(rest), requireNonNull(asMatch(written)).conditions()));
       }
       firstStage = Math.min(outer, firstStage);
     }
@@ -72,45 +63,10 @@ final class StrictPermissions extends Traversal {
         : next;
   }
 
-  /**
-   * Whether no row has a part in a test's errors, as with {@code l.carrier IN $auth.carriers}. It
-   * adds tests that read no row, of which one fails wherever that one does.
-   */
-  private boolean failsOnlyByClaims(Expr test, List<Expr> risks) {
-    return switch (test) {
-      case Expr.And _, Expr.Or _ ->
-          test.children().stream().allMatch(each -> failsOnlyByClaims(each, risks));
-      case Expr.Unary(var operator, var operand) when operator == UnaryOperator.NOT ->
-          failsOnlyByClaims(operand, risks);
-      case Expr.Parameter flag -> risks.add(new Expr.Unary(UnaryOperator.NOT, flag));
-      case Expr.Binary(var operator, var element, Expr.Parameter list)
-          when operator == BinaryOperator.IN && typing.neverFails(element) ->
-          risks.add(new Expr.Binary(operator, new Expr.Literal(true), list));
-      case Expr.Binary(var operator, var element, Expr.ListOf(var list))
-          when operator == BinaryOperator.IN ->
-          typing.neverFails(element) && list.stream().allMatch(typing::neverFails);
-      default -> !typing.mayFail(test);
-    };
-  }
-
-  /** Refuses before the pattern if any of the tests fails, so that its filters need not wait. */
-  private List<Clause> gate(List<Expr> risks) {
-    Expr allRun = new Expr.Unary(UnaryOperator.IS_NOT_NULL, new Expr.ListOf(List.copyOf(risks)));
-    return Stream.of(refusing(allRun), Expr.Tentative.orFalse(allRun))
-        .<Clause>map(each -> new Clause.Filter(firstStage, List.of(each), Barrier.NONE))
-        .toList();
-  }
-
-  private static List<Expr> writtenIn(Clause.Match match) {
-    List<Expr> written = new ArrayList<>(match.barrier().permissions());
-    written.removeAll(match.barrier().policies());
-    return written;
-  }
-
-  private static Clause.Match refusing(Clause.Match match, List<Expr> gated) {
+  private static Clause.Match refusing(Clause.Match match) {
     Barrier barrier = match.barrier();
-    List<Expr> written = writtenIn(match);
-    written.removeAll(gated);
+    List<Expr> written = new ArrayList<>(barrier.permissions());
+    written.removeAll(barrier.policies());
     // An index serves only a bare comparison. The error of that copy loses to the refusal.
     List<Expr> sought =
         written.stream()

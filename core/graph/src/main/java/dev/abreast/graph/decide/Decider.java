@@ -53,7 +53,11 @@ public final class Decider {
    * @param slack as in {@link Budget#drawSlackFrom}
    */
   record Shared(
-      QueryIndexes indexes, QueryShare share, LongSupplier newStem, Supplier<UUID> newUuid, DoubleSupplier slack) {
+      QueryIndexes indexes,
+      QueryShare share,
+      LongSupplier newStem,
+      Supplier<UUID> newUuid,
+      DoubleSupplier slack) {
     Shared with(QueryShare other) {
       return new Shared(indexes, other, newStem, newUuid, slack);
     }
@@ -86,7 +90,11 @@ public final class Decider {
       var decider =
           new Decider(
               new Shared(
-                  writer.indexes, writer.queryShare, () -> revision + 1, uuidsAfter(revision), () -> SLACK_IN_PLACE));
+                  writer.indexes,
+                  writer.queryShare,
+                  () -> revision + 1,
+                  uuidsAfter(revision),
+                  () -> SLACK_IN_PLACE));
       return requireNonNull(decider.decide(commit, footing, clockMillis, false)).logged();
     };
   }

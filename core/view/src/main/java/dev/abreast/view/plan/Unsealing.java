@@ -2,8 +2,8 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Clause;
-import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Entities;
