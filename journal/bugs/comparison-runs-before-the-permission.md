@@ -27,3 +27,8 @@ No rule on the text can close that, since the safe query and the leaky one diffe
 ## Cost
 
 A view with such comparisons scans its label.
+
+## The stored value that is written first
+
+A commit now runs such a query [behind a veil](sealing-refuses-ordinary-writes.md), so a full budget no longer tells which comparison rejected a row.
+`TenantsTest.aFullBudgetDoesNotTellWhatRanBeforeThePermission` has the case.

@@ -26,3 +26,11 @@ and would get an error exactly if a hidden row passed another filter. So beside 
 ## Cost
 
 A query that lost such rows now gives `query_failed`.
+
+## Beside another filter
+
+That exception was a wrong answer too. The error now counts, and each other filter accepts a row whose permission has failed, so the error tells nothing of that filter.
+Those filters lose their indexes, and no longer protect the test from rows that it fails for. `FailingPermissionTest.anErrorThatTheCallerCausesCountsWhateverTheBound` shows it.
+
+If the other filter is inside a permission itself, the row still goes missing. That permission can't stand back, or the error would count for the rows that it hides. And if it doesn't, the error tells what its filter found.
+Only refusing the form would close that. We have not, since it would refuse sound queries such as a subquery with `x.kind IN $kinds AND x.due < $before`.

@@ -25,3 +25,9 @@ A filter can't pass a total or a `LIMIT` without changing the rows, nor an expre
 ## Cost
 
 The subquery runs for each of the user's rows that its flags accept, which partly undoes [an earlier choice](auth-subquery-runs-before-filter.md). A filter that has moved fails only for rows that its new clause accepts.
+
+## Columns and chains
+
+A column was still computed before the `WHERE` of its own `WITH`. A further permission there now goes before the columns, if it needs none of them and can't fail the query.
+A tester, a model, also found that a filter did not move into a clause with a chain of no bound. Now only a search that chooses paths stops it.
+`FailingPermissionTest.anErrorDoesNotCountForARowThatAFurtherPermissionHides` shows both.

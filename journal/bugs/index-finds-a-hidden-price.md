@@ -32,4 +32,4 @@ We then compared 40 ordinary tenant queries on 200,000 loads with release 0.9.1.
 A read of one load by its `ref` goes through its carrier's 40,000 loads: 40,160 steps against 5. A statement that does so under `l.carrier IN $auth.carriers`, an `OR`, a subquery or two claims is now `too_expensive` at that size.
 [No order is both secret and cheaper](../permission-first.md#why-a-comparison-cant-go-first-and-stay-secret), and only an index on the permission and the value together avoids that.
 
-Two leaks remain, to keep ordinary writes working. One is the permission that only excludes. The other is a further condition with no claim beside the index on both properties.
+That cost was too high, and [a later fix](sealing-refuses-ordinary-writes.md) gave those statements their indexes back.

@@ -155,7 +155,7 @@ final class CheapPermissionTest {
               "(l:Load {ref: 'R7'}) WHERE EXISTS { (u:User {id: $auth.sub}) WHERE u.carrier = l.carrier }",
               "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.ref < $auth.sub",
               "(l:Load {ref: 'R7'}) WHERE l.carrier IN [$auth.sub] WITH l WHERE NOT (l)<-[:SEALS]-()",
-              "(l:Load {carrier: $auth.sub}) WHERE l.ref IN ['R7'] WITH l WHERE NOT (l)<-[:SEALS]-()",
+              "(l:Load) WHERE l.ref IN ['R7'] AND l.carrier = $auth.sub WITH l WHERE NOT (l)<-[:SEALS]-()",
               "(l:Load) WHERE l.ref IN ['R7', 'none'] AND l.carrier = $auth.sub",
               "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.done IS NULL AND NOT (l)-[:ON]->()",
               "(u:User {id: $auth.sub}), (l:Load {ref: 'R7', carrier: u.carrier})",
