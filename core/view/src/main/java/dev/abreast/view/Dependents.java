@@ -1,6 +1,7 @@
 package dev.abreast.view;
 
 import dev.abreast.cypher.value.Order;
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.leeway.RangeIndex;
 import dev.abreast.view.leeway.Ranges;
 import dev.abreast.view.operator.Output;
@@ -112,7 +113,7 @@ public final class Dependents<T> {
   /** The thresholds that the changed rows concern, by their low ends. */
   private static List<Span> spans(Gate gate, Output old, Output now) {
     int position = now.position(gate.column());
-    Map<List<@Nullable Object>, Alike> changes = new LinkedHashMap<>();
+    Map<List<@Nullable Object>, Alike> changes = ValueHash.newMap();
     for (PackedRow row : now.changesSince(old.tree())) {
       Object value = comparable(row.value(position));
       if (value != null) {

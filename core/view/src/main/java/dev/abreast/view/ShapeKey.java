@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.terms.ViewKey;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,9 @@ final class ShapeKey implements ViewKey {
     this.shape = shape;
     this.columns = columns;
     this.arguments = arguments;
-    this.hash = 31 * (31 * shape.hashCode() + columns.hashCode()) + Arrays.hashCode(arguments);
+    this.hash =
+        31 * (31 * shape.hashCode() + columns.hashCode())
+            + (int) ValueHash.wordOf(Arrays.asList(arguments));
   }
 
   /** A part has no columns that a client could see. */

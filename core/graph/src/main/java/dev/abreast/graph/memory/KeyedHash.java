@@ -24,6 +24,10 @@ public final class KeyedHash {
     return (int) Scale.hash(HASHER.hashBytesToLong(bytes, from, to - from), SHRUNK_BITS);
   }
 
+  public static long of(String text) {
+    return HASHER.hashCharsToLong(text);
+  }
+
   public static int of(Bytes bytes) {
     return of(bytes.data, 0, bytes.length);
   }

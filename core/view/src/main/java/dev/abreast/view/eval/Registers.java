@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.ValueSink;
 import dev.abreast.model.Ranks;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * and their references are equal. That tells 1 from 1.0, and 0.0 from -0.0.
  */
 public class Registers implements ValueSink {
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
   private byte[] tags;
   private long[] bits;
 
@@ -209,30 +205,6 @@ public class Registers implements ValueSink {
     return tag == other.tags[otherSlot]
         && bits[slot] == other.bits[otherSlot]
         && (tag != Tag.OBJECT || objects[slot] == other.objects[otherSlot]);
-  }
-
-  /**
-   * Adds a value to a hash, all of whose bits are good.
-   *
-   * @param word the value's bits or, for an object, its {@link #wordOf}
-   */
-  public static long fold(long hash, long word) {
-    return HashCommon.murmurHash3(hash + word + GOLDEN_RATIO);
-  }
-
-  /** Hashes an object by content. A list's own hash is the same for all {@code [n << 32 | n]}. */
-  public static long wordOf(@Nullable Object value) {
-    if (value instanceof Long integer) {
-      return integer;
-    }
-    if (value instanceof String || !(value instanceof List<?> list)) {
-      return value == null ? 0 : value.hashCode();
-    }
-    long hash = 0;
-    for (Object element : list) {
-      hash = fold(hash, wordOf(element));
-    }
-    return hash;
   }
 
   /** Makes the slots in a range null, and lets go of their objects. */

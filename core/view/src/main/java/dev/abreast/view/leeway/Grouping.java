@@ -7,9 +7,9 @@ import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.ExactSum;
 import dev.abreast.cypher.value.Order;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.view.eval.ValueHash;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +33,7 @@ record Grouping(Clause.Aggregate clause, Calculator calculator) {
 
   /** Empty unless the group and the weight of each row are known. */
   private List<List<TrialRow>> split(List<TrialRow> rows) {
-    Map<List<@Nullable Object>, List<TrialRow>> groups = new LinkedHashMap<>();
+    Map<List<@Nullable Object>, List<TrialRow>> groups = ValueHash.newMap();
     for (TrialRow row : rows) {
       if (row.weight == TrialRow.ANY) {
         return List.of();

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.Tag;
-import it.unimi.dsi.fastutil.HashCommon;
+import dev.abreast.view.eval.ValueHash;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -380,20 +380,21 @@ public class FlatTable extends ObjectCells {
     if (capacity() <= FEW) {
       return 0;
     }
-    long hash = HashCommon.murmurHash3(key);
+    long hash = ValueHash.fold(0, key);
     for (int slot : slots) {
-      boolean isObject = row.tag(slot) == Tag.OBJECT;
-      hash = Registers.fold(hash, isObject ? hashOf(row.object(slot)) : row.bits(slot));
+      byte tag = row.tag(slot);
+      long word = tag == Tag.OBJECT ? hashOf(row.object(slot)) : row.bits(slot);
+      hash = ValueHash.fold(hash, ValueHash.wordOf(tag, word));
     }
     return hash;
   }
 
   private long hashOfRow(int number) {
-    long hash = HashCommon.murmurHash3(key(number));
+    long hash = ValueHash.fold(0, key(number));
     for (int column = firstValue; column < firstCarried; column++) {
       byte tag = tagAt(number, column);
       long word = tag == Tag.OBJECT ? hashAt(number, column) : bitsAt(number, column, tag);
-      hash = Registers.fold(hash, word);
+      hash = ValueHash.fold(hash, ValueHash.wordOf(tag, word));
     }
     return hash;
   }

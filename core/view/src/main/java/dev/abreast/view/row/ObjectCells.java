@@ -2,9 +2,9 @@ package dev.abreast.view.row;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.view.eval.Registers;
 import dev.abreast.view.eval.Sizes;
 import dev.abreast.view.eval.Tag;
+import dev.abreast.view.eval.ValueHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,7 +43,7 @@ abstract class ObjectCells extends Cells {
   /** The same as {@link #hashAt} gives for an equal value. */
   static long hashOf(Object value) {
     Packer packer = Packer.ofValue(value);
-    return packer == null ? Registers.wordOf(value) : hash(packer.bytes, 0, packer.length);
+    return packer == null ? ValueHash.wordOf(value) : hash(packer.bytes, 0, packer.length);
   }
 
   /** How much of a table's room a value takes. */
@@ -55,7 +55,7 @@ abstract class ObjectCells extends Cells {
   final long hashAt(int row, int column) {
     int bits = (int) number(row, column);
     return bits < 0
-        ? Registers.wordOf(kept().values.get(~bits))
+        ? ValueHash.wordOf(kept().values.get(~bits))
         : hash(data, startOf(bits), endOf(data, startOf(bits)));
   }
 
@@ -236,7 +236,7 @@ abstract class ObjectCells extends Cells {
       return hash;
     }
     for (int at = from; at < to; at += Long.BYTES) {
-      hash = Registers.fold(hash, (long) Packer.LONGS.get(bytes, Math.min(at, to - Long.BYTES)));
+      hash = ValueHash.fold(hash, (long) Packer.LONGS.get(bytes, Math.min(at, to - Long.BYTES)));
     }
     return hash;
   }

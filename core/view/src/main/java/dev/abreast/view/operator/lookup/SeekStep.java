@@ -14,6 +14,7 @@ import dev.abreast.graph.Terms;
 import dev.abreast.model.CompoundType;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.Task;
 import dev.abreast.view.operator.ViewState;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -109,7 +109,7 @@ public final class SeekStep extends LookupStep {
     Code values = valuesToSeek(value, anyOf);
     Scalar all =
         frame -> {
-          Set<Object> sought = new LinkedHashSet<>();
+          Set<Object> sought = ValueHash.newSet();
           for (Object each : Lists.unwind(values.scalar().eval(frame))) {
             sought.add(
                 terms.areStarts() && each instanceof String text
@@ -199,7 +199,7 @@ public final class SeekStep extends LookupStep {
                 : list.stream()
                     .map(SeekStep::sourceFor)
                     .filter(Objects::nonNull)
-                    .distinct()
+                    .filter(ValueHash.newSet()::add)
                     .toList();
           } catch (QueryError _) {
             return EVERY;

@@ -2,7 +2,7 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.memory.Scale;
-import dev.abreast.view.eval.Registers;
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.row.FlatTable;
@@ -52,7 +52,7 @@ final class Suspects {
     /** An edge's handle holds its ends, which a plain sum of the two would cancel out. */
     @Override
     public int hashCode() {
-      return (int) Registers.fold(Registers.fold(0, ends), edge);
+      return (int) ValueHash.fold(ValueHash.fold(0, ends), edge);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.VertexId;
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.eval.VertexRef;
 import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.Resident;
@@ -22,7 +23,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,7 +126,7 @@ public final class PartJoin extends Resident {
 
   /** Whether two input rows would fall in one group, by the values in some slots. */
   private boolean haveTie(int[] slots) {
-    Set<List<@Nullable Object>> seen = new HashSet<>();
+    Set<List<@Nullable Object>> seen = ValueHash.newSet();
     for (Entry entry : entries.values()) {
       for (int row = entry.after(FlatTable.NONE); row != FlatTable.NONE; row = entry.after(row)) {
         List<@Nullable Object> key = new ArrayList<>();

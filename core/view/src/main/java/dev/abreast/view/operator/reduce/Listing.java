@@ -2,11 +2,11 @@ package dev.abreast.view.operator.reduce;
 
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Equality;
+import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.RowOrder;
 import dev.abreast.view.row.RowTree;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ public record Listing(int[] slots, RowOrder order, int position) implements Rank
   /** The elements of a tree's rows. It fails if the list is too large. */
   public static List<?> of(RowTree rows, int position, boolean distinct) {
     List<@Nullable Object> list = new ArrayList<>(rows.entries());
-    Set<@Nullable Object> seen = distinct ? new HashSet<>() : null;
+    Set<@Nullable Object> seen = distinct ? ValueHash.<@Nullable Object>newSet() : null;
     rows.forEach(row -> {
       Object value = row.value(position);
       if (seen == null || seen.add(Equality.groupKey(value))) {
