@@ -42,13 +42,18 @@ final class CheckpointExport implements FeedHost.Export, WritableByteChannel {
       Consumer<byte[]> chunks,
       Consumer<Boolean> ended) {
     CheckpointExport export = new CheckpointExport(feedThread, chunks);
-    Thread.ofPlatform()
-        .name("feed-copy")
-        .daemon()
-        .start(() -> {
-          boolean complete = export.send(graph, ancestry);
-          feedThread.execute(() -> ended.accept(complete));
-        });
+    try {
+      Thread.ofPlatform()
+          .name("feed-copy")
+          .daemon()
+          .start(() -> {
+            boolean complete = export.send(graph, ancestry);
+            feedThread.execute(() -> ended.accept(complete));
+          });
+    } catch (OutOfMemoryError noThread) {
+      LOG.warn("A copy of the graph for a replica can't start: {}", noThread.getMessage());
+      feedThread.execute(() -> ended.accept(false));
+    }
     return export;
   }
 

@@ -204,6 +204,7 @@ final class GraphHost implements FeedHost {
   /** Finishes writing to the folder. */
   void close() {
     folderWriter.close();
+    memory.close();
   }
 
   @Override

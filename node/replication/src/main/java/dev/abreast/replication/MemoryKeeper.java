@@ -24,6 +24,11 @@ final class MemoryKeeper {
     }
   }
 
+  /** Ends its thread. */
+  void close() {
+    worker.close();
+  }
+
   /** Each slice is a task of its own, so that preparing memory need not wait for them all. */
   private void reclaimSlice(Graph graph) {
     if (graph.reclaimMemory()) {

@@ -9,12 +9,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A thread that runs tasks in order, and exists only while it has had some lately. Its users bound
- * what they queue. What a task throws goes to the uncaught-exception handler.
+ * A thread that runs tasks in order. It starts at once, since the system may allow none later. Its
+ * users bound what they queue. What a task throws goes to the uncaught-exception handler.
  */
 final class Worker implements AutoCloseable {
-  private static final long IDLE_SECONDS = 30;
-
   private final ThreadPoolExecutor executor;
 
   @FunctionalInterface
@@ -27,12 +25,12 @@ final class Worker implements AutoCloseable {
         new ThreadPoolExecutor(
             1,
             1,
-            IDLE_SECONDS,
+            0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name(name).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
-    executor.allowCoreThreadTimeOut(true);
+    executor.prestartCoreThread();
   }
 
   /** Queues the task, unless the worker is closed. */

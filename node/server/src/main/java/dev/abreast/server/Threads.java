@@ -6,6 +6,7 @@ import dev.abreast.server.port.Background;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -14,7 +15,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
-/** A node's own threads, sized from its cores. Most start on first use. */
+/**
+ * A node's own threads, sized from its cores. All start at once, since the system may allow none
+ * later.
+ */
 final class Threads {
   private static final int FEW_SOCKET_THREADS = 4;
   private static final int FEW_BULK_THREADS = 3;
@@ -34,6 +38,8 @@ final class Threads {
 
   Threads(int cores) {
     this.cores = cores;
+    // This starts the JVM's own thread for timeouts and delays, which then stays.
+    CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run).execute(() -> {});
   }
 
   boolean isOneCore() {
@@ -150,10 +156,7 @@ final class Threads {
             new LinkedBlockingQueue<>(),
             factory,
             new ThreadPoolExecutor.DiscardPolicy());
-    if (isOneCore()) {
-      // A thread inherits the priority of the one that starts it.
-      pool.prestartAllCoreThreads();
-    }
+    pool.prestartAllCoreThreads();
     closers.add(pool::shutdown);
     return pool;
   }

@@ -28,12 +28,19 @@ final class Names {
   CompletableFuture<InetSocketAddress> find(Address node) {
     CompletableFuture<InetSocketAddress> found = new CompletableFuture<>();
     InetAddress last = lastAnswers.get(node.host());
-    Thread.startVirtualThread(() -> {
-      InetSocketAddress answer = service.apply(node);
-      // An unknown name has no address, and so is forgotten.
-      lastAnswers.compute(node.host(), (_, _) -> answer.getAddress());
-      found.complete(answer);
-    });
+    try {
+      Thread.startVirtualThread(() -> {
+        InetSocketAddress answer = service.apply(node);
+        // An unknown name has no address, and so is forgotten.
+        lastAnswers.compute(node.host(), (_, _) -> answer.getAddress());
+        found.complete(answer);
+      });
+    } catch (OutOfMemoryError noThread) {
+      found.complete(
+          last == null
+              ? InetSocketAddress.createUnresolved(node.host(), node.port())
+              : new InetSocketAddress(last, node.port()));
+    }
     return last == null
         ? found
         : found.completeOnTimeout(

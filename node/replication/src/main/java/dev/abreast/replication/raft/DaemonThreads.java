@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.abreast.replication.peer.Errands;
 import dev.abreast.replication.peer.Fatal;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 
@@ -17,6 +19,13 @@ final class DaemonThreads {
 
   static ThreadFactory named(String job) {
     return Thread.ofPlatform().daemon().name("raft-" + job + "-", 0).factory();
+  }
+
+  /** Its one thread starts now, since the system may allow none later. */
+  static ScheduledExecutorService timer(String job) {
+    var timer = new ScheduledThreadPoolExecutor(1, named(job));
+    timer.prestartCoreThread();
+    return timer;
   }
 
   /**

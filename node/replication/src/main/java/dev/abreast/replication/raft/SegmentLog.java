@@ -21,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +43,7 @@ final class SegmentLog implements LogStorage {
 
   private final Path folder;
   private final Consumer<Throwable> onFatal;
-  private final ScheduledExecutorService housekeeper =
-      Executors.newSingleThreadScheduledExecutor(DaemonThreads.named("log-files"));
+  private final ScheduledExecutorService housekeeper = DaemonThreads.timer("log-files");
   private final ByteBuffer scratch = ByteBuffer.allocateDirect(1 << 20);
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
   private final NavigableMap<Long, LogEntry> configurations = new TreeMap<>();

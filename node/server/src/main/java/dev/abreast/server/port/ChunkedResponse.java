@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
 import dev.abreast.server.access.Grant;
 import io.netty.buffer.ByteBuf;
@@ -54,10 +55,15 @@ final class ChunkedResponse implements WritableByteChannel {
       Consumer<ChannelFuture> onSent,
       Consumer<Reply> onRefused) {
     ChunkedResponse response = new ChunkedResponse(channel, head, download.grant());
-    Thread.ofPlatform()
-        .daemon()
-        .name("download")
-        .start(() -> response.run(download.body(), onSent, onRefused));
+    try {
+      Thread.ofPlatform()
+          .daemon()
+          .name("download")
+          .start(() -> response.run(download.body(), onSent, onRefused));
+    } catch (OutOfMemoryError noThread) {
+      onRefused.accept(
+          Reply.of(Refusals.overloaded("the system allows this node no more threads")));
+    }
   }
 
   private void run(Reply.Body body, Consumer<ChannelFuture> onSent, Consumer<Reply> onRefused) {

@@ -92,6 +92,9 @@ public final class ClientPort implements AutoCloseable {
         };
     group.forEach(executor ->
         threads.put((EventLoop) executor, new SocketThread((EventLoop) executor, backend)));
+    // Each starts with its first task, and the system may allow no thread later.
+    group.forEach(loop -> loop.execute(() -> {}));
+    standIn.execute(() -> {});
   }
 
   /** Returns the address bound, once clients can connect. */

@@ -63,7 +63,8 @@ final class CommitQuota {
         outcome -> {
           count(subject, -bytes);
           if (Verdicts.NEEDED.equals(outcome)) {
-            CompletableFuture.delayedExecutor(ABANDONED_MILLIS, TimeUnit.MILLISECONDS)
+            CompletableFuture.delayedExecutor(
+                    ABANDONED_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(turn::end);
           } else {
             turn.end();
