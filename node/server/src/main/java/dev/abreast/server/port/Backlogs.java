@@ -9,24 +9,23 @@ import java.util.SequencedMap;
  * not moved for longest must give way. Safe for any thread.
  */
 final class Backlogs {
-  private final long limitBytes;
+  private final BufferAccount.Allowance allowance;
   private final SequencedMap<Backlog, Long> stalestFirst = new LinkedHashMap<>();
-  private long totalBytes;
 
-  Backlogs(long limitBytes) {
-    this.limitBytes = limitBytes;
+  Backlogs(BufferAccount.Allowance allowance) {
+    this.allowance = allowance;
   }
 
   /** A connection has moved, and now holds so much. */
   synchronized void count(Backlog backlog, long bytes) {
     Long before = stalestFirst.remove(backlog);
-    totalBytes += bytes - (before == null ? 0 : before);
+    allowance.add(bytes - (before == null ? 0 : before));
     if (bytes > 0) {
       stalestFirst.put(backlog, bytes);
     }
-    while (totalBytes > limitBytes) {
+    while (allowance.usedBytes() > allowance.limitBytes()) {
       var stalest = stalestFirst.pollFirstEntry();
-      totalBytes -= stalest.getValue();
+      allowance.add(-stalest.getValue());
       stalest.getKey().giveWay(stalest.getValue());
     }
   }

@@ -1,21 +1,18 @@
 package dev.abreast.server.port;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
  * What all of a node's connections hold of long requests that have no share of the {@link
  * MessageMemory}. Each holds little, but there may be many thousands. Safe for any thread.
  */
 final class Beginnings {
-  private final long limitBytes;
-  private final AtomicLong totalBytes = new AtomicLong();
+  private final BufferAccount.Allowance allowance;
 
-  Beginnings(long limitBytes) {
-    this.limitBytes = limitBytes;
+  Beginnings(BufferAccount.Allowance allowance) {
+    this.allowance = allowance;
   }
 
   void add(long bytes) {
-    totalBytes.addAndGet(bytes);
+    allowance.add(bytes);
   }
 
   /**
@@ -23,16 +20,19 @@ final class Beginnings {
    * those that soon give it back. The last quarter is for those that wait.
    */
   boolean isShort(boolean forSlowRequest) {
-    return totalBytes.get() > (forSlowRequest ? limitBytes / 2 : limitBytes / 4 * 3);
+    long used = allowance.usedBytes();
+    return used > allowance.limitBytes() / 4 * 3
+        || (forSlowRequest && used > allowance.mostBytes / 2);
   }
 
   /** Whether a slow request of any size may go on with no share, and add so much. */
   boolean isAmple(long moreBytes) {
-    return totalBytes.get() + moreBytes <= limitBytes / 4;
+    return allowance.usedBytes() + moreBytes
+        <= Math.min(allowance.mostBytes / 4, allowance.limitBytes() / 2);
   }
 
   /** Whether no more may wait. */
   boolean isFull() {
-    return totalBytes.get() > limitBytes;
+    return allowance.usedBytes() > allowance.limitBytes();
   }
 }

@@ -74,14 +74,13 @@ final class MessageMemory {
     }
   }
 
-  private final long capacityBytes;
+  private final BufferAccount.Allowance allowance;
   private final SequencedSet<Share> shares = new LinkedHashSet<>();
   private final Map<String, Long> bytesBySubject = new HashMap<>();
   private final Map<Channel, Long> bytesByChannel = new HashMap<>();
-  private long usedBytes;
 
-  MessageMemory(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  MessageMemory(BufferAccount.Allowance allowance) {
+    this.allowance = allowance;
   }
 
   /** Says whose a connection's messages are from now on. */
@@ -104,12 +103,13 @@ final class MessageMemory {
       Channel channel, long bytes, Predicate<Share> goesOnWithout) {
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
-    if (!shares.isEmpty() && usedBytes + bytes > capacityBytes) {
+    long left = allowance.limitBytes() - usedBytes() - bytes;
+    if (!shares.isEmpty() && left < 0) {
       // A subject that is being served already ends nothing that still moves.
       evictOverdue(share -> held == 0 || share.hasStalled());
       return null;
     }
-    if (held > 0 && !Shares.allows(held + bytes, capacityBytes - usedBytes - bytes)) {
+    if (held > 0 && !Shares.allows(held + bytes, left)) {
       evictOverdue(share -> Objects.equals(share.subject, subject) && share.hasStalled());
       return null;
     }
@@ -120,7 +120,7 @@ final class MessageMemory {
   }
 
   private void count(Share share, long bytes) {
-    usedBytes += bytes;
+    allowance.add(bytes);
     bytesByChannel.merge(share.channel, bytes, MessageMemory::sumUnlessZero);
     if (share.subject != null) {
       bytesBySubject.merge(share.subject, bytes, MessageMemory::sumUnlessZero);
@@ -135,8 +135,8 @@ final class MessageMemory {
     return bytesByChannel.getOrDefault(channel, 0L);
   }
 
-  synchronized long usedBytes() {
-    return usedBytes;
+  long usedBytes() {
+    return allowance.usedBytes();
   }
 
   private void evictOverdue(Predicate<Share> isInTheWay) {

@@ -16,18 +16,19 @@ import java.util.function.BooleanSupplier;
 
 /** Counts what passes through the client port. Safe for any thread. */
 public final class PortCounters {
+  /** The JVM limits direct buffers to the same size. */
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** A buffer may have twice the room that it uses. A quarter is left for peers and files. */
+  private final BufferAccount buffers = new BufferAccount(HEAP_BYTES / 8 * 3);
+
   /** Decoding a request can take many times its size of the heap. */
   final MessageMemory requests =
-      new MessageMemory(Math.max(2L * Limits.REQUEST_BYTES, Runtime.getRuntime().maxMemory() / 16));
+      new MessageMemory(buffers.allow(Math.max(2L * Limits.REQUEST_BYTES, HEAP_BYTES / 16)));
 
-  /** These are in direct buffers too, which may have twice the room that they use. */
-  final Beginnings beginnings = new Beginnings(Runtime.getRuntime().maxMemory() / 3);
-
-  /** Unsent bytes are in direct buffers, which the JVM limits to the size of the heap. */
-  final MessageMemory answers = new MessageMemory(Runtime.getRuntime().maxMemory() / 4);
-
-  /** These too are in direct buffers that may have twice the room that they use. */
-  final Backlogs backlogs = new Backlogs(Runtime.getRuntime().maxMemory() / 6);
+  final Beginnings beginnings = new Beginnings(buffers.allow(HEAP_BYTES / 3));
+  final MessageMemory answers = new MessageMemory(buffers.allow(HEAP_BYTES / 4));
+  final Backlogs backlogs = new Backlogs(buffers.allow(HEAP_BYTES / 6));
 
   final ConnectionCounts counts;
   final WriterQuota writers;

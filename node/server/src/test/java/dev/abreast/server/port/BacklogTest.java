@@ -39,10 +39,10 @@ class BacklogTest extends WithBackend {
   private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final List<String> messages = new ArrayList<>();
-  private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
-  private final MessageMemory answers = new MessageMemory(Limits.REQUEST_BYTES);
-  private final Beginnings beginnings = new Beginnings(1 << 20);
-  private Backlogs backlogs = new Backlogs(ROOM);
+  private final MessageMemory shares = new MessageMemory(Allowances.of(Limits.REQUEST_BYTES));
+  private final MessageMemory answers = new MessageMemory(Allowances.of(Limits.REQUEST_BYTES));
+  private final Beginnings beginnings = new Beginnings(Allowances.of(1 << 20));
+  private Backlogs backlogs = new Backlogs(Allowances.of(ROOM));
 
   @AfterEach
   void close() {
@@ -53,7 +53,7 @@ class BacklogTest extends WithBackend {
   void whatFollowsARequestInItsReadCountsWhereverTheReadsAreCut() {
     for (int first = 0; first < POST.length(); first++) {
       for (int more = 0; more <= POST.length(); more++) {
-        backlogs = new Backlogs(ROOM);
+        backlogs = new Backlogs(Allowances.of(ROOM));
         EmbeddedChannel channel = http();
         read(channel, POST.substring(0, first), 0);
         read(channel, POST.substring(first) + POST.substring(0, more), 2 * ROOM);
@@ -70,7 +70,7 @@ class BacklogTest extends WithBackend {
     String message = frame(100);
     for (String more :
         List.of("", PONG, message, message.substring(0, 3), message.substring(0, 50))) {
-      backlogs = new Backlogs(ROOM);
+      backlogs = new Backlogs(Allowances.of(ROOM));
       EmbeddedChannel channel = webSocket();
       read(channel, message.substring(0, 20), 0);
       read(channel, message.substring(20) + more, 2 * ROOM);
@@ -81,7 +81,7 @@ class BacklogTest extends WithBackend {
 
   @Test
   void theStartOfAMessageDoesNotKeepTheRoomOfALongOne() {
-    backlogs = new Backlogs(1 << 20);
+    backlogs = new Backlogs(Allowances.of(1 << 20));
     EmbeddedChannel channel = webSocket();
     long before = memory.metric().usedDirectMemory();
     String next = frame(200);
@@ -98,7 +98,7 @@ class BacklogTest extends WithBackend {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void allUnsentAnswersCountUnlessTheyHaveAShare(boolean haveShare) {
-    backlogs = new Backlogs(1 << 20);
+    backlogs = new Backlogs(Allowances.of(1 << 20));
     EmbeddedChannel channel = open(null);
     channel
         .pipeline()
@@ -122,7 +122,7 @@ class BacklogTest extends WithBackend {
   @Test
   void partOfATlsRecordCounts() throws Exception {
     for (int sent : List.of(ROOM / 2, 2 * ROOM)) {
-      backlogs = new Backlogs(ROOM);
+      backlogs = new Backlogs(Allowances.of(ROOM));
       EmbeddedChannel channel = open(tls());
 
       read(channel, RECORD + "x".repeat(sent), 0);
@@ -148,7 +148,7 @@ class BacklogTest extends WithBackend {
 
   @Test
   void aBodyThatArrivesInShortReadsDoesNotKeepTheirBuffers() {
-    backlogs = new Backlogs(1 << 20);
+    backlogs = new Backlogs(Allowances.of(1 << 20));
     EmbeddedChannel channel = http();
     long before = memory.metric().usedDirectMemory();
 
@@ -162,7 +162,7 @@ class BacklogTest extends WithBackend {
 
   @Test
   void aLongRequestThatCannotWaitIsFreedWithItsRefusal() {
-    backlogs = new Backlogs(1 << 20);
+    backlogs = new Backlogs(Allowances.of(1 << 20));
     beginnings.add(2 << 20);
     EmbeddedChannel channel = http();
     assertThat(shares.tryTake(channel, Limits.REQUEST_BYTES)).isNotNull();
@@ -177,7 +177,7 @@ class BacklogTest extends WithBackend {
 
   @Test
   void aRequestThatLosesItsShareWhileItStillArrivesIsRefused() {
-    backlogs = new Backlogs(1 << 20);
+    backlogs = new Backlogs(Allowances.of(1 << 20));
     beginnings.add(1 << 20);
     EmbeddedChannel channel = http();
     StringBuilder answer = answerOf(channel);

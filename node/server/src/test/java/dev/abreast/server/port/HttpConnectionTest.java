@@ -43,9 +43,9 @@ class HttpConnectionTest extends WithBackend {
   private static final long BEGINNINGS_BYTES = 1 << 20;
   private static final int BACKLOGS_BYTES = 200_000;
 
-  private final MessageMemory shares = new MessageMemory(Limits.REQUEST_BYTES);
-  private final Beginnings beginnings = new Beginnings(BEGINNINGS_BYTES);
-  private final Backlogs backlogs = new Backlogs(BACKLOGS_BYTES);
+  private final MessageMemory shares = new MessageMemory(Allowances.of(Limits.REQUEST_BYTES));
+  private final Beginnings beginnings = new Beginnings(Allowances.of(BEGINNINGS_BYTES));
+  private final Backlogs backlogs = new Backlogs(Allowances.of(BACKLOGS_BYTES));
   private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
   private final List<String> bodies = new ArrayList<>();
   private final List<EmbeddedChannel> channels = new ArrayList<>();

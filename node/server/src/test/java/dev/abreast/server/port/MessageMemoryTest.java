@@ -23,7 +23,7 @@ class MessageMemoryTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 32})
   void theConnectionsOfOneSubjectLeaveRoomForAnother(int places) {
-    var memory = new MessageMemory(places * BYTES);
+    var memory = new MessageMemory(Allowances.of(places * BYTES));
     List<MessageMemory.Share> taken = takeAll(memory, Role.CONSOLE);
 
     assertThat(taken).hasSizeBetween(places / 2, places - 1);
@@ -36,12 +36,12 @@ class MessageMemoryTest {
 
   @Test
   void aBackEndMayUseItAll() {
-    assertThat(takeAll(new MessageMemory(4 * BYTES), Role.WRITE)).hasSize(4);
+    assertThat(takeAll(new MessageMemory(Allowances.of(4 * BYTES)), Role.WRITE)).hasSize(4);
   }
 
   @Test
   void aSubjectWaitsForItsOwnUploadUntilThatStalls() {
-    var memory = new MessageMemory(2 * BYTES);
+    var memory = new MessageMemory(Allowances.of(2 * BYTES));
     EmbeddedChannel sending = connect(Role.CONSOLE, "ann");
     Channel waiting = connect(Role.CONSOLE, "ann");
     sending.freezeTime();
@@ -62,7 +62,7 @@ class MessageMemoryTest {
 
   @Test
   void aSubjectThatWaitsForItsOwnUploadDoesNotEndItWhenOthersFillTheRest() {
-    var memory = new MessageMemory(2 * BYTES);
+    var memory = new MessageMemory(Allowances.of(2 * BYTES));
     EmbeddedChannel sending = connect(Role.CONSOLE, "ann");
     EmbeddedChannel stalled = connect(Role.CONSOLE, "bob");
     var share = Objects.requireNonNull(memory.tryTake(sending, BYTES));
