@@ -187,6 +187,26 @@ final class SharingTest {
     }
   }
 
+  @Test
+  void othersWhoseValuesAreTooLargeDoNotEndAViewUntried() {
+    String query = WEIGHT.replace("l.kg", "size(range(1, l.kg / 1000))");
+    try (var node = twoTrucks()) {
+      List<Screen> screens = new ArrayList<>();
+      for (long me = 0; me < 10; me++) {
+        screens.add(node.connect());
+        screens.getLast().subscribe(1, Map.of("m", new Member(query, Map.of("me", me))));
+        node.settle();
+      }
+      assertThat(shapes(node)).anyMatch(ViewCost::isPart);
+
+      node.commit(leaves(9, 1), "{'put':['Load',0],'set':{'kg':20000000000}}");
+
+      assertThat(screens.subList(0, 9)).noneMatch(screen -> screen.isWatching(1));
+      assertThat(screens.get(9).isWatching(1)).isTrue();
+      assertThat(screens.get(9).rows(1, "m")).containsExactly(List.of(0L));
+    }
+  }
+
   /** The first to try is cheap, since its bound leaves it one load. */
   @Test
   void oneThatIsCheapDoesNotLetAllTheOthersTry() {

@@ -47,7 +47,12 @@ public final class Bounds {
 
   /** Whether an error is that of a value beyond these bounds. */
   public static boolean isTooLarge(QueryError error) {
-    return Objects.equals(error.getMessage(), tooLarge().getMessage());
+    return saysTooLarge(error.getMessage());
+  }
+
+  /** The same, by the error's message. */
+  public static boolean saysTooLarge(@Nullable String message) {
+    return Objects.equals(message, tooLarge().getMessage());
   }
 
   static QueryError tooLarge() {

@@ -1,5 +1,6 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.cypher.value.Bounds;
 import dev.abreast.model.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +52,10 @@ final class Fallback {
 
   /** One of them was too expensive with no part, and is about to be dropped. */
   void noteFailure(SharedView failed, Failure failure, BiConsumer<SharedView, Failure> fail) {
+    if (Bounds.saysTooLarge(failure.message())) {
+      // It came to its end within the limits, so it cost no more than a view with a result.
+      return;
+    }
     if (++failures >= MOST_FAILURES + results / RESULTS_A_FAILURE) {
       List<SharedView> untried = List.copyOf(waiting);
       waiting.clear();

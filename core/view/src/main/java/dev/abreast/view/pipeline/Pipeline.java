@@ -267,7 +267,8 @@ public final class Pipeline extends ViewState {
     QueryError likelyCause = tooLargeInAdvance;
     if (likelyCause != null) {
       return new AbreastException(
-          ErrorCode.TOO_EXPENSIVE, requireNonNull(likelyCause.getMessage()));
+          ErrorCode.TOO_EXPENSIVE,
+          "the query takes too many steps, and " + likelyCause.getMessage());
     }
     return new AbreastException(
         ErrorCode.TOO_EXPENSIVE,
