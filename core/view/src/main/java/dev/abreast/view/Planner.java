@@ -23,6 +23,7 @@ import dev.abreast.view.watch.Watches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Makes views of queries, with one plan for each shape. Any thread may call it. */
@@ -140,7 +141,15 @@ public final class Planner {
             .limit(most)
             .toList();
     for (Planning old : stale) {
-      Planning fresh = plans(old.shape, newest);
+      Statistics statistics = statisticsOf(newest);
+      Planning fresh;
+      try {
+        fresh = plans(old.shape, newest, () -> statistics);
+      } catch (AbreastException refused) {
+        // Its views keep their plan, and it is tried again only once the graph has changed more.
+        old.basis = statistics.basis();
+        continue;
+      }
       old.basis = fresh.basis;
       if (!fresh.sharing.explanation().equals(old.sharing.explanation())) {
         better.add(new Replan(fresh.alone.plan().indexes(), () -> old.isOutdated = true));
@@ -150,7 +159,7 @@ public final class Planner {
   }
 
   Planning plans(ViewKey key, Snapshot graph) {
-    return plans(((ShapeKey) key).shape, graph);
+    return plans(((ShapeKey) key).shape, graph, () -> statisticsOf(graph));
   }
 
   /**
@@ -189,13 +198,13 @@ public final class Planner {
     return setting;
   }
 
-  private Planning plans(Shape shape, Snapshot graph) {
+  private Planning plans(Shape shape, Snapshot graph, Supplier<Statistics> statistics) {
     Planning known = shape.known();
     if (known == null
         || known.isOutdated
         || !known.isRightFor(graph)
         || !known.basis.holds(graph, interest)) {
-      known = shape.plan(rewriter, statisticsOf(graph), limits.rows(), shapes::intern);
+      known = shape.plan(rewriter, statistics.get(), limits.rows(), shapes::intern);
       planned.add(known);
     }
     return known;

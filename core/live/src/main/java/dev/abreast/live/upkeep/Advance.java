@@ -14,6 +14,7 @@ import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.eval.Frame;
 import dev.abreast.view.leeway.Leeway;
+import dev.abreast.view.terms.PlanningWork;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.ReadAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -206,9 +207,11 @@ final class Advance extends Latecomer {
 
   /** Works for about {@code budget} units, and says whether the advance has ended. */
   boolean run(long budget) {
-    if (shared.dropped) {
-      return true;
-    }
+    // A view may be planned again at any point of an advance.
+    return shared.dropped || PlanningWork.unless(() -> shared.dropped, () -> runSlice(budget));
+  }
+
+  private boolean runSlice(long budget) {
     long startNanos = timeWeight == 0 ? 0 : runner.threadNanos();
     try {
       View view = runner.view(to);
@@ -242,7 +245,7 @@ final class Advance extends Latecomer {
   /** If it has cost too much: the indexes that it had to do without. */
   List<IndexDefinition> indexesToBlame() {
     return failure != null && failure.code() == ErrorCode.TOO_EXPENSIVE
-        ? runner.view(to).missedIndexes()
+        ? runner.missedIndexes()
         : List.of();
   }
 

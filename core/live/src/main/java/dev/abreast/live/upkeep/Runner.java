@@ -1,6 +1,7 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.cypher.Policies;
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
@@ -139,6 +140,11 @@ final class Runner implements Watches {
     if (on) {
       lateThrough = context.routingThrough.get();
     }
+  }
+
+  List<IndexDefinition> missedIndexes() {
+    View known = view;
+    return known == null ? List.of() : known.missedIndexes();
   }
 
   /** Any thread may ask. */

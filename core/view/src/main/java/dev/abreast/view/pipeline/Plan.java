@@ -20,6 +20,7 @@ public final class Plan {
   private static final int BYTES_A_STEP = 1000;
   private static final int BYTES_A_STEP_AND_SLOT = 4;
   private static final int BYTES_A_CHAR = 8;
+  private static final int BYTES_A_TYPE = 200;
   private static final int SCREENS_TRIED = 16;
 
   final Step start;
@@ -42,9 +43,11 @@ public final class Plan {
    * @param steps each before those that it feeds. The first is given one empty row, and the last is
    *     a {@link SortStep} that holds the result
    * @param chars the length of the steps as text, which stands for the size of their expressions
+   * @param types how many edge types its steps name
    * @param slopes what is known of the values in some slots
    */
-  public Plan(List<Step> steps, int width, int chars, Map<Integer, List<SortKey>> slopes) {
+  public Plan(
+      List<Step> steps, int width, int chars, int types, Map<Integer, List<SortKey>> slopes) {
     steps.reversed().forEach(Step::prepare);
     this.screen = screenOf(steps, slopes);
     if (screen != null) {
@@ -78,7 +81,8 @@ public final class Plan {
     this.extent = new Extent(steps);
     this.bytes =
         steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)
-            + (long) BYTES_A_CHAR * chars;
+            + (long) BYTES_A_CHAR * chars
+            + (long) BYTES_A_TYPE * types;
   }
 
   /** That of the first lookup which can have one, since a row is best dropped early. */

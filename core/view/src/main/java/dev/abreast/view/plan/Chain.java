@@ -12,6 +12,7 @@ import dev.abreast.view.eval.Conditions;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.lookup.HopStep;
+import dev.abreast.view.operator.walk.Edges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,7 +88,7 @@ final class Chain {
       return;
     }
     Kind kind = rule.ofEdges() ? Kind.EDGE : Kind.VERTEX;
-    HopStep trial = HopStep.from(Code.ofSlot(endSlot), Patterns.edges(move), null);
+    HopStep trial = HopStep.from(Code.ofSlot(endSlot), flow.draft.edges(move), null);
     flow.bind(rule.loop().element(), new Binding.Found(trial, kind, flow));
     if (!Syntax.isBoolean(rule.loop().test())
         || new Expressions(flow).test(rule.test()).canFail()) {
@@ -145,7 +146,7 @@ final class Chain {
     Code far = closes ? patterns.handle(move.far()) : null;
     HopStep step =
         far != null
-            ? HopStep.between(near, Patterns.edges(move), far)
+            ? HopStep.between(near, flow.draft.edges(move), far)
             : patterns.expand(near, move, isLast && hasOneEnd() ? move.far() : null);
     var edge = new Binding.Found(step, Kind.EDGE, flow);
     var found = new Binding.Found(step, Kind.VERTEX, flow);
@@ -163,7 +164,12 @@ final class Chain {
     } else if (!closes && (!isLast || move.far().label() != null)) {
       step.leadOn();
     }
-    String text = (closes ? "close " : "expand ") + Patterns.describe(move) + ", edge " + taken;
+    boolean repeatsMuch = taken > 1 && move.hop().types().size() > Edges.FEW_TYPES;
+    String text =
+        (closes ? "close " : "expand ")
+            + (repeatsMuch ? "the same" : Patterns.describe(move))
+            + ", edge "
+            + taken;
     filters.append(step, text, patterns.use(move.hop(), Code.ofSlot(edge.handle())));
     return far != null ? far : Code.ofSlot(found.handle());
   }

@@ -3,8 +3,11 @@ package dev.abreast.view.plan;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
 import dev.abreast.view.operator.Step;
 import dev.abreast.view.operator.lookup.SortKey;
+import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.rewrite.Facts;
 import dev.abreast.view.terms.PlanningWork;
@@ -33,6 +36,8 @@ final class Draft {
   /** The slot of the first variable that a plan makes up. It is apart from all others. */
   private static final int FIRST_MADE_UP = -(1 << 28);
 
+  private record EdgeKinds(List<String> types, List<Direction> directions) {}
+
   private record Line(int depth, String text, Step step) {}
 
   final Statistics statistics;
@@ -56,6 +61,7 @@ final class Draft {
 
   private final List<Line> lines = new ArrayList<>();
   private final Map<String, String> meanings;
+  private final Map<EdgeKinds, Edges> edges = new HashMap<>();
   private int slots;
 
   /** The draft that counts the work of all the pieces. */
@@ -133,6 +139,18 @@ final class Draft {
     return new Variable(FIRST_MADE_UP - first.madeUp++, "...");
   }
 
+  /** The edges that a move follows. All the steps of a chain share them, as types may be many. */
+  Edges edges(Move.Follow move) {
+    List<String> types = move.hop().types();
+    charge(types.size());
+    return first.edges.computeIfAbsent(
+        new EdgeKinds(types, move.directions()),
+        _ -> {
+          charge((long) COMPILING_WORK * types.size());
+          return new Edges(types.stream().map(Name::of).toList(), move.directions());
+        });
+  }
+
   int newSlot() {
     return slots++;
   }
@@ -149,6 +167,7 @@ final class Draft {
         lines.stream().map(Line::step).toList(),
         slots,
         lines.stream().mapToInt(line -> line.text.length()).sum(),
+        edges.keySet().stream().mapToInt(kinds -> kinds.types.size()).sum(),
         slopes);
   }
 

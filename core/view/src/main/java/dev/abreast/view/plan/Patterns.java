@@ -517,8 +517,8 @@ final class Patterns {
     return expressions.handle(node.variable(), Kind.VERTEX);
   }
 
-  static Edges edges(Move.Follow move) {
-    return new Edges(move.hop().types().stream().map(Name::of).toList(), move.directions());
+  private Edges edges(Move.Follow move) {
+    return flow.draft.edges(move);
   }
 
   /** The first label that the node's vertex must have, if there is just one. */

@@ -104,8 +104,8 @@ final class EdgeSeek extends Lookup {
   }
 
   @Override
-  boolean admits(Walk walk, Snapshot graph) {
-    return walk.edge != Walk.NO_EDGE && leadsTo(walk.sought(), walk.edge, graph);
+  boolean admits(Run run, Walk walk, Snapshot graph) {
+    return walk.edge != Walk.NO_EDGE && leadsTo(run, walk.sought(), walk.edge, graph);
   }
 
   @Override
@@ -128,7 +128,9 @@ final class EdgeSeek extends Lookup {
     if (step.takesTypeOf(edge, run.graph())) {
       for (Set<Object> sources :
           List.of(
-              Set.of(SeekStep.EVERY), valuesOf(edge, run.before), valuesOf(edge, run.graph()))) {
+              Set.of(SeekStep.EVERY),
+              valuesOf(run, edge, run.before),
+              valuesOf(run, edge, run.graph()))) {
         for (Object source : sources) {
           run.set(step.sourceSlot(), source);
           suspects.add(run, run.graph().to(edge), edge, false);
@@ -138,18 +140,18 @@ final class EdgeSeek extends Lookup {
   }
 
   @Override
-  boolean exists(int source, Walk element, Snapshot graph) {
+  boolean exists(Run run, int source, Walk element, Snapshot graph) {
     return graph.hasEdge(element.edge)
-        && leadsTo(requireNonNull(rows().get(source, 0)), element.edge, graph);
+        && leadsTo(run, requireNonNull(rows().get(source, 0)), element.edge, graph);
   }
 
-  private boolean leadsTo(Object source, long edge, Snapshot graph) {
-    return source.equals(SeekStep.EVERY) || valuesOf(edge, graph).contains(source);
+  private boolean leadsTo(Run run, Object source, long edge, Snapshot graph) {
+    return source.equals(SeekStep.EVERY) || valuesOf(run, edge, graph).contains(source);
   }
 
-  private Set<Object> valuesOf(long edge, Snapshot graph) {
+  private Set<Object> valuesOf(Run run, long edge, Snapshot graph) {
     return step.property == null
         ? Set.of()
-        : Terms.VALUE.of(graph.edgeProperty(edge, step.property));
+        : StoredTerms.of(run, Terms.VALUE, graph.edgeProperty(edge, step.property));
   }
 }

@@ -80,7 +80,7 @@ final class Hop extends Lookup {
   }
 
   @Override
-  boolean admits(Walk walk, Snapshot graph) {
+  boolean admits(Run run, Walk walk, Snapshot graph) {
     return step.admits(graph, walk.vertex);
   }
 
@@ -100,7 +100,7 @@ final class Hop extends Lookup {
   }
 
   @Override
-  boolean exists(int source, Walk element, Snapshot graph) {
+  boolean exists(Run run, int source, Walk element, Snapshot graph) {
     return graph.hasEdge(element.edge);
   }
 

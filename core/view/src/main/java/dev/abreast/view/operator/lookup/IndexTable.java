@@ -2,7 +2,6 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.IndexDefinition;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.view.operator.Run;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ abstract class IndexTable implements Run.StandIn {
 
   private boolean hasScanned;
   private boolean isBegun;
+  private boolean isGivenUp;
   private long heldBytes;
 
   IndexTable(IndexDefinition index, int entryBytes) {
@@ -44,9 +44,12 @@ abstract class IndexTable implements Run.StandIn {
   /** How many entries it has room for. */
   abstract int capacity();
 
-  abstract void enter(Snapshot graph, int vertex);
+  abstract void enter(Run run, int vertex);
 
   abstract void sort();
+
+  /** Frees the room of all entries. */
+  abstract void discard();
 
   /** Whether to use it for the next row, or else to scan. It is begun once scans have cost more. */
   final boolean pays(Run run) {
@@ -61,7 +64,7 @@ abstract class IndexTable implements Run.StandIn {
       isBegun = true;
     }
     hasScanned = true;
-    return isBegun;
+    return isBegun && !isGivenUp;
   }
 
   /** Enters a slice of the label, or returns false if all of it was there already. */
@@ -76,7 +79,13 @@ abstract class IndexTable implements Run.StandIn {
         unread = null;
         break;
       }
-      enter(run.graph(), cursor.vertex());
+      enter(run, cursor.vertex());
+    }
+    // A text has an entry for each start of each word, which its label's size doesn't tell.
+    long room = run.state.bytesLeft() + heldBytes;
+    if ((long) capacity() * entryBytes > room - room / MEMORY_SHARE) {
+      discard();
+      isGivenUp = true;
     }
     hold(run, capacity());
     return true;

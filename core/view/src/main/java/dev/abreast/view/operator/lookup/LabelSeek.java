@@ -85,7 +85,7 @@ final class LabelSeek extends Lookup {
   }
 
   @Override
-  boolean admits(Walk walk, Snapshot graph) {
+  boolean admits(Run run, Walk walk, Snapshot graph) {
     return step.isOn(walk.vertex, graph);
   }
 
@@ -111,7 +111,7 @@ final class LabelSeek extends Lookup {
   }
 
   @Override
-  boolean exists(int source, Walk element, Snapshot graph) {
+  boolean exists(Run run, int source, Walk element, Snapshot graph) {
     return graph.hasVertex(element.vertex) && step.isOn(element.vertex, graph);
   }
 }

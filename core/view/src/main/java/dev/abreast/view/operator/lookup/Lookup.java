@@ -85,7 +85,7 @@ abstract class Lookup {
   abstract boolean advance(Walk walk, Snapshot graph);
 
   /** Whether a vertex that the walk has come to is one that the source leads to. */
-  abstract boolean admits(Walk walk, Snapshot graph);
+  abstract boolean admits(Run run, Walk walk, Snapshot graph);
 
   /** Whether that is known of every vertex that a walk can come to. */
   abstract boolean admitsAll(Walk walk, Snapshot graph);
@@ -104,7 +104,7 @@ abstract class Lookup {
   abstract void suspect(Run run, long element, boolean lasts, Suspects suspects);
 
   /** Whether a source leads to the element that a walk stands on, at the walk's revision. */
-  abstract boolean exists(int source, Walk element, Snapshot graph);
+  abstract boolean exists(Run run, int source, Walk element, Snapshot graph);
 
   /** Whether a write can change what a row joins with. If not, rows aren't kept. */
   boolean canChange() {

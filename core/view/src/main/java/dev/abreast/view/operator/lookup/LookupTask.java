@@ -172,8 +172,8 @@ final class LookupTask extends Task {
     Walk first = Walk.take().standOn(work.vertex(), work.edge());
     if (nextRow == NONE) {
       work.beginVisit(run);
-      existed = work.lasts() || lookup.exists(source, first, run.before);
-      exists = work.lasts() || lookup.exists(source, first, run.graph());
+      existed = work.lasts() || lookup.exists(run, source, first, run.before);
+      exists = work.lasts() || lookup.exists(run, source, first, run.graph());
       nextRow = existed || exists ? rows.first(source) : NONE;
       if (exists != existed) {
         rows.load(source, run, step.sourceOnly);
@@ -269,7 +269,7 @@ final class LookupTask extends Task {
       if (step.isDecided(run) || !advance(run, own)) {
         return true;
       }
-      if (admitsAll || lookup.admits(own, graph)) {
+      if (admitsAll || lookup.admits(run, own, graph)) {
         countFound(run, own, sourceChange);
         long copies = counts ? 1 + own.cursor.skipSome() : 1;
         run.charge(copies / EDGES_PER_UNIT);
@@ -304,7 +304,7 @@ final class LookupTask extends Task {
       if (!advance(run, own)) {
         return true;
       }
-      boolean isAdmitted = admitsAll || lookup.admits(own, graph);
+      boolean isAdmitted = admitsAll || lookup.admits(run, own, graph);
       boolean passes = isAdmitted && step.bindForRank(run, own, best.bound());
       // Until there is a bound, only the tests reject anything.
       if (isAdmitted && best.bound() == Sieve.NO_BOUND) {

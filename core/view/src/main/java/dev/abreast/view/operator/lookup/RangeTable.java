@@ -4,7 +4,6 @@ import dev.abreast.graph.Axis;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Interval;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.walk.Walk;
 import it.unimi.dsi.fastutil.Arrays;
@@ -59,10 +58,10 @@ final class RangeTable extends IndexTable {
   }
 
   @Override
-  void enter(Snapshot graph, int vertex) {
+  void enter(Run run, int vertex) {
     long place = 0;
     for (Field field : index.fields().reversed()) {
-      place = place == Axis.ODD ? place : field.axis().of(field.read(graph, vertex));
+      place = place == Axis.ODD ? place : field.axis().of(field.read(run.graph(), vertex));
     }
     places.add(place);
     vertices.add(vertex);
@@ -80,6 +79,14 @@ final class RangeTable extends IndexTable {
           LongArrays.swap(keys, a, b);
           IntArrays.swap(values, a, b);
         });
+  }
+
+  @Override
+  void discard() {
+    places.clear();
+    places.trim();
+    vertices.clear();
+    vertices.trim();
   }
 
   /** How many entries lie before a place. */

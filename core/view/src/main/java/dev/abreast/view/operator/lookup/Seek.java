@@ -135,10 +135,10 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean admits(Walk walk, Snapshot graph) {
+  boolean admits(Run run, Walk walk, Snapshot graph) {
     return step.mode == Mode.VISIT
         ? step.admits(graph, walk.vertex)
-        : leadsTo(walk.sought(), walk.vertex, graph);
+        : leadsTo(run, walk.sought(), walk.vertex, graph);
   }
 
   @Override
@@ -157,10 +157,10 @@ final class Seek extends Lookup {
   }
 
   @Override
-  boolean exists(int source, Walk element, Snapshot graph) {
+  boolean exists(Run run, int source, Walk element, Snapshot graph) {
     return graph.hasVertex(element.vertex)
         && (step.mode != Mode.PROPERTY
-            || leadsTo(requireNonNull(rows().get(source, 0)), element.vertex, graph));
+            || leadsTo(run, requireNonNull(rows().get(source, 0)), element.vertex, graph));
   }
 
   @Override
@@ -175,8 +175,8 @@ final class Seek extends Lookup {
       case VISIT -> name(run, vertex, vertex, suspects);
       case ID -> name(run, run.graph().id(vertex), vertex, suspects);
       case PROPERTY -> {
-        sourcesOf(vertex, run.before).forEach(old -> name(run, old, vertex, suspects));
-        sourcesOf(vertex, run.graph()).forEach(now -> name(run, now, vertex, suspects));
+        sourcesOf(run, vertex, run.before).forEach(old -> name(run, old, vertex, suspects));
+        sourcesOf(run, vertex, run.graph()).forEach(now -> name(run, now, vertex, suspects));
       }
     }
   }
@@ -198,12 +198,13 @@ final class Seek extends Lookup {
     }
   }
 
-  private boolean leadsTo(Object source, int vertex, Snapshot graph) {
-    return source.equals(SeekStep.EVERY) || sourcesOf(vertex, graph).contains(source);
+  private boolean leadsTo(Run run, Object source, int vertex, Snapshot graph) {
+    return source.equals(SeekStep.EVERY) || sourcesOf(run, vertex, graph).contains(source);
   }
 
-  private Set<Object> sourcesOf(int vertex, Snapshot graph) {
-    return step.indexOfValues().terms().of(graph.vertexProperty(vertex, property()));
+  private Set<Object> sourcesOf(Run run, int vertex, Snapshot graph) {
+    return StoredTerms.of(
+        run, step.indexOfValues().terms(), graph.vertexProperty(vertex, property()));
   }
 
   private static boolean scans(Object source) {

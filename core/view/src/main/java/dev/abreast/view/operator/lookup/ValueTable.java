@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
-import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.walk.Walk;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -55,8 +54,8 @@ final class ValueTable extends IndexTable {
   }
 
   @Override
-  void enter(Snapshot graph, int vertex) {
-    index.terms().of(graph.vertexProperty(vertex, property)).stream()
+  void enter(Run run, int vertex) {
+    StoredTerms.of(run, index.terms(), run.graph().vertexProperty(vertex, property)).stream()
         .mapToLong(term -> entry(term, vertex))
         .distinct()
         .forEach(entries::add);
@@ -65,6 +64,12 @@ final class ValueTable extends IndexTable {
   @Override
   void sort() {
     Arrays.sort(entries.elements(), 0, entries.size());
+  }
+
+  @Override
+  void discard() {
+    entries.clear();
+    entries.trim();
   }
 
   private long entry(Object value, int vertex) {

@@ -41,8 +41,12 @@ public final class Edges {
 
   /** With no types, it follows edges of any. */
   public Edges(List<Name> types, List<Direction> directions) {
+    this(types, types.size() > FEW_TYPES ? new HashSet<>(types) : null, directions);
+  }
+
+  private Edges(List<Name> types, @Nullable Set<Name> sought, List<Direction> directions) {
     this.types = types;
-    this.sought = types.size() > FEW_TYPES ? new HashSet<>(types) : null;
+    this.sought = sought;
     this.directions = directions;
     boolean takesAll = types.isEmpty() || sought != null;
     int segments = (takesAll ? 1 : types.size()) * directions.size();
@@ -169,7 +173,7 @@ public final class Edges {
 
   /** Whether any edge of its types that comes to a vertex or leaves it passes a test. */
   public boolean anyAround(int vertex, Snapshot graph, LongPredicate test) {
-    var around = new Edges(types, List.of(Direction.OUT, Direction.IN));
+    var around = new Edges(types, sought, List.of(Direction.OUT, Direction.IN));
     Walk walk = Walk.take();
     boolean passes = false;
     while (!passes && around.advance(walk, vertex, Snapshot.NONE, graph)) {
@@ -195,12 +199,12 @@ public final class Edges {
 
   /** The same edges, as their far ends see them. */
   public Edges reversed() {
-    return new Edges(types, directions.stream().map(Direction::reverse).toList());
+    return new Edges(types, sought, directions.stream().map(Direction::reverse).toList());
   }
 
   /** The same edges, each once, as the vertex that it comes from sees it. */
   Edges outgoing() {
-    return new Edges(types, List.of(Direction.OUT));
+    return new Edges(types, sought, List.of(Direction.OUT));
   }
 
   /** Visits the keys of all edges of its types. */
@@ -263,6 +267,9 @@ public final class Edges {
   @Override
   public String toString() {
     String way = directions.size() > 1 ? "" : has(Direction.OUT) ? "outgoing " : "incoming ";
+    if (sought != null) {
+      return way + "edges of " + sought.size() + " types";
+    }
     return way
         + types.stream().map(type -> type + " ").collect(Collectors.joining("or "))
         + "edges";
