@@ -46,6 +46,7 @@ public final class PortCounters {
   public PortCounters(int maxConnections, int subjectConnections, PrometheusRegistry registry) {
     counts = new ConnectionCounts(maxConnections, subjectConnections);
     writers = new WriterQuota(subjectConnections, System.nanoTime());
+    // An exemplar would start a thread, and the system may allow none by then.
     commitSeconds =
         Histogram.builder()
             .name("abreast_commit_seconds")
@@ -59,16 +60,19 @@ public final class PortCounters {
             .name("abreast_commits_refused")
             .help("Commits that ended in an error")
             .labelNames("code")
+            .withoutExemplars()
             .register(registry);
     refusedConnections =
         Counter.builder()
             .name("abreast_connections_refused")
             .help("WebSockets turned away by a full or draining node")
+            .withoutExemplars()
             .register(registry);
     pauses =
         Counter.builder()
             .name("abreast_connection_pauses")
             .help("Times that a connection's requests had to wait")
+            .withoutExemplars()
             .register(registry);
   }
 
