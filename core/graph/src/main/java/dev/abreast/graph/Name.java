@@ -41,7 +41,9 @@ public final class Name {
     Name name = RECENT[slot];
     if (name == null || !name.text.equals(text)) {
       name = new Name(text);
-      RECENT[slot] = name;
+      if (name.isShort()) {
+        RECENT[slot] = name;
+      }
     }
     return name;
   }
@@ -61,6 +63,11 @@ public final class Name {
 
   private static int slotOf(String text) {
     return text.hashCode() & (RECENT.length - 1);
+  }
+
+  /** Whether a cache may keep it. A query can have names far longer than any that is stored. */
+  public boolean isShort() {
+    return text.length() <= 2 * Limits.NAME_BYTES;
   }
 
   public String text() {

@@ -2,6 +2,7 @@ package dev.abreast.view.watch;
 
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Name;
 import dev.abreast.model.Ranks;
 import dev.abreast.model.TextRanks;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -25,6 +26,10 @@ public record Measure(Load load, Axis axis, int stem) {
 
   /** An equal measure, and mostly the one that other views have, which an event knows at sight. */
   Measure shared() {
+    Name name = load.name();
+    if (name != null && !name.isShort()) {
+      return this;
+    }
     int place = HashCommon.mix(hashCode()) & (RECENT.length - 1);
     Measure known = RECENT[place];
     if (known == null || !known.equals(this)) {
