@@ -22,6 +22,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The order of commits](commit-order.md): keeping a writer's order through retries.
 - [What a commit costs](commit-cost.md): where a cluster's cores go.
 - [The way of a commit](commit-way.md): where the time to an acknowledgement goes.
+- [The bounds of reads and sockets](bounds-of-reads-and-sockets.md): what the caches, queues and buffers of views and the client port may hold.
 - [The bounds of commits and links](bounds-of-commits-and-links.md): what each queue, cache and buffer may hold.
 - [Commits across sites](distant-voters.md): committing in one round trip.
 
