@@ -142,11 +142,13 @@ export function call(session, request, answerOp, turn) {
         const commit = `the commit with writer "${request.writer}" and seq ${request.seq}`;
         // A refusal's own words may say that its attempt applied nothing, which would mislead.
         const isRefusal = !wasWithheld && (answered || lastRefusal !== undefined);
-        const cause = isRefusal ? `the last attempt ended with ${error.code}` : error.message;
-        const message = `${commit} may or may not apply: ${cause}`;
+        let cause = isRefusal ? `the last attempt ended with ${error.code}` : error.message;
         // A caller that repeats a commit until its outcome is known must learn when to stop.
-        const isFinal = error.code === "outcome_forgotten" && !leftDoubt;
-        reject(new AbreastError({ code: isFinal ? error.code : "unknown_outcome", message }));
+        const isLastWord = error.code === "outcome_forgotten" || (answered && doubt.calls === 0);
+        const isFinal = isLastWord && !leftDoubt;
+        if (isFinal && answered) cause += `: ${error.message}`;
+        const code = isFinal ? "outcome_forgotten" : "unknown_outcome";
+        reject(new AbreastError({ code, message: `${commit} may or may not apply: ${cause}` }));
       },
     };
     turn?.join(operation);

@@ -17,7 +17,7 @@ export class Connection {
   hello;
   /** When the node last gave a sign of life. Closing the socket is one. */
   heardAt = performance.now();
-  /** How far the node's time of day is ahead of `performance.now()`, or NaN if it has named none. */
+  /** How far the cluster's time is ahead of `performance.now()`, or NaN if the node has named none. */
   clockLeadMs = NaN;
   /**
    * Whom the last token that was sent here stands for.

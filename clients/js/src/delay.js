@@ -16,12 +16,15 @@ const UNTIMED_MS = 500;
  * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
  *
  * First snapshots and results tell nothing by their time. So a probe goes while those arrive too, but
- * groups stay live until it is overdue.
+ * groups stay live until it is overdue. It may wait behind the client's own commits, so each prompt
+ * answer to one gives it more time.
  */
 export class Delay {
   #probe;
   /** The least gap between a push's time and its arrival, which is mostly that of the clocks. */
   #usualGapMs = Infinity;
+  /** The same for the answers to commits, since the last probe that was answered in time. */
+  #commitGapMs = Infinity;
   #lastGapMs = Infinity;
   #lastTime = -Infinity;
   /** The revision that first came with that time. */
@@ -66,6 +69,16 @@ export class Delay {
     const waitedMs = this.#lastGapMs - this.#usualGapMs;
     if (waitedMs <= UNTIMED_MS) this.noteInTime();
     return this.onWait(waitedMs);
+  }
+
+  /**
+   * Notes the answer to a commit, before `onMessage`. No push waits behind one that is in time.
+   * @param {number} time
+   */
+  onCommitted(time) {
+    const gapMs = performance.now() - time;
+    this.#commitGapMs = Math.min(this.#commitGapMs, this.#usualGapMs, gapMs);
+    if (gapMs - this.#commitGapMs <= UNTIMED_MS) this.noteInTime();
   }
 
   /**
@@ -115,6 +128,7 @@ export class Delay {
       return false;
     }
     this.#unanswered = undefined;
+    this.#commitGapMs = Infinity;
     this.noteInTime();
     if (!this.#isLate) return false;
     this.#isLate = false;

@@ -125,7 +125,7 @@ export class Link {
     return this.#current?.hello?.shared_by ?? 1;
   }
 
-  /** The time by the monotonic clock, by this device's time of day, and by the node's. */
+  /** The time by the monotonic clock, by this device's time of day, and by the cluster's. */
   get clocks() {
     const now = performance.now();
     return [now, Date.now(), now + (this.#current?.clockLeadMs ?? NaN)];
@@ -494,7 +494,7 @@ export class Link {
     this.#tokenRefusals = 0;
     this.#refusers.clear();
     connection.hello = hello;
-    connection.clockLeadMs = (hello.time ?? NaN) - performance.now();
+    connection.clockLeadMs = (hello.cluster_time ?? hello.time ?? NaN) - performance.now();
     connection.watchSilence(SILENCE_MS);
     this.#nodes.reached(connection.node);
     this.#nodes.learn(hello.nodes);

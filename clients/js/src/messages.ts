@@ -23,6 +23,7 @@ export interface Hello {
   stay?: boolean;
   full?: boolean;
   writers?: string;
+  cluster_time?: number;
   features?: string[];
   nodes?: string[];
 }

@@ -6,6 +6,8 @@ import { canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
 
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
+/** @typedef {"later" | "now" | "never"} Check when a list watches itself uncut */
+
 const LARGEST_SIZE = 1000;
 
 /** The limit of a page with two ends. It is split long before that, unless rows come in bulk. */
@@ -23,7 +25,8 @@ const MOST_GROWTH = 50;
  * with, which shows whether the ends still suit it.
  *
  * A row whose key compares with no end is in no page. So a list that nears its last row also watches
- * itself uncut, before it says that it is whole.
+ * itself uncut, before it says that it is whole. A node's limits are for each member, so it may refuse
+ * the uncut list although it takes every page. The list then does without that check.
  */
 export class PageLayout {
   #member;
@@ -32,12 +35,13 @@ export class PageLayout {
   #ends;
   #isOpen;
   #asked;
-  #isEnding;
+  #check;
 
   /**
    * @param {Member} member
    * @param {PageOptions} options
    * @param {Value[][]} ends the keys that end the pages
+   * @param {Check} check
    */
   constructor(
     member,
@@ -45,7 +49,7 @@ export class PageLayout {
     ends = [],
     isOpen = true,
     asked = 1,
-    isEnding = false,
+    check = "later",
   ) {
     refuseOthers("a list of pages", others);
     if (!Array.isArray(by) || by.length === 0) refuse("`by` must list the columns that sort it");
@@ -62,7 +66,7 @@ export class PageLayout {
     this.#ends = ends;
     this.#isOpen = isOpen;
     this.#asked = asked;
-    this.#isEnding = isEnding;
+    this.#check = check;
     const want = new Map(
       [...ends, null].map((until, i) => [
         `page ${i + 1}`,
@@ -70,7 +74,7 @@ export class PageLayout {
       ]),
     );
     if (ends.length > 0) want.set("head", this.#memberKey(null, null, size + 1));
-    if (isEnding) want.set("whole", this.#memberKey(null, null, PINNED_LIMIT));
+    if (check === "now") want.set("whole", this.#memberKey(null, null, PINNED_LIMIT));
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
     /** @type {Want} */
@@ -123,7 +127,12 @@ export class PageLayout {
 
   /** The layout of the first page. */
   restarted() {
-    return this.#with([], true, 1, false);
+    return this.#with([], true, 1, "later");
+  }
+
+  /** The same layout, for a list that can't be watched uncut. */
+  unchecked() {
+    return this.#with(this.#ends, this.#isOpen, this.#asked, "never");
   }
 
   /**
@@ -153,7 +162,8 @@ export class PageLayout {
     });
     if (overfull >= 0) return allBut(0, true);
     if (ahead > 0) return allBut(ahead, true);
-    if (this.#ends.length === 0 || known.length >= PINNED_LIMIT) return allBut(0, false);
+    const canCheck = known.length < PINNED_LIMIT && this.#check !== "never";
+    if (this.#ends.length === 0 || !canCheck) return allBut(0, false);
     // The last rows wait for the uncut list, so that there really are more until then.
     if (!whole) return allBut(Math.max(1, inTail), true);
     if (whole.length > known.length) {
@@ -196,25 +206,27 @@ export class PageLayout {
     // The uncut list is sent anew each time, so it stays while a few rows come and go.
     const isNear = tail.length <= size || (whole !== undefined && whole.length <= count + size);
     const isEnding = isNear && ends.length > 0 && dropped.length === 0 && count < PINNED_LIMIT;
-    return isSame && isOpen === this.#isOpen && isEnding === this.#isEnding
+    const due = isEnding ? "now" : "later";
+    const check = this.#check === "never" ? "never" : due;
+    return isSame && isOpen === this.#isOpen && check === this.#check
       ? this
-      : this.#with(ends, isOpen, this.#asked, isEnding);
+      : this.#with(ends, isOpen, this.#asked, check);
   }
 
   /** The layout that shows one more page. */
   opened() {
-    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1, this.#isEnding);
+    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1, this.#check);
   }
 
-  /** @type {(ends: Value[][], isOpen: boolean, asked: number, isEnding: boolean) => PageLayout} */
-  #with(ends, isOpen, asked, isEnding) {
+  /** @type {(ends: Value[][], isOpen: boolean, asked: number, check: Check) => PageLayout} */
+  #with(ends, isOpen, asked, check) {
     return new PageLayout(
       this.#member,
       { by: this.#by, size: this.#size },
       ends,
       isOpen,
       asked,
-      isEnding,
+      check,
     );
   }
 

@@ -120,10 +120,12 @@ export class Pages {
     const [wanted] = this.#layouts;
     if (!wanted) return {};
     const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
-    const refusal = keysOf(wanted.layout)
-      .map((key) => refusals.get(key))
-      .find(Boolean);
-    if (refusal) return { error: refusal };
+    const refused = keysOf(wanted.layout).find((key) => refusals.has(key));
+    if (refused) {
+      if (refused !== wanted.layout.want.get("whole")) return { error: refusals.get(refused) };
+      this.#want(wanted.layout.unchecked(), wanted.member);
+      return this.#resultAt({ state, results, refusals, error });
+    }
     /** @param {{ layout: PageLayout }} one */
     const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
     const shown = this.#layouts.find(isWhole) ?? { ...wanted, layout: wanted.layout.restarted() };

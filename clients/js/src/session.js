@@ -222,6 +222,7 @@ export class Session {
     const now = performance.now();
     if (now - this.#noticeAt >= RUN_GAP_MS) this.#runBeganAt = now;
     this.#noticeAt = message.op === "lagging" ? now : -Infinity;
+    if (message.op === "committed") this.delay.onCommitted(message.time);
     if (this.delay.onMessage(this.link.messageLength)) this.reviewGroups();
     const id = message.id ?? 0;
     const operation = this.#attempts.get(id);

@@ -113,6 +113,39 @@ test.for([
   expect([...new Set(ends)]).toEqual([expected]);
 });
 
+test.for(["modify", "subscribe"])(
+  "a list that is too costly uncut is read to its end, if its first error is of the %s",
+  async (first) => {
+    const requests = [first];
+    const ends = [];
+    const list = client.watchPages(
+      { query },
+      options,
+      ({ rows, hasMore, live }) => (hasMore ? list.loadMore() : live && ends.push(rows.length)),
+      ({ code }) => ends.push(code),
+    );
+
+    for (let turn = 0; turn < 100; turn++) {
+      await vi.advanceTimersByTimeAsync(500);
+      socket.receive({ op: "alive" });
+      const { op, id, members, set = members } = socket.sent[0] ?? {};
+      if (set?.whole) {
+        socket.sent.shift();
+        const failure = { code: "too_expensive", message: "too many steps" };
+        socket.receive({ op: "error", id, request: requests.pop() ?? op, ...failure });
+      } else if (set) {
+        if (members) version = 0;
+        await serve([1, 2, 3, 4, 5, 6]);
+      } else {
+        socket.sent.shift();
+      }
+    }
+
+    expect([...new Set(ends)]).toEqual([6]);
+    expect(socket.sent).toEqual([]);
+  },
+);
+
 test("a list that is emptied shows that at the group's revision", async () => {
   const states = [];
   client.watchPages({ query }, options, (state) => states.push(state));

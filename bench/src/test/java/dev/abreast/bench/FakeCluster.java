@@ -151,7 +151,8 @@ final class FakeCluster implements AutoCloseable {
                 1,
                 false,
                 false,
-                null));
+                null,
+                Protocol.NONE));
         var _ =
             context
                 .executor()

@@ -39,6 +39,7 @@ final class Call<T extends Response> extends Operation {
   private boolean leftDoubt;
 
   private boolean wasWithheld;
+  private boolean wasRefusedForGood;
   private boolean isSettled;
 
   Call(Session session, Request request, Class<T> answerType) {
@@ -145,6 +146,7 @@ final class Call<T extends Response> extends Operation {
   /** A node has refused the current attempt for good. */
   void onAnswered(Failure failure) {
     noteAnswer(false);
+    wasRefusedForGood = true;
     lastRefusal = failure;
     // These come from the log, which looks up the retry key first, so they settle every attempt.
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
@@ -202,15 +204,20 @@ final class Call<T extends Response> extends Operation {
     finish();
     if (retryKey != null && !isSettled && doubt.mayApply()) {
       // A caller that repeats a commit until its outcome is known must learn when to stop.
-      boolean isFinal = failure.code() == ErrorCode.OUTCOME_FORGOTTEN && !leftDoubt;
+      boolean isLastWord =
+          failure.code() == ErrorCode.OUTCOME_FORGOTTEN || (wasRefusedForGood && doubt.calls == 0);
+      boolean isFinal = isLastWord && !leftDoubt;
       // A refusal's own words may say that its attempt applied nothing, which would mislead.
       String cause =
           lastRefusal == null || wasWithheld
               ? failure.message()
               : "the last attempt ended with " + failure.code().wireName();
+      if (isFinal && wasRefusedForGood) {
+        cause += ": " + failure.message();
+      }
       failure =
           new Failure(
-              isFinal ? failure.code() : ErrorCode.UNKNOWN_OUTCOME,
+              isFinal ? ErrorCode.OUTCOME_FORGOTTEN : ErrorCode.UNKNOWN_OUTCOME,
               "the commit with writer \"%s\" and seq %d may or may not apply: %s"
                   .formatted(retryKey.writer(), retryKey.seq(), cause));
     }

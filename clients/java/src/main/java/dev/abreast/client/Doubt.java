@@ -12,16 +12,16 @@ final class Doubt {
   /**
    * When and as whom an attempt is made. Any one clock may stand still while a machine sleeps.
    *
-   * @param nodeMillis the node's time of day, or {@link Protocol#NONE}
+   * @param clusterMillis the cluster's time of day, or {@link Protocol#NONE}
    * @param writers names the scope in which the node looks up a writer
    */
   record Occasion(
-      long monotonicMillis, long unixMillis, long nodeMillis, @Nullable String writers) {
+      long monotonicMillis, long unixMillis, long clusterMillis, @Nullable String writers) {
     long millisSince(Occasion earlier) {
-      boolean nodesTell = nodeMillis != Protocol.NONE && earlier.nodeMillis != Protocol.NONE;
+      boolean nodesTell = clusterMillis != Protocol.NONE && earlier.clusterMillis != Protocol.NONE;
       return Math.max(
           Math.max(monotonicMillis - earlier.monotonicMillis, unixMillis - earlier.unixMillis),
-          nodesTell ? nodeMillis - earlier.nodeMillis : 0);
+          nodesTell ? clusterMillis - earlier.clusterMillis : 0);
     }
   }
 

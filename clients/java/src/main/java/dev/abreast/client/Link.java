@@ -145,9 +145,9 @@ final class Link {
     return new Doubt.Occasion(
         nowMillis,
         environment.unixMillis(),
-        hello.timeMillis() == Protocol.NONE
+        hello.clusterTimeMillis() == Protocol.NONE
             ? Protocol.NONE
-            : hello.timeMillis() + nowMillis - used.greetedAtMillis,
+            : hello.clusterTimeMillis() + nowMillis - used.greetedAtMillis,
         isScoped ? writers : null);
   }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * clocks may be at fault instead, so a probe decides: its answer queues behind the same pushes.
  *
  * <p>First snapshots and results tell nothing by their time. So a probe goes while those arrive
- * too, but groups stay live until it is overdue.
+ * too, but groups stay live until it is overdue. It may wait behind the client's own commits, so
+ * each prompt answer to one gives it more time.
  */
 final class PushDelay {
   /** How late a push may be, and how long a round trip may take, while groups count as live. */
@@ -30,6 +31,9 @@ final class PushDelay {
 
   /** The least gap between a push's time and its arrival, which is mostly that of the clocks. */
   private long usualGapMillis = Long.MAX_VALUE;
+
+  /** The same for the answers to commits, since the last probe that was answered in time. */
+  private long commitGapMillis = Long.MAX_VALUE;
 
   private long lastGapMillis = Long.MAX_VALUE;
   private long lastTimeMillis = Long.MIN_VALUE;
@@ -87,6 +91,15 @@ final class PushDelay {
     return onWait(waitedMillis);
   }
 
+  /** Notes the answer to a commit, before {@link #onMessage}. No push waits behind one in time. */
+  void onCommitted(long timeMillis) {
+    long gapMillis = environment.monotonicMillis() - timeMillis;
+    commitGapMillis = Math.min(Math.min(commitGapMillis, usualGapMillis), gapMillis);
+    if (gapMillis - commitGapMillis <= UNTIMED_MILLIS) {
+      noteInTime();
+    }
+  }
+
   /** Notes any message, before it is handled, and says whether a delay begins. */
   boolean onMessage(int bytes) {
     untimedBytes += bytes;
@@ -125,6 +138,7 @@ final class PushDelay {
       return false;
     }
     unansweredId = Protocol.NO_ID;
+    commitGapMillis = Long.MAX_VALUE;
     noteInTime();
     if (!isLate) {
       return false;

@@ -253,6 +253,9 @@ final class Session implements Link.Listener {
       runBeganAtMillis = nowMillis;
     }
     noticeAtMillis = response instanceof Response.Lagging ? nowMillis : Long.MIN_VALUE;
+    if (response instanceof Response.Committed committed) {
+      delay.onCommitted(committed.timeMillis());
+    }
     if (delay.onMessage(link.messageBytes)) {
       reviewGroups();
     }

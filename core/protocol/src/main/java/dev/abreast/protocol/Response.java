@@ -35,6 +35,7 @@ public sealed interface Response {
    * @param stay whether a new client should settle here, and not at the first of {@code nodes}
    * @param full whether this node would refuse a group
    * @param writers names the scope of the client's own writers, if it is a console
+   * @param clusterTimeMillis the leader's clock as this node knows it, or else {@code timeMillis}
    */
   record Hello(
       int protocol,
@@ -48,7 +49,8 @@ public sealed interface Response {
       int sharedBy,
       boolean stay,
       boolean full,
-      @Nullable String writers)
+      @Nullable String writers,
+      long clusterTimeMillis)
       implements Response {
     public Hello(int protocol, String cluster, String node, long revision, List<String> nodes) {
       this(
@@ -63,7 +65,8 @@ public sealed interface Response {
           1,
           false,
           false,
-          null);
+          null,
+          Protocol.NONE);
     }
 
     /** Whether a refusal by this node means that no other has room either. */

@@ -137,6 +137,9 @@ public final class ResponseJson {
       if (hello.full()) {
         out.writeBooleanProperty("full", true);
       }
+      if (hello.clusterTimeMillis() != hello.timeMillis()) {
+        JsonOutput.optional(out, "cluster_time", hello.clusterTimeMillis());
+      }
       if (hello.writers() != null) {
         out.writeStringProperty("writers", hello.writers());
       }

@@ -48,6 +48,7 @@ final class ResponseReader {
   private boolean stay;
   private boolean full;
   private @Nullable String writers;
+  private long clusterTimeMillis = Protocol.NONE;
   private long revision = Protocol.NONE;
   private long base = Protocol.NONE;
   private long first = Protocol.NONE;
@@ -99,6 +100,7 @@ final class ResponseReader {
       case "shared_by" -> sharedBy = MemberJson.position(in);
       case "stay" -> stay = in.bool();
       case "full" -> full = in.bool();
+      case "cluster_time" -> clusterTimeMillis = in.natural();
       case "writers" -> writers = in.string();
       case "features" -> features = in.list(JsonInput::string);
       case "nodes" -> nodes = in.list(JsonInput::string);
@@ -149,7 +151,8 @@ final class ResponseReader {
               sharedBy,
               stay,
               full,
-              writers);
+              writers,
+              clusterTimeMillis == Protocol.NONE ? timeMillis : clusterTimeMillis);
       case "alive" -> new Response.Alive(epoch, nodes);
       case "committed" -> new Response.Committed(id, revision(), timeMillis, returned);
       case "result" -> new Response.Result(id, revision(), timeMillis, wholeMembers());

@@ -29,10 +29,13 @@ final class NamedNodes {
    */
   List<String> news(List<String> best, long nowNanos) {
     checkedNanos = nowNanos;
-    if (named.containsAll(best)) {
-      return List.of();
-    }
+    return named.containsAll(best) ? List.of() : reordered(best);
+  }
+
+  /** The same, but a new order is news too. A client hands its groups over to the first node. */
+  List<String> reordered(List<String> best) {
+    List<String> before = named;
     named = Stream.concat(best.stream(), named.stream()).distinct().limit(MOST).toList();
-    return named;
+    return named.equals(before) ? List.of() : named;
   }
 }

@@ -268,6 +268,7 @@ final class Session {
     Placement placement = place(accepted);
     boolean isFull = backend.engine().isFull();
     List<String> others = namedNodes.news(placement.others(), thread.nanoTime());
+    long nowMillis = thread.unixMillis();
     send(
         ResponseJson.encode(
             new Response.Hello(
@@ -277,12 +278,13 @@ final class Session {
                 revision,
                 others,
                 Protocol.FEATURES,
-                thread.unixMillis(),
+                nowMillis,
                 toldEpoch,
                 backend.replication().nodesAtOwnUrl(),
                 placement.isHere() && (!isFull || others.isEmpty()),
                 isFull,
-                accepted.caller().isConfined() ? CommitEncoder.scoped(accepted, "") : null)));
+                accepted.caller().isConfined() ? CommitEncoder.scoped(accepted, "") : null,
+                backend.replication().clockMillis(nowMillis))));
     PortCounters traffic = backend.traffic();
     if (traffic.isDraining()) {
       traffic.connectionRefused();
@@ -308,9 +310,7 @@ final class Session {
   }
 
   /** Tells of a later epoch, or of nodes to fail over to, and says whether there was such news. */
-  private boolean tellOfCluster(Grant client, boolean withNodes) {
-    List<String> others =
-        withNodes ? namedNodes.news(place(client).others(), thread.nanoTime()) : List.of();
+  private boolean tellOfCluster(List<String> others) {
     if (backend.replication().epoch() <= toldEpoch && others.isEmpty()) {
       return false;
     }
@@ -336,7 +336,11 @@ final class Session {
       if (thread.lane().isSweepLate()) {
         console.checkLag();
       }
-      if (!tellOfCluster(grant, namedNodes.isCheckDue(thread.nanoTime())) && silent) {
+      List<String> others =
+          namedNodes.isCheckDue(thread.nanoTime())
+              ? namedNodes.news(place(grant).others(), thread.nanoTime())
+              : List.of();
+      if (!tellOfCluster(others) && silent) {
         console.keepAlive();
       }
     }
@@ -362,7 +366,7 @@ final class Session {
   /** Tells the client that the node is stopping, unless it has yet to be greeted. */
   boolean warnOfStop() {
     if (grant != null) {
-      tellOfCluster(grant, true);
+      tellOfCluster(namedNodes.reordered(place(grant).others()));
       send(ResponseJson.encode(new Response.Stopping()));
     }
     return grant != null;

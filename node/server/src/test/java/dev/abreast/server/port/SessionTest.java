@@ -132,6 +132,19 @@ class SessionTest extends WithBackend {
         .containsExactly(List.of("http://new", "http://old"));
   }
 
+  @Test
+  void aNodeThatHasGoneIsNamedLastBeforeAClientsOwnStops() {
+    var others = new AtomicReference<>(List.of("http://gone", "http://well"));
+    Session placed = sessionAmong(_ -> others.get());
+    placed.accept(Grant.UNRESTRICTED);
+    others.set(List.of("http://well"));
+
+    placed.warnOfStop();
+
+    assertThat(client.received(Response.Alive.class).map(Response.Alive::nodes))
+        .containsExactly(List.of("http://well", "http://gone"));
+  }
+
   /** {@code others} gives the other nodes for a client's key. */
   private Session sessionAmong(Function<Object, List<String>> others) {
     InvocationHandler placesAtKey =
@@ -139,10 +152,26 @@ class SessionTest extends WithBackend {
             method.getName().equals("place")
                 ? new Placement(false, others.apply(arguments[0]))
                 : method.invoke(backend.replication(), arguments);
+    return sessionIn(placesAtKey);
+  }
+
+  @Test
+  void aGreetingHasTheLeadersTime() {
+    sessionIn((_, method, arguments) ->
+            method.getName().equals("clockMillis")
+                ? 1234L
+                : method.invoke(backend.replication(), arguments))
+        .accept(Grant.UNRESTRICTED);
+
+    assertThat(client.received(Response.Hello.class).map(Response.Hello::clusterTimeMillis))
+        .containsExactly(1234L);
+  }
+
+  private Session sessionIn(InvocationHandler replication) {
     var cluster =
         (Replication)
             Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Replication.class}, placesAtKey);
+                getClass().getClassLoader(), new Class<?>[] {Replication.class}, replication);
     var placing =
         new Backend(
             "test", cluster, engine, backend.gate(), backend.traffic(), backend.background());
