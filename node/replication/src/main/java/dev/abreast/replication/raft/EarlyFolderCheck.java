@@ -1,10 +1,15 @@
 package dev.abreast.replication.raft;
 
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * them would show it.
  *
  * <p>It lets an upgrade pass, in which the voter was stopped cleanly since the machine's last boot,
- * or another voter is running. Otherwise the operator must say that the folder is current. The
- * answer is kept, since the cluster can't be outgrown any more. The keeper thread calls it, and any
- * thread may ask for its state.
+ * or a running voter names the same voters. Otherwise the operator must say that the folder is
+ * current. The answer is kept, since the cluster can't be outgrown any more. The keeper thread
+ * calls it, and any thread may ask for its state.
  */
 final class EarlyFolderCheck {
   private static final int LAST_LEVEL_WITHOUT_LIMIT = 6;
@@ -52,9 +57,11 @@ final class EarlyFolderCheck {
   }
 
   /** Whether the voter may go on. It may take a few seconds. */
-  boolean tryToSettle() throws IOException {
-    if (doubtedVoters > 0 && (Files.exists(answer) || isAnotherRunning())) {
+  boolean tryToSettle(RaftDisk disk) throws IOException {
+    if (doubtedVoters > 0 && Files.exists(answer)) {
       noteAnswer();
+      doubtedVoters = 0;
+    } else if (doubtedVoters > 0 && learnFromOthers(disk)) {
       doubtedVoters = 0;
     }
     return doubtedVoters == 0;
@@ -70,14 +77,45 @@ final class EarlyFolderCheck {
     return doubtedVoters == 0
         ? null
         : ("waiting to be told that this folder is current. Release 0.7.0 or an earlier one wrote"
-                + " it, and could have added voters since. If it is not an old copy, create the"
-                + " empty file %s. Otherwise start on an empty folder, with the present --voters")
-            .formatted(answer);
+                + " it, and could have added voters since. If it is not an old copy, run"
+                + " `touch %s`. Otherwise start on an empty folder, with the present --voters")
+            .formatted(answer.toAbsolutePath());
   }
 
-  private boolean isAnotherRunning() {
-    return RollCall.take(transport, config.others(), RaftMessages.Ask.STATUS).values().stream()
-        .anyMatch(said -> said.whole() && said.clusterId().equals(config.folder().clusterId()));
+  /** Whether a running voter ends the doubt. What it proves, either way, is kept. */
+  private boolean learnFromOthers(RaftDisk disk) throws IOException {
+    Set<Address> logged = Set.copyOf(Objects.requireNonNull(disk.membership()).everyone());
+    List<VoterStatus> heard = askOthers(logged);
+    boolean isPair = logged.size() > 1;
+    if (isPair
+        && heard.stream().anyMatch(said -> knowsLaterVoters(said, logged, disk.position()))) {
+      // Or this voter would vouch for the other of its pair, if that were put back too.
+      disk.vote().setWhole(false);
+      return true;
+    }
+    if (heard.stream().anyMatch(said -> said.whole() && names(said, logged))) {
+      noteAnswer();
+      return true;
+    }
+    // An only voter's log can't be compared with another. Admission goes by their epochs.
+    return heard.stream().anyMatch(said -> isPair ? said.leads() : said.whole());
+  }
+
+  private List<VoterStatus> askOthers(Set<Address> logged) {
+    Set<Address> others = new HashSet<>(config.others());
+    others.addAll(logged);
+    others.remove(config.self());
+    return RollCall.take(transport, others, RaftMessages.Ask.STATUS).values().stream()
+        .filter(said -> said.clusterId().equals(config.folder().clusterId()))
+        .toList();
+  }
+
+  private static boolean knowsLaterVoters(VoterStatus said, Set<Address> logged, LogPosition end) {
+    return said.voters().size() > 1 && !names(said, logged) && end.isBelow(said.position());
+  }
+
+  private static boolean names(VoterStatus said, Set<Address> voters) {
+    return Set.copyOf(said.voters()).equals(voters);
   }
 
   private void noteAnswer() throws IOException {

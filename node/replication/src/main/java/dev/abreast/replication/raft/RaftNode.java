@@ -274,7 +274,7 @@ public final class RaftNode implements AutoCloseable {
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
       }
-      while (!earlyFolder.tryToSettle()) {
+      while (!earlyFolder.tryToSettle(opened)) {
         if (stopped.await(TICK_MILLIS, MILLISECONDS)) {
           return;
         }

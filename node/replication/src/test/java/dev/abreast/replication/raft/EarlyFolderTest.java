@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Failure;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +66,50 @@ class EarlyFolderTest extends PlayedVotersTestBase {
 
     other.up = true;
     await(node::leads);
+  }
+
+  @Test
+  void itAsksTheOtherOfItsPairThoughOnlyItsLogNamesThatOne() throws Exception {
+    crashAtLevel(6, 1);
+
+    start(List.of(self));
+
+    await(node::leads);
+  }
+
+  @Test
+  void oneThatHasHeardOfLaterVotersNeverVouchesForTheOtherOfItsPair() throws Exception {
+    crashAtLevel(6, 1);
+    List<Address> pair = everyone();
+    Played other = others.getFirst();
+    other.position = new LogPosition(99, 99);
+    others.add(new Played());
+    others.getLast().up = false;
+
+    for (int run = 0; run < 2; run++) {
+      start(pair);
+      await(() -> String.valueOf(node.waitingFor()).contains("to hear from"));
+      Transport links = other.newLinks();
+      Object answer = other.send(links, RaftMessages.Ask.STATUS).join();
+      links.close();
+      assertThat(answer)
+          .isInstanceOfSatisfying(VoterStatus.class, said -> assertThat(said.whole()).isFalse());
+      assertThat(root.resolve("is-current")).doesNotExist();
+      node.close();
+      other.up = false;
+    }
+  }
+
+  @Test
+  void aCopyFromBeforeThePairProvesNothing() throws Exception {
+    crashAtLevel(6, 1);
+    Played other = others.getFirst();
+    other.isAlone = true;
+
+    start();
+    other.awaitRounds(3);
+
+    assertThat(asks()).isTrue();
   }
 
   @ParameterizedTest
