@@ -14,6 +14,7 @@ One or two voters now wait for the operator, unless the start looks like an ordi
 | --- | --- |
 | A copy of a cleanly stopped voter, put back with no reboot | It is byte for byte an upgrade in place, which must work unasked |
 | A snapshot of a running voter that has applied no new entry since its start, put back with no reboot | A tester of disks, a model, showed this. We compared every file of such a voter of 0.7.0 before and after a clean stop, and none differed. So it is the case above |
+| A folder of release 0.1.0 or 0.2.0 | Those leave no sign of a clean stop. At first they always asked, and a tester found that this stopped an ordinary upgrade |
 | Three voters of a cluster that grew to seven | They are a cluster of three that is upgraded after a crash, which must work unasked too |
 | A machine that comes back with its old program, or the other of its pair | That program asks nothing. A new secret shuts it out, but the secret is the operator's file, so the manual gives that step |
 

@@ -16,7 +16,7 @@ it then sets its data aside without having served anybody.
 Behind a partition the voter can't find out by itself. Take two runs. In one the cluster never grew, and the voter restarts. In the other it grew, the disk
 was put back, and no packet passes. The voter reads the same files and hears the same silence in both.
 
-But only release 0.7.0 and earlier ones could grow it. So it now asks the operator, once, if its log ends at feature level 6 or lower and names one or two voters.
+But only release 0.7.0 and earlier ones could grow it. So it now asks the operator, once, if its log ends at a feature level from 2 to 6 and names one or two voters.
 It skips the question on signs of an ordinary upgrade: `raft/applied` was sealed on this boot, or another voter answers. A waiting voter of a pair gives no answer.
 [What that leaves open](../old-disks-that-still-lead.md) is a known issue.
 

@@ -3,7 +3,7 @@
 // Good: the pair acknowledges nothing, and all five end up with the same rows.
 // Its scene depends on timing.
 const { addVoter, leader, log, run, snapshot, startNode } = require("../../known-issues/lib");
-const { allAgree, oldNode, tryToCommit, up, write } = require("../lib/steps");
+const { allAgree, callCurrent, oldNode, tryToCommit, up, write } = require("../lib/steps");
 
 run(async () => {
   const five = [0, 1, 2, 3, 4];
@@ -27,6 +27,7 @@ run(async () => {
 
   for (const n of others) n.signal("SIGSTOP");
   for (const putBack of putBacks) putBack();
+  for (const n of pair) callCurrent(n);
   for (const n of pair) n.start();
   const given = await tryToCommit(pair[0]);
   log("the pair acknowledged", given);

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back one or two voters whose folders release 0.7.0 or an earlier one wrote. Those had no
+ * Holds back one or two voters whose folders a release from 0.3.0 to 0.7.0 wrote. Those had no
  * {@link GrowthLimit}, so the folders may be snapshots of what is now a minority, and nothing in
  * them would show it.
  *
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * calls it, and any thread may ask for its state.
  */
 final class EarlyFolderCheck {
+  /** Releases before 0.3.0 leave no sign of a clean stop, so every upgrade from them would wait. */
+  private static final int FIRST_LEVEL_WITH_MARK = 2;
+
   private static final int LAST_LEVEL_WITHOUT_LIMIT = 6;
   private static final int MOST_VOTERS = 2;
 
@@ -39,9 +42,11 @@ final class EarlyFolderCheck {
 
   /** To be called before any other voter hears of the disk. The machine holds its checkpoint. */
   void start(RaftDisk disk, StateMachine machine) throws IOException {
-    if (!disk.isWhole()
-        || disk.lastLevel(machine) > LAST_LEVEL_WITHOUT_LIMIT
-        || Files.exists(answer)) {
+    if (!disk.isWhole() || Files.exists(answer)) {
+      return;
+    }
+    int level = disk.lastLevel(machine);
+    if (level < FIRST_LEVEL_WITH_MARK || level > LAST_LEVEL_WITHOUT_LIMIT) {
       return;
     }
     Membership members = disk.membership();

@@ -113,8 +113,8 @@ class EarlyFolderTest extends PlayedVotersTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"7, 0", "6, 2"})
-  void aLaterLevelOrALargerClusterNeedsNoAnswer(int level, int played) throws Exception {
+  @CsvSource({"1, 0", "7, 0", "6, 2"})
+  void anotherLevelOrALargerClusterNeedsNoAnswer(int level, int played) throws Exception {
     crashAtLevel(level, played);
 
     assertLeadsUnasked();
