@@ -73,8 +73,9 @@ final class Admission {
     this.own = own;
   }
 
-  /** Starts asking. The future completes on the transport's thread. */
-  CompletableFuture<Admit> start() {
+  /** Starts asking, these voters too. The future completes on the transport's thread. */
+  CompletableFuture<Admit> start(List<Address> heardOf) {
+    acquaintances.addAll(heardOf);
     transport.after(0, () -> new Round().ask());
     return admitted;
   }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,8 @@ final class EarlyFolderCheck {
   private final RaftConfig config;
   private final Transport transport;
   private final Path answer;
+  private final Set<Address> callers = ConcurrentHashMap.newKeySet();
+  private List<Address> laterVoters = List.of();
   private volatile int doubtedVoters;
 
   EarlyFolderCheck(RaftConfig config, Transport transport) {
@@ -77,6 +80,16 @@ final class EarlyFolderCheck {
     return doubtedVoters > 1;
   }
 
+  /** Any thread says whom it has refused, so that this voter asks that one too. */
+  void noteCaller(Address caller) {
+    callers.add(caller);
+  }
+
+  /** Those who have turned out to vote since the folder was written, if any have. */
+  List<Address> laterVoters() {
+    return laterVoters;
+  }
+
   /** What the voter waits for, or null. */
   @Nullable String reason() {
     return doubtedVoters == 0
@@ -96,6 +109,7 @@ final class EarlyFolderCheck {
         && heard.stream().anyMatch(said -> knowsLaterVoters(said, logged, disk.position()))) {
       // Or this voter would vouch for the other of its pair, if that were put back too.
       disk.vote().setWhole(false);
+      laterVoters = heard.stream().flatMap(said -> said.voters().stream()).distinct().toList();
       return true;
     }
     if (heard.stream().anyMatch(said -> said.whole() && names(said, logged))) {
@@ -103,12 +117,15 @@ final class EarlyFolderCheck {
       return true;
     }
     // An only voter's log can't be compared with another. Admission goes by their epochs.
-    return heard.stream().anyMatch(said -> isPair ? said.leads() : said.whole());
+    return heard.stream()
+        .anyMatch(
+            said -> isPair ? said.leads() && logged.containsAll(said.voters()) : said.whole());
   }
 
   private List<VoterStatus> askOthers(Set<Address> logged) {
     Set<Address> others = new HashSet<>(config.others());
     others.addAll(logged);
+    others.addAll(callers);
     others.remove(config.self());
     return RollCall.take(transport, others, RaftMessages.Ask.STATUS).values().stream()
         .filter(said -> said.clusterId().equals(config.folder().clusterId()))

@@ -101,6 +101,22 @@ class EarlyFolderTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void itLearnsOfLaterVotersFromOneThatSpeaksToIt() throws Exception {
+    crashAtLevel(6, 1);
+    others.getFirst().up = false;
+    assertAsks();
+    Played later = new Played();
+    others.add(later);
+    later.clusterId = folder.clusterId();
+    later.position = new LogPosition(99, 99);
+    later.barrier = later.position;
+
+    later.send(later.transport, RaftMessages.Ask.STATUS).join();
+
+    await(() -> String.valueOf(node.waitingFor()).startsWith("catching up"));
+  }
+
+  @Test
   void aCopyFromBeforeThePairProvesNothing() throws Exception {
     crashAtLevel(6, 1);
     Played other = others.getFirst();
