@@ -1,0 +1,46 @@
+// Release 0.3.0 adds a voter whose feed is held up, so it never hears the cluster's epoch. The other voters are removed, one of them while it is down.
+// After the upgrade that one starts again. Its later epoch looks like a growth that the only voter has missed, which sets the right data aside.
+// Good: the only voter keeps its data. CONTROL=1 doesn't hold the feed up.
+// Depends on timing.
+// Not in CI: it takes over a minute.
+const {
+  addVoter,
+  cli,
+  CONTROL,
+  keptIn,
+  log,
+  mustBeReady,
+  mustCommit,
+  network,
+  release,
+  removeVoter,
+  run,
+  until,
+  upgrade,
+} = require("../lib");
+
+run(async () => {
+  const net = await network(3);
+  const [first, second, newcomer] = net.nodes;
+  for (const n of net.nodes) n.launcher = release("0.3.0");
+  await mustBeReady(first.start([0, 1]), second.start([0, 1]));
+  await mustCommit(first, [{ put: ["Payment", 1] }]);
+  if (!CONTROL) net.set(net.linksOf(newcomer), { hold: true, onlyFeed: true });
+  await addVoter(newcomer.start([0, 1, 2]), first);
+  await second.stop("SIGTERM");
+  const remove = async () =>
+    !(await cli("voters", "remove", second.addressOf(1), "--url", first.url)).rc;
+  await until(remove, 60000, "the removal");
+  await removeVoter(first, first);
+  await first.stop();
+  net.heal();
+  await mustCommit(newcomer, [{ put: ["Payment", 2] }]);
+  await mustBeReady(await upgrade(newcomer, [2]));
+
+  await upgrade(second, [0, 1, 2]);
+  await until(() => second.status(), 60000, "the removed voter to listen");
+  const setAside = () => keptIn(newcomer).some((name) => name.startsWith("set-aside"));
+  await until(() => !newcomer.up || setAside(), 20000);
+  log("the only voter keeps", keptIn(newcomer), newcomer.tail(3));
+  return !setAside();
+});
