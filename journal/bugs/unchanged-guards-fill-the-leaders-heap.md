@@ -23,3 +23,5 @@ The rows are kept as JSON, and a `GuardRoom` of a sixteenth of the heap counts t
 ## Cost
 
 Each delta of such a guard decodes its rows again. Very many large guards at once take more tries.
+
+A first version cleared the rows before its console had closed, so a push in between failed the guard with `internal`. A tester of the fix, a model, found that. `GuardConsoleTest.aPushThatCrossesTheCloseIsNoFault` shows it.

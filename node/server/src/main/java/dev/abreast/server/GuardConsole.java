@@ -73,6 +73,10 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private long guardBytes;
   private long heldBytes;
+
+  /** Pushes may still arrive, until its console has closed. */
+  private boolean isReleased;
+
   private long revision = -1;
   private long wantedRevision = -1;
   private Consumer<Verdicts> answer = _ -> {};
@@ -89,7 +93,7 @@ final class GuardConsole implements GuardViews, Outlet {
   /** Parameters or rows that can't be read back refuse the commit, and must not halt the leader. */
   private void attempt(Runnable step) {
     try {
-      if (failure == null) {
+      if (failure == null && !isReleased) {
         step.run();
         weigh();
       }
@@ -247,6 +251,7 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   private void release() {
+    isReleased = true;
     if (console != null) {
       Console closing = console;
       // It may be in the middle of a push.

@@ -87,6 +87,26 @@ final class GuardConsoleTest implements ClusterLink {
   }
 
   @Test
+  void aPushThatCrossesTheCloseIsNoFault() {
+    for (int steps = 0; steps < 40; steps++) {
+      try (Graph graph = new Graph()) {
+        var engine = engineOn(graph);
+        var guard = new Guard.Some(new Member("MATCH (l:Load) RETURN count(l)"));
+        var views = viewsOf(new Commit(List.of(guard), List.of()), engine);
+        graph.apply(0, Commit.of(new Change.Put(new VertexId("Load", 1L), Update.NONE)));
+        engine.onRevision();
+        views.verdictsAt(1, _ -> {});
+        for (int i = 0; i < steps && !tasks.isEmpty(); i++) {
+          tasks.remove().run();
+        }
+        views.close();
+        runTasks();
+        assertThat(views.failure()).as("closed after %d tasks", steps).isNull();
+      }
+    }
+  }
+
+  @Test
   void aGroupThatEndedForNowIsNotReportedAsFaulty() {
     try (Graph graph = new Graph()) {
       var engine = engineOn(graph);
