@@ -519,6 +519,18 @@ class ImportRerunTest extends InShell {
     }
   }
 
+  @Test
+  void rowsThatNoConstraintRefusesAreLoadedAsWritten() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT place FOR (t:Truck) REQUIRE (t.dock, t.slot) IS UNIQUE'}");
+    commit(
+        "{'cypher':'CREATE (:Truck {id: 1, dock: 1, slot: 1}), (:Truck {id: 2, dock: 2, slot: 1})'}");
+    var swap = Map.of(0, "id,dock,slot", 1, "1,2,0", 1500, "2,1,1", 1501, "1,2,1");
+    write("docks.csv", 1600, i -> swap.getOrDefault(i, (10 + i) + ",3," + i));
+    load("--nodes=Truck=docks.csv").result();
+    assertThat(rows("MATCH (t:Truck) WHERE t.id < 10 RETURN t.dock, t.slot ORDER BY t.id"))
+        .isEqualTo("[[2,1],[1,1]]");
+  }
+
   private void startNode(String data) throws Exception {
     node = shell.loneVoter(data, port).awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);

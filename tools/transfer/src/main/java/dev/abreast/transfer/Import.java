@@ -298,7 +298,7 @@ public final class Import {
             reruns.markRefusal(source, line).forEach(marks::add);
             return marks;
           };
-      Consumer<Batch> out = batch -> loader.add(passed.replaceIn(batch), atRefusal);
+      Consumer<Batch> out = batch -> loader.add(batch, passed.replaceIn(batch), atRefusal);
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {

@@ -47,12 +47,21 @@ final class Loader {
    * @param commit the batch's own, or what is left to do once that has applied
    * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
    *     null if the input can't be corrected
+   * @param substitute the same lines, to be tried if a constraint refuses the batch
    */
   private record Step(
-      long number, Batch batch, Commit commit, @Nullable LongFunction<List<Change>> atRefusal) {
+      long number,
+      Batch batch,
+      Commit commit,
+      @Nullable LongFunction<List<Change>> atRefusal,
+      Batch substitute) {
+    Step substituted() {
+      return new Step(number, substitute, substitute.commit(), atRefusal, substitute);
+    }
+
     Step from(long line) {
       Batch rest = batch.from(line);
-      return new Step(number, rest, rest.commit(), atRefusal);
+      return new Step(number, rest, rest.commit(), atRefusal, substitute.from(line));
     }
   }
 
@@ -103,12 +112,12 @@ final class Loader {
 
   /** For input that can't be corrected. After a refusal, a later run tries the same batch again. */
   void add(Batch batch) {
-    add(batch, null);
+    add(batch, batch, null);
   }
 
   /** If the data refuses a line, {@code atRefusal}'s changes follow the lines before it. */
-  void add(Batch batch, @Nullable LongFunction<List<Change>> atRefusal) {
-    Step whole = new Step(++batches, batch, batch.commit(), atRefusal);
+  void add(Batch batch, Batch substitute, @Nullable LongFunction<List<Change>> atRefusal) {
+    Step whole = new Step(++batches, batch, batch.commit(), atRefusal, substitute);
     if (batches <= claim.earlierBatches()) {
       passOver(batch.commit().changes().size());
       return;
@@ -210,7 +219,7 @@ final class Loader {
     if (failure != null) {
       throw stop(step, applyLinesBefore(step, failure));
     }
-    var _ = send(new Step(step.number(), step.batch(), after, null));
+    var _ = send(new Step(step.number(), step.batch(), after, null, step.batch()));
   }
 
   /** The client says so at once, and sends nothing. */
@@ -257,6 +266,10 @@ final class Loader {
           }
           sendAllAgain(oldest.step());
         }
+        case Failure failure
+            when failure.code() == ErrorCode.BAD_VALUE
+                && !oldest.step().substitute().commit().equals(oldest.step().batch().commit()) ->
+            sendAllAgain(oldest.step().substituted());
         case Failure failure -> {
           Step step = oldest.step();
           Refusal refusal = applyLinesBefore(step, failure);

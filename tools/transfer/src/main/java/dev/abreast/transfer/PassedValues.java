@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once the rows {@code 1,A}, {@code 1,B} and {@code 2,A} are loaded, a constraint refuses the
  * first of them. So this finds the last place in the input at which all the unique values that it
- * changes are as the graph has them. Before that place, rows set those values in place of their
- * own. A later row would have set each anyway, so from that place on the graph is the same.
+ * changes are as the graph has them. Before that place, a batch that is refused sets those values
+ * in place of its own. A later row would have set each anyway, so from that place on the graph is
+ * the same.
  */
 final class PassedValues {
   /** These bound its memory. A row that it misses can only be refused. */
@@ -100,7 +101,7 @@ final class PassedValues {
         });
   }
 
-  /** What to load for the next batch of the input. */
+  /** What to load if the next batch of the input is refused. */
   Batch replaceIn(Batch batch) {
     if (place >= loadedPlace) {
       return batch;
