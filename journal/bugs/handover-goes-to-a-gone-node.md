@@ -14,12 +14,13 @@ A node told its clients of other nodes only if one was new to them, and a handov
 
 ## Fix
 
-Before `stopping`, a node sends the current order if it differs from the last that it sent.
+Before `stopping`, a node sends the current order if it differs from the last that it sent. That alone did not mend the case, since the nodes still named the retired one after 25 s. Why they keep it so long was not traced.
+So in both clients a forerunner that is lost before its greeting now tries the next node, up to eight times. A first try of that failed, since a client doubts all hints once its first has failed. A further dial now takes a hint even so, if there is nothing else.
 
 ## Test
 
-`SessionTest.aNodeThatHasGoneIsNamedLastBeforeAClientsOwnStops`.
+`SessionTest.aNodeThatHasGoneIsNamedLastBeforeAClientsOwnStops`, and the protocol case "a forerunner that is not greeted tries the next node", which was seen to fail in JavaScript only.
 
 ## Cost
 
-One more short message for each client of a stopping node. A handover is still given up if its node has died too recently for the cluster to know.
+One more short message for each client of a stopping node. A gone node that stays silent, instead of refusing the connection, still uses up part of the time for a handover.

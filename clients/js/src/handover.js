@@ -5,7 +5,7 @@ import { encode } from "./json.js";
 /** After the client has left, the forerunner keeps the views in use for this long. */
 const OVERLAP_MS = 1000;
 
-/** How often an address that several nodes share is dialled again, to reach the right one. */
+/** How often a dial is repeated that has reached no node, or the wrong one of several. */
 const MOST_REDIALS = 8;
 
 /**
@@ -30,7 +30,7 @@ export class Handover {
   #overlap;
 
   /**
-   * @param {(onMessage: (message: Message) => void, onLost: () => void) => Connection | undefined} dial
+   * @param {(onMessage: (message: Message) => void, onLost: () => void, isRedial: boolean) => Connection | undefined} dial
    *   opens a forerunner, if there is a node for it
    * @param {(request: string) => void} send sends to the node in use
    */
@@ -46,10 +46,13 @@ export class Handover {
   begin(stopping, groups, redials = 0) {
     this.close();
     this.#isWaiting = true;
+    const dialAgain = () => {
+      this.begin(stopping, redials < MOST_REDIALS ? groups : new Map(), redials + 1);
+    };
     /** @param {Message} message */
     const onMessage = (message) => {
       if (message.op === "hello" && message.shared_by && message.node === stopping) {
-        this.begin(stopping, redials < MOST_REDIALS ? groups : new Map(), redials + 1);
+        dialAgain();
       } else if (message.op === "hello") {
         this.#name = message.node;
         this.#redials = 0;
@@ -60,10 +63,12 @@ export class Handover {
       }
     };
     const onLost = () => {
+      // A node that has gone stays in the hints for a while.
+      if (this.#isWaiting && this.#destination === undefined) return dialAgain();
       this.close();
       this.#endWait();
     };
-    if (groups.size > 0) this.#forerunner = this.#dial(onMessage, onLost);
+    if (groups.size > 0) this.#forerunner = this.#dial(onMessage, onLost, redials > 0);
     if (!this.#forerunner) this.#endWait();
   }
 

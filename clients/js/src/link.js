@@ -77,9 +77,11 @@ export class Link {
     (to, reason) => this.#move(reason, { to }),
   );
   #handover = new Handover(
-    (onMessage, onLost) =>
+    (onMessage, onLost, isRedial) =>
       this.#dialAside(
-        this.#nodes.besides(this.node, undefined, 1) ?? (this.sharedBy > 1 ? this.node : undefined),
+        this.#nodes.besides(this.node, undefined, 1) ??
+          (this.sharedBy > 1 ? this.node : undefined) ??
+          (isRedial ? this.#nodes.hintBesides(this.node) : undefined),
         onMessage,
         onLost,
       ),

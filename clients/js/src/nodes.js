@@ -104,6 +104,14 @@ export class Nodes {
     return draw(hints) ?? draw(this.#seeds.filter(isUntried));
   }
 
+  /**
+   * The best hint that is not shunned, even if no hint has worked yet.
+   * @param {string | undefined} other
+   */
+  hintBesides(other) {
+    return this.#hints.find((node) => node !== other && !this.#isShunned(node));
+  }
+
   get #doubtsHints() {
     return this.#hintFailed && !this.#hintWorked;
   }

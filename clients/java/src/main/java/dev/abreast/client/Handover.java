@@ -20,7 +20,7 @@ final class Handover {
   /** After the link has left, the forerunner keeps the views in use for this long. */
   private static final long OVERLAP_MILLIS = 1000;
 
-  /** How often an address that several nodes share is dialled again, to reach the right one. */
+  /** How often a dial is repeated that has reached no node, or the wrong one of several. */
   private static final int MOST_REDIALS = 8;
 
   private final Environment environment;
@@ -41,13 +41,23 @@ final class Handover {
 
   /** {@code hello} is the greeting of the node that is stopping. */
   void begin(URI stopping, Response.Hello hello, List<Request> groups) {
+    dial(stopping, hello, groups, 0);
+  }
+
+  private void dial(URI stopping, Response.Hello hello, List<Request> groups, int redials) {
     close();
-    URI shared = hello.sharedBy() > 1 ? stopping : null;
-    URI next = groups.isEmpty() ? null : nodes.bestBesides(stopping).orElse(shared);
+    URI doubted = redials > 0 ? nodes.hintBesides(stopping).orElse(null) : null;
+    URI lastResort = hello.sharedBy() > 1 ? stopping : doubted;
+    URI next =
+        groups.isEmpty() || redials > MOST_REDIALS
+            ? null
+            : nodes.bestBesides(stopping).orElse(lastResort);
     if (next == null) {
       askToLeave();
     } else {
-      forerunner = new Forerunner(next, groups, hello.node(), 0);
+      forerunner =
+          new Forerunner(
+              next, groups, hello.node(), () -> dial(stopping, hello, groups, redials + 1));
     }
   }
 
@@ -100,7 +110,7 @@ final class Handover {
     private final List<Request> groups;
     private final Set<Long> unready = new HashSet<>();
     private final String stopping;
-    private final int redials;
+    private final Runnable dialAgain;
     private boolean isAwaited = true;
     private boolean isOverlapping;
 
@@ -109,22 +119,17 @@ final class Handover {
 
     private int misses;
 
-    Forerunner(URI node, List<Request> groups, String stopping, int redials) {
+    Forerunner(URI node, List<Request> groups, String stopping, Runnable dialAgain) {
       super(environment, link, node);
       this.groups = groups;
       this.stopping = stopping;
-      this.redials = redials;
+      this.dialAgain = dialAgain;
     }
 
     @Override
     void onGreeted(Response.Hello hello) {
       if (hello.sharedBy() > 1 && hello.node().equals(stopping)) {
-        Handover.this.close();
-        if (redials < MOST_REDIALS) {
-          forerunner = new Forerunner(node, groups, stopping, redials + 1);
-        } else {
-          endWait();
-        }
+        dialAgain.run();
         return;
       }
       nodes.reached(node);
@@ -146,6 +151,11 @@ final class Handover {
     @Override
     void onLost() {
       nodes.failed(node);
+      // A node that has gone stays in the hints for a while.
+      if (isAwaited && destination == null) {
+        dialAgain.run();
+        return;
+      }
       Handover.this.close();
       endWait();
     }

@@ -140,6 +140,11 @@ public final class NodeDirectory {
     return besides(other, monotonicMillis.getAsLong(), 1);
   }
 
+  /** The best hint that has not failed lately, even if no hint has worked yet. */
+  public Optional<URI> hintBesides(URI other) {
+    return hints.stream().filter(node -> !node.equals(other) && !isShunned(node)).findFirst();
+  }
+
   private Optional<URI> besides(@Nullable URI other, long atMillis, int bestHints) {
     Predicate<URI> isUntried = node -> !node.equals(other) && !isShunned(node, atMillis);
     Optional<URI> hint =
