@@ -23,3 +23,7 @@ The protocol case "behind a load balancer, the forerunner and then the client di
 ## Cost
 
 A few more connections in a handover. Among many nodes the client may still miss its forerunner, and is then stale as before.
+
+## A later fault
+
+Another model saw that a client dialled again only once. Leaving the wrong node closed the forerunner, which now stays until its overlap ends. The protocol case has a second wrong node, and was seen to fail in JavaScript without that fix.

@@ -74,6 +74,7 @@ export class Handover {
 
   /** The client has left its node. Returns where it should go, if a forerunner is there. */
   onLeft() {
+    if (this.#isOverlapping) return undefined;
     const to = this.#destination;
     this.#destination = undefined;
     this.#isWaiting = false;

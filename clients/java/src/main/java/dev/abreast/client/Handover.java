@@ -63,6 +63,9 @@ final class Handover {
 
   /** The link has left its node. Returns where it should go, if a forerunner is there. */
   @Nullable URI onLeft() {
+    if (forerunner != null && forerunner.isOverlapping) {
+      return null;
+    }
     URI to = destination;
     destination = null;
     if (forerunner == null || to == null) {
