@@ -15,6 +15,9 @@ Now each such row is compared with its edge before anything loads, parallel ones
 
 The first form compared all rows by a query, which went through all parallel edges for each batch. A rerun with 200,000 of them did not end in three minutes. From the tenth on they are now compared by guards, for which an added property is a difference too.
 
+A tester, a model, found two faults in that. A rerun was refused for a value that a line of JSON in the same command had set, so `NamedValues` now leaves such values out of the comparison (`aRowIsNotRefusedForAValueThatALineOfItsImportSets`).
+And a file that had grown cost a refused commit for each pair with many edges, since the guards expected an edge for each new row. The query now counts each pair's edges for them. Pairs that also have edges with keys still cost that commit. Only the tester's script timed this.
+
 Adding an edge would double every corrected row. Telling a correction by the file's path would need a record that stays in the graph, and would still merge a daily `payments.csv`.
 Two equal payments still merge, with a warning, since they look like a rerun. So do the edges of two imports that both check before either loads.
 

@@ -11,6 +11,7 @@ The follower looked for such edges when it read the `TRUNCATE`. For all other ve
 
 ## Fix
 It lists the table's edges, and unlinks each by both ends. The follower now sends no open pattern at all.
+At first it read all ends of a vertex as one list. A tester, a model, stopped it with a vertex whose ends passed the limit on a value. Such a vertex is now read in pages, each of which goes through all its edges (`aTruncateIsFollowedThoughTheEndsAtOneVertexFitNoList`).
 
 ## Test
 `FollowEdgesTest.edgesThatAreLinkedWhileAJoinTableIsReloadedStay`.

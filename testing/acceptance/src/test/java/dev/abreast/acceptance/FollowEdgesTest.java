@@ -421,6 +421,24 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aTruncateIsFollowedThoughTheEndsAtOneVertexFitNoList() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE lists (id int PRIMARY KEY); CREATE TABLE pages (id text PRIMARY KEY);
+        CREATE TABLE members (list_id int REFERENCES lists, page_id text REFERENCES pages,
+          PRIMARY KEY (list_id, page_id));
+        INSERT INTO lists VALUES (1), (2);
+        INSERT INTO pages SELECT rpad(md5(g::text), 500, 'x') FROM generate_series(1, 35000) g;
+        INSERT INTO members SELECT 1, id FROM pages UNION ALL SELECT 2, min(id) FROM pages\
+        """);
+    Program follower = follow("--in-steps").awaitOutput("Following");
+    String count = "MATCH ()-[m:MEMBERS]->() RETURN count(m)";
+    awaitRows(follower, count, "[[35001]]");
+    database.execute("TRUNCATE members");
+    awaitRows(follower, count, "[[0]]");
+  }
+
+  @Test
   void aFirstCopyKeepsTheVerticesThatCameWhileItWaited() throws Exception {
     database.execute(FLEET);
     Program follower;

@@ -531,6 +531,34 @@ class ImportRerunTest extends InShell {
         .isEqualTo("[[2,1],[1,1]]");
   }
 
+  @Test
+  void theLinesBeforeOneThatAConstraintRefusesAreLoadedAsWritten() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT depot FOR (d:Depot) REQUIRE d.n IS UNIQUE'}");
+    commit("{'cypher':'CREATE (:Truck {id: 1, n: 1, owner: 1}), (:Depot {id: 1, n: 1})'}");
+    var changes =
+        List.of(
+            "['Truck',1],'set':{'n':2,'owner':2}",
+            "['Depot',2],'set':{'n':1}",
+            "['Truck',1],'set':{'n':1,'owner':1}");
+    write("lease.jsonl", 3, i -> "{'do':[{'put':%s}]}".formatted(changes.get(i)));
+    assertThat(load("lease.jsonl").awaitOutput("line 2").exitCode()).isEqualTo(3);
+    assertThat(rows("MATCH (t:Truck) RETURN t.n, t.owner")).isEqualTo("[[2,2]]");
+  }
+
+  @Test
+  void aRowIsNotRefusedForAValueThatALineOfItsImportSets() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    String link = "{'link':[['A',1],'PAID',['A',2]],'set':{'%s':6}}";
+    write("paid.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents,day" : "1,2,5,1");
+    write("more.jsonl", 1, _ -> "{'do':[%s]}".formatted(link.formatted("cents")));
+    for (int run = 0; run < 2; run++) {
+      load("--edges=PAID=paid.csv", "more.jsonl").result();
+    }
+    commit(link.formatted("day"));
+    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents, p.day")).isEqualTo("[[6,6]]");
+  }
+
   private void startNode(String data) throws Exception {
     node = shell.loneVoter(data, port).awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);

@@ -33,6 +33,19 @@ final class GraphReader {
   /** Well below a query's limit on columns, which a table may pass. */
   private static final int PAGE_COLUMNS = 500;
 
+  /** So many of the longest ids fit an answer. */
+  private static final int PAGE_ENDS = 15_000;
+
+  /**
+   * A query, up to the end of its {@code WHERE}, for the edges between each vertex, known by {@code
+   * id}, and an {@code other}.
+   */
+  private record EdgeMatch(String text, List<Object> ids, String ownLabel, String otherLabel) {
+    Map<String, @Nullable Object> params() {
+      return Map.of("ids", ids, "own", ownLabel, "label", otherLabel);
+    }
+  }
+
   private final Client client;
   private final Client patient;
 
@@ -193,21 +206,46 @@ final class GraphReader {
     }
   }
 
-  /** Lists a label in pages: first its integer ids, and then its strings. */
   private void list(String label, Consumer<VertexId> out) {
     if (!hasVertices(label)) {
       return; // The pages would make the node keep an index.
     }
-    String query = "MATCH (v:%s) WHERE v.id %s $from RETURN v.id ORDER BY v.id LIMIT " + PAGE_ROWS;
+    forEachPage(
+        client,
+        "MATCH (v:%s) WHERE".formatted(quoted(label)),
+        "v.id",
+        Map.of(),
+        PAGE_ROWS,
+        page -> page.forEach(id -> out.accept(new VertexId(label, id))));
+  }
+
+  /**
+   * Lists ids in pages: first the integers, and then the strings.
+   *
+   * @param start a query up to where a condition follows
+   */
+  private static void forEachPage(
+      Client client,
+      String start,
+      String id,
+      Map<String, @Nullable Object> params,
+      int size,
+      Consumer<List<Object>> out) {
     for (Object least : List.of(Long.MIN_VALUE, "")) {
-      var page = rows(query.formatted(quoted(label), ">="), Map.of("from", least));
-      while (true) {
-        page.forEach(row -> out.accept(new VertexId(label, requireNonNull(row.getFirst()))));
-        if (page.size() < PAGE_ROWS) {
+      Object from = least;
+      for (String comparison = ">="; ; comparison = ">") {
+        String query =
+            "%s %s %s $from RETURN %2$s ORDER BY %2$s LIMIT ".formatted(start, id, comparison)
+                + size;
+        Map<String, @Nullable Object> all = new HashMap<>(params);
+        all.put("from", from);
+        List<Object> page =
+            rows(client, query, all).stream().map(row -> requireNonNull(row.getFirst())).toList();
+        out.accept(page);
+        if (page.size() < size) {
           break;
         }
-        Object last = requireNonNull(page.getLast().getFirst());
-        page = rows(query.formatted(quoted(label), ">"), Map.of("from", last));
+        from = page.getLast();
       }
     }
   }
@@ -218,7 +256,7 @@ final class GraphReader {
    */
   List<EdgeId> edgesAt(List<VertexId> vertices, boolean isOutward, String type, String label) {
     List<EdgeId> edges = new ArrayList<>();
-    for (var row : rowsAt(vertices, isOutward, type, label, "id, collect(other.id)")) {
+    for (var row : rowsAt(vertices, isOutward, type, label, this::otherEnds)) {
       VertexId own = new VertexId(vertices.getFirst().label(), requireNonNull(row.getFirst()));
       for (Object id : (List<?>) requireNonNull(row.getLast())) {
         VertexId other = new VertexId(label, id);
@@ -228,9 +266,35 @@ final class GraphReader {
     return edges;
   }
 
+  /** Rows of an {@code id} and a list of its other ends. A vertex with many has several rows. */
+  private List<List<@Nullable Object>> otherEnds(EdgeMatch match) {
+    try {
+      return rows(match.text() + " RETURN id, collect(other.id)", match.params());
+    } catch (RuntimeException e) {
+      if (match.ids().size() > 1 || !isTooMuch(e)) {
+        throw e;
+      }
+    }
+    List<List<@Nullable Object>> found = new ArrayList<>();
+    forEachPage(
+        patient,
+        match.text() + " AND",
+        "other.id",
+        match.params(),
+        PAGE_ENDS,
+        page -> found.add(List.of(match.ids().getFirst(), page)));
+    return found;
+  }
+
   /** How many edges of a type lead from these vertices to a label, or else the other way. */
   long countEdges(List<VertexId> vertices, boolean isOutward, String type, String label) {
-    return sum(rowsAt(vertices, isOutward, type, label, "count(*)"));
+    return sum(
+        rowsAt(
+            vertices,
+            isOutward,
+            type,
+            label,
+            match -> rows(match.text() + " RETURN count(*)", match.params())));
   }
 
   private static long sum(List<List<@Nullable Object>> counts) {
@@ -238,26 +302,28 @@ final class GraphReader {
   }
 
   /**
-   * Returns columns about the edges between each vertex, known by {@code id}, and an {@code other}.
-   * A vertex that has one of the labels only as a second one is the user's own.
+   * Returns what {@code read} finds about the edges at these vertices. A vertex that has one of the
+   * labels only as a second one is the user's own.
    */
   private List<List<@Nullable Object>> rowsAt(
-      List<VertexId> vertices, boolean isOutward, String type, String label, String columns) {
+      List<VertexId> vertices,
+      boolean isOutward,
+      String type,
+      String label,
+      Function<EdgeMatch, List<List<@Nullable Object>>> read) {
     String own = vertices.getFirst().label();
     String query =
-        "UNWIND $ids AS id MATCH (v:%s {id: id})%s[x:%s]%s(other) WHERE labels(v)[0] = $own AND labels(other)[0] = $label AND %s RETURN %s"
+        "UNWIND $ids AS id MATCH (v:%s {id: id})%s[x:%s]%s(other) WHERE labels(v)[0] = $own AND labels(other)[0] = $label AND %s"
             .formatted(
                 quoted(own),
                 isOutward ? "-" : "<-",
                 quoted(type),
                 isOutward ? "->" : "-",
-                hasNoKey(isOutward ? "other" : "v"),
-                columns);
+                hasNoKey(isOutward ? "other" : "v"));
     List<List<@Nullable Object>> found = new ArrayList<>();
     for (List<VertexId> page : pages(vertices)) {
       List<Object> ids = page.stream().map(VertexId::id).toList();
-      found.addAll(
-          inParts(ids, part -> rows(query, Map.of("ids", part, "own", own, "label", label))));
+      found.addAll(inParts(ids, part -> read.apply(new EdgeMatch(query, part, own, label))));
     }
     return found;
   }
@@ -273,8 +339,7 @@ final class GraphReader {
     try {
       return read.apply(page);
     } catch (RuntimeException e) {
-      if (page.size() == 1
-          || !(Sender.hasCode(e, ErrorCode.TOO_EXPENSIVE) || Sender.isTooLarge(e))) {
+      if (page.size() == 1 || !isTooMuch(e)) {
         throw e;
       }
       int half = page.size() / 2;
@@ -282,6 +347,10 @@ final class GraphReader {
       rows.addAll(inParts(page.subList(half, page.size()), read));
       return rows;
     }
+  }
+
+  private static boolean isTooMuch(RuntimeException e) {
+    return Sender.hasCode(e, ErrorCode.TOO_EXPENSIVE) || Sender.isTooLarge(e);
   }
 
   static <T> List<List<T>> pages(List<T> all) {

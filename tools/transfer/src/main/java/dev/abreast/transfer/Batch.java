@@ -43,6 +43,9 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
   /** The rest of a batch of packed lines, from this line on. */
   Batch from(long line) {
     int first = before(line).size();
+    if (first == 0) {
+      return this;
+    }
     int end = commit.changes().size();
     return new Batch(
         new Commit(List.of(), commit.changes().subList(first, end)),

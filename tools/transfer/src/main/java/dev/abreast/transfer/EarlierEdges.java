@@ -10,8 +10,8 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EarlierEdges {
   /** No key, or just the number of a parallel edge. */
-  private static final Pattern NO_KEY = Pattern.compile("(#\\d+)?");
+  private static final Pattern NO_KEY = Pattern.compile("(#\\d{1,18})?");
 
   private static final String LAST_QUERIED_KEY = "#9";
 
@@ -44,6 +44,11 @@ final class EarlierEdges {
     long pair() {
       EdgeId edge = link.edge();
       return HashBag.hash(HashBag.hash(HashBag.hash(0, edge.type()), edge.from()), edge.to());
+    }
+
+    /** Only for a row that is parallel to an earlier one. */
+    long number() {
+      return Long.parseLong(link.edge().key().substring(1));
     }
 
     boolean isForQuery() {
@@ -58,9 +63,10 @@ final class EarlierEdges {
   }
 
   private final Client client;
+  private final NamedValues named = new NamedValues();
 
-  /** The pairs of ends with many rows, of which the latest had an edge. */
-  private final LongSet expected = new LongOpenHashSet();
+  /** For each pair of ends with many edges, the number up to which its rows seem to have one. */
+  private final Long2LongMap expected = new Long2LongOpenHashMap();
 
   private long repeats;
   private String firstRepeat = "";
@@ -70,10 +76,25 @@ final class EarlierEdges {
   }
 
   /** Throws if one would change a value. Otherwise it returns a note on them, if there are any. */
-  List<String> check(List<CsvSource> sources, Collection<String> types) throws IOException {
+  List<String> check(List<CsvSource> sources, List<Source> jsonLines, Collection<String> types)
+      throws IOException {
     List<String> inUse = types.stream().filter(this::mayBeInUse).toList();
+    if (inUse.isEmpty()) {
+      return List.of();
+    }
+    List<Source> naming = new ArrayList<>(jsonLines);
+    sources.stream().filter(source -> !source.keepsRowsApart()).forEach(naming::add);
+    for (Source source : naming) {
+      source.read(batch -> {
+        for (Change change : batch.commit().changes()) {
+          if (change instanceof Change.Link link && hasNoKey(link.edge(), inUse)) {
+            named.add(link);
+          }
+        }
+      });
+    }
     for (CsvSource source : sources) {
-      if (!inUse.isEmpty() && source.keepsRowsApart()) {
+      if (source.keepsRowsApart()) {
         source.read(batch -> take(batch, inUse));
       }
     }
@@ -82,6 +103,10 @@ final class EarlierEdges {
         : List.of(
             "Warning: %,d rows have no key, and are taken for edges that the graph already has between their ends, since no value differs. To add edges instead, give the rows an id or a :KEY. The first is in %s"
                 .formatted(repeats, firstRepeat));
+  }
+
+  private static boolean hasNoKey(EdgeId edge, List<String> ofTypes) {
+    return ofTypes.contains(edge.type()) && NO_KEY.matcher(edge.key()).matches();
   }
 
   private boolean mayBeInUse(String type) {
@@ -103,7 +128,7 @@ final class EarlierEdges {
     for (int i = 0; i < changes.size(); i++) {
       Change.Link link = (Change.Link) changes.get(i);
       EdgeId edge = link.edge();
-      if (types.contains(edge.type()) && NO_KEY.matcher(edge.key()).matches()) {
+      if (hasNoKey(edge, types)) {
         Shape shape = new Shape(edge.from().label(), edge.type(), edge.to().label());
         Asked row = new Asked(link, batch.lineOf(i), batch.origin());
         (row.isForQuery() ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded)
@@ -120,14 +145,13 @@ final class EarlierEdges {
   private void askByGuards(List<Asked> rows) {
     for (int next = 0, mended = -1; next < rows.size(); ) {
       int wrong = next + firstFailing(rows.subList(next, rows.size()));
-      rows.subList(next, wrong).stream()
-          .filter(row -> expected.contains(row.pair()))
-          .forEach(this::countRepeat);
+      rows.subList(next, wrong).stream().filter(this::isExpected).forEach(this::countRepeat);
       if (wrong == mended) {
         throw rows.get(wrong).overwrites();
       }
-      if (wrong < rows.size() && !expected.remove(rows.get(wrong).pair())) {
-        expected.add(rows.get(wrong).pair());
+      if (wrong < rows.size()) {
+        Asked row = rows.get(wrong);
+        expected.put(row.pair(), isExpected(row) ? 0 : Long.MAX_VALUE);
       }
       next = wrong;
       mended = wrong;
@@ -149,12 +173,16 @@ final class EarlierEdges {
     }
   }
 
+  private boolean isExpected(Asked row) {
+    return row.number() <= expected.get(row.pair());
+  }
+
   private Guard guess(Asked row) {
     EdgeId id = row.link().edge();
     EdgePattern edge = new EdgePattern(id.from(), id.type(), id.to(), id.key());
-    Map<String, @Nullable Object> values = new HashMap<>(row.link().update().set());
+    Map<String, @Nullable Object> values = named.othersOf(row.link());
     values.values().removeIf(EarlierEdges::hasNaN); // A guard finds it equal to nothing.
-    return expected.contains(row.pair()) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
+    return isExpected(row) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
   }
 
   private static boolean hasNaN(@Nullable Object value) {
@@ -188,7 +216,7 @@ final class EarlierEdges {
       Asked row = rows.get(place);
       EdgeId edge = row.link().edge();
       List<Object> values = new ArrayList<>();
-      row.link().update().set().forEach((name, value) -> values.add(Arrays.asList(name, value)));
+      named.othersOf(row.link()).forEach((name, value) -> values.add(Arrays.asList(name, value)));
       byEnds
           .computeIfAbsent(List.of(edge.from().id(), edge.to().id()), _ -> new HashMap<>())
           .put(
@@ -204,10 +232,11 @@ final class EarlierEdges {
         UNWIND $pairs AS pair MATCH (a:%1$s {id: pair[0]}), (b:%3$s {id: pair[1]})
         WHERE labels(a)[0] = $from AND labels(b)[0] = $to
         MATCH (a)-[e:%2$s]->(b)
-        WITH e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
-        WHERE row IS NOT NULL
-        RETURN coalesce(any(p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1])),
-          false) AS differs, row[0] AS place ORDER BY place
+        WITH a, b, e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
+        WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0], coalesce(
+          any(p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1])), false)] END) AS answers
+        UNWIND answers AS answer
+        RETURN answer[1] AS differs, edges, answer[0] AS place ORDER BY place
         """
             .formatted(
                 Loader.quoted(shape.from()),
@@ -222,7 +251,7 @@ final class EarlierEdges {
       }
       countRepeat(row);
       if (row.link().edge().key().equals(LAST_QUERIED_KEY)) {
-        expected.add(row.pair());
+        expected.put(row.pair(), ((Long) requireNonNull(answer.get(1))).longValue());
       }
     }
   }

@@ -261,7 +261,12 @@ public final class Import {
             existing.stream()
                 .anyMatch(other -> !other.isUnused() && other.id().equals(bookmark.id()));
         if (!overwritesEdges && !startsOver) {
-          new EarlierEdges(client).check(edgeSources, edges.typesOfSeparateRows()).forEach(report);
+          new EarlierEdges(client)
+              .check(
+                  edgeSources,
+                  sources.stream().filter(CommitFile.class::isInstance).toList(),
+                  edges.typesOfSeparateRows())
+              .forEach(report);
           edges.numberAnew();
         }
       } else {

@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ final class Loader {
    * @param commit the batch's own, or what is left to do once that has applied
    * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
    *     null if the input can't be corrected
-   * @param substitute the same lines, to be tried if a constraint refuses the batch
+   * @param substitute the same lines, to be tried if a constraint refuses one that differs there
    */
   private record Step(
       long number,
@@ -55,6 +56,13 @@ final class Loader {
       Commit commit,
       @Nullable LongFunction<List<Change>> atRefusal,
       Batch substitute) {
+    boolean hasSubstituteFor(long line) {
+      List<Change> written = batch.commit().changes();
+      return IntStream.range(0, written.size())
+          .filter(i -> batch.lineOf(i) == line)
+          .anyMatch(i -> !written.get(i).equals(substitute.commit().changes().get(i)));
+    }
+
     Step substituted() {
       return new Step(number, substitute, substitute.commit(), atRefusal, substitute);
     }
@@ -266,19 +274,19 @@ final class Loader {
           }
           sendAllAgain(oldest.step());
         }
-        case Failure failure
-            when failure.code() == ErrorCode.BAD_VALUE
-                && !oldest.step().substitute().commit().equals(oldest.step().batch().commit()) ->
-            sendAllAgain(oldest.step().substituted());
         case Failure failure -> {
           Step step = oldest.step();
           Refusal refusal = applyLinesBefore(step, failure);
-          // Lines that share a commit share its limits, so one is too large only if it comes first.
-          if (refusal.failure().code() != ErrorCode.TOO_LARGE
-              || step.batch().before(refusal.line()).isEmpty()) {
+          ErrorCode code = refusal.failure().code();
+          if (code == ErrorCode.BAD_VALUE && step.hasSubstituteFor(refusal.line())) {
+            sendAllAgain(step.from(refusal.line()).substituted());
+          } else if (code == ErrorCode.TOO_LARGE
+              && !step.batch().before(refusal.line()).isEmpty()) {
+            // Lines share the limits of their commit, so one is too large only if it comes first.
+            sendAllAgain(step.from(refusal.line()));
+          } else {
             throw stop(step, refusal);
           }
-          sendAllAgain(step.from(refusal.line()));
         }
       }
     }
