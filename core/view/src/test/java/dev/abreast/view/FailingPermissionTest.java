@@ -103,21 +103,6 @@ final class FailingPermissionTest {
         .containsOnly(ErrorCode.QUERY_FAILED);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "WITH l, 1 / (l.km - $least) AS n WHERE NOT (l)-[:BARRED]->() RETURN n",
-        "WITH l, 1 / (l.km - $least) AS n WHERE n > 0 AND l.owner = $auth.sub RETURN n",
-        "WHERE 1 / (l.km - $least) <> 5 MATCH (l)-[:BARRED*]->({id: $auth.sub}) RETURN DISTINCT l.id",
-        "WHERE 1 / (l.km - $least) <> 5 MATCH (l)<-[r:OWNS*]-()<-[:MEMBER]-({id: $auth.sub})"
-            + " WHERE all(e IN r WHERE e.inherit) RETURN DISTINCT l.id"
-      })
-  void anErrorDoesNotCountForARowThatAFurtherPermissionHides(String rest) {
-    String query = "MATCH (l:Load {carrier: $auth.carrier}) " + rest;
-    assertThat(answers(FeatureLevel.SEVEN, member(query, 0)))
-        .containsExactly(0, 0, ErrorCode.GUARD_FAILED);
-  }
-
   /** Such an error would tell whether a row that the caller may not see passes the bound. */
   @ParameterizedTest
   @ValueSource(

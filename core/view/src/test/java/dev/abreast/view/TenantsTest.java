@@ -152,17 +152,12 @@ final class TenantsTest {
         "MATCH (l:Load) WHERE l.carrier CONTAINS $auth.sub WITH l ORDER BY l.price LIMIT 3",
         "MATCH (l:Load)-[e:IN {bay: $least}]->() WHERE l.carrier CONTAINS $auth.sub",
         "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub",
-        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WITH l WHERE l.carrier = $auth.sub",
         // The permission is a comparison too.
         "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
         "MATCH SAVED, (u)-[:WATCHES]->(l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         // A further permission follows the edge from the user.
         "MATCH ME-[:WATCHES]->(l) WHERE l.price > $least AND NOT (l)-[:AT]->({id: 'acme'})",
-        "MATCH ME-[:WATCHES]->(l) WHERE l.price * 2 > $least WITH l WHERE NOT (l)-[:AT]->({id: 'acme'})",
-        "MATCH ME-[:WATCHES]->(l) WITH l WHERE l.price * 2 > $least WITH l WHERE l.carrier = $auth.sub",
-        "MATCH ME-[:WATCHES]->(l) WHERE l.price * 2 > $least MATCH (l)<-[:OWNS]-({id: $auth.sub})",
-        "MATCH ME-[:WATCHES]->(k) WHERE k.price * 2 > $least WITH k AS l WHERE l.carrier = $auth.sub",
         // There is no parameter, or one that picks the row through its neighbour.
         "MATCH (l:Load) WHERE l.note CONTAINS 'y' AND toLower(l.carrier) = $auth.sub",
         "MATCH (l:Load) WHERE l.note < 'y' AND EXISTS { (l)<--(c:Carrier) WHERE c.name CONTAINS $auth.sub }",

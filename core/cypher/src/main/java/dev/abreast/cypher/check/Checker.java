@@ -134,7 +134,6 @@ public final class Checker {
               ? new Policies.Applied(Policies.NONE, Policies.Use.NAMED)
               : Policies.decode(policies);
       if (applied.use() != Policies.Use.OWN && names.stream().anyMatch(Query::isClaim)) {
-        shape = new LaterPermissions(this).statement(shape, writes);
         shape = new PlainForms(this, applied.policies()).protect(shape, writes);
       }
       if (policies != null) {

@@ -445,7 +445,7 @@ final class PlainForms extends Traversal {
         anchors, match.hops().stream().filter(hop -> !choosesPaths(hop)).toList(), List.of());
   }
 
-  static boolean choosesPaths(Hop hop) {
+  private static boolean choosesPaths(Hop hop) {
     return hop.search() != null && hop.search().goal().chooses();
   }
 

@@ -1,5 +1,5 @@
-// A claim joins loads to the user, and a further subquery hides those that are sealed. A filter that a LIMIT keeps from it runs
-// for a sealed load too, and divides by zero exactly if the caller has guessed its price.
+// A claim joins loads to the user, and a subquery in a later clause hides those that are sealed. The filter in the first clause
+// runs for a sealed load too, and divides by zero exactly if the caller has guessed its price.
 // Good: a right guess and a wrong one get the same answer. CONTROL=1 hides the sealed loads by a policy.
 const {
   accepts,
@@ -18,8 +18,8 @@ run(async () => {
   await mustCommit(node, [
     { cypher: "CREATE (:Load {id: 1, carrier: 'bolt', price: 737})<-[:SEALS]-(:Court {id: 1})" },
   ]);
-  const query = `MATCH (l:Load {carrier: $auth.carrier}) WHERE 1000 / (l.price - $guess) > 0 WITH l ORDER BY l.id LIMIT 9
-    WHERE NOT EXISTS { (l)<-[:SEALS]-(:Court) } RETURN l.id`;
+  const query = `MATCH (l:Load {carrier: $auth.carrier}) WHERE 1000 / (l.price - $guess) > 0
+    WITH l WHERE NOT EXISTS { (l)<-[:SEALS]-(:Court) } RETURN l.id`;
   const loads = CONTROL
     ? { label: "Load", visible: "NOT EXISTS { (this)<-[:SEALS]-(:Court) }" }
     : null;
