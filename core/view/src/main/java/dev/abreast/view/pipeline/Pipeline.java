@@ -49,6 +49,7 @@ public final class Pipeline extends ViewState {
   /** The advance in progress. If one is left unfinished, the state is of no revision. */
   private @Nullable Run run;
 
+  private List<IndexDefinition> lastMissed = List.of();
   private long work;
   private long fullWork;
 
@@ -217,9 +218,9 @@ public final class Pipeline extends ViewState {
     return surprise;
   }
 
-  /** Those that the unfinished advance has had to do without. */
+  /** Those that the latest advance has had to do without. */
   public List<IndexDefinition> missedIndexes() {
-    return run == null ? List.of() : run.missedIndexes;
+    return run == null ? lastMissed : run.missedIndexes;
   }
 
   /** Whether the advance that has just ended came as far as the result. */
@@ -419,6 +420,7 @@ public final class Pipeline extends ViewState {
     growthWork =
         current.fromScratch ? Math.min(growthWork, current.work()) : growthWork + current.work();
     work += current.work();
+    lastMissed = current.missedIndexes;
     run = null;
     current.end();
     isBurdened = false;

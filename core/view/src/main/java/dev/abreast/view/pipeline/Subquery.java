@@ -39,7 +39,11 @@ public record Subquery(Plan plan, List<Scalar> imports, Yields yields) implement
         new Pipeline(plan, arguments, outer.setting, reads == null ? null : new Recorder(reads));
     pipeline.begin(null, frame.graph(), frame.clockMillis(), new PendingChanges(), Map.of());
     // If it stops short, the charge is more than the outer slice may take.
-    pipeline.proceed(Frame.mostWorkAtOnce(outer.setting.limits()) + 1);
+    try {
+      pipeline.proceed(Frame.mostWorkAtOnce(outer.setting.limits()) + 1);
+    } finally {
+      pipeline.missedIndexes().forEach(((Run) frame)::miss);
+    }
     frame.charge(pipeline.work());
     frame.expireAt(pipeline.nextThresholdMillis());
     Output output = pipeline.output();

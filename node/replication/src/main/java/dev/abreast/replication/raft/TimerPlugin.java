@@ -22,7 +22,7 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
 
   @Override
   public Timer createTimer(String name) {
-    return new DefaultTimer(1, name);
+    return new StartedTimer(name);
   }
 
   /**
@@ -31,7 +31,7 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
    */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new DefaultTimer(1, name) {
+    return new StartedTimer(name) {
       @Override
       public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
         return super.newTimeout(task, ThreadLocalRandom.current().nextLong(25, 200), MILLISECONDS);
@@ -44,12 +44,20 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
     return new VoteTimer(name);
   }
 
+  /** Starts its thread at once, since by its first use the process may be at its limit. */
+  private static class StartedTimer extends DefaultTimer {
+    StartedTimer(String name) {
+      super(1, name);
+      super.newTimeout(_ -> {}, 0, MILLISECONDS);
+    }
+  }
+
   /**
    * Ends a candidacy that has not won. The first gets half of JRaft's time, so a split vote is soon
    * over. Each that follows gets twice as long: a vote takes three flushes, and on slow disks no
    * fixed time would ever be enough.
    */
-  private static final class VoteTimer extends DefaultTimer {
+  private static final class VoteTimer extends StartedTimer {
     private static final int MAX_DOUBLINGS = 4;
     private static final long FORGET_NANOS = SECONDS.toNanos(5);
 
@@ -57,7 +65,7 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
     private long failedAtNanos;
 
     VoteTimer(String name) {
-      super(1, name);
+      super(name);
     }
 
     @Override
