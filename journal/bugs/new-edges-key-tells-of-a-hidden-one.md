@@ -18,3 +18,5 @@ To do so for every statement was rejected, since programs address the edge with 
 
 ## Cost
 Such an edge takes about 65 bytes in place of 11, and its key besides. A plain `link` with no key no longer updates it, but makes a parallel edge.
+
+A tester of the fix, a model, found that it also changed the replay of statements at level 6, under a policy that 0.9.0 had let in. It now applies only to today's edition. No test of the project's shows that yet.

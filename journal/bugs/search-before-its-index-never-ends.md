@@ -21,4 +21,4 @@ And a table that outgrows its room is given up for scanning, since a join of few
 ## Cost and what is left
 A query that splits over 3,200 million characters with no index is `too_expensive`. The router still splits a changed text at no charge, and a cursor of an index still checks the values that it finds at no charge.
 
-A tester of the fix, a model, found that a search in a comprehension's subquery was then refused before its index was built. Such a subquery now reports the indexes that it missed, so the view waits for them. `MissedIndexTest` shows it.
+A tester of the fix, a model, found that a search in a comprehension's subquery was then refused before its index was built. Such a subquery now reports the indexes that it missed, as `MissedIndexTest` shows. That was not enough: the tester's first group is still refused, for a reason that we have not traced. It is a known issue.

@@ -168,7 +168,8 @@ final class Writes {
     if (edgePolicies == null) {
       edgePolicies = policies == null ? Map.of() : Policies.decode(policies).policies().types();
     }
-    return !edgePolicies.getOrDefault(type, "true").strip().equalsIgnoreCase("true");
+    return isAtLeast(Edition.SIXTH)
+        && !edgePolicies.getOrDefault(type, "true").strip().equalsIgnoreCase("true");
   }
 
   private boolean isAtLeast(Edition edition) {

@@ -19,7 +19,7 @@ class OperatorTest extends InShell {
 
   /** Release 0.7.0 grew this cluster from one voter, in {@code scripts/keep-grown-data}. */
   @Test
-  void aFounderPutBackToWhenItWasAloneRejoinsWithNobodysHelp() throws Exception {
+  void aFounderPutBackToWhenItWasAloneRejoinsEvenIfItIsCalledCurrent() throws Exception {
     Path archive = Shell.ROOT.resolve("testing/acceptance/src/test/resources/grown.tar.gz");
     shell.start("tar", "xzf", archive).result();
     String first = "--url=" + GROWN.getFirst();
@@ -31,6 +31,8 @@ class OperatorTest extends InShell {
 
     shell.start("sh", "-c", "rm -r 0 && mv alone 0").result();
     Program founder = grownNode(0, 1);
+    founder.awaitOutput("is-current");
+    shell.start("touch", "0/is-current").result();
     put(first, "Phantom");
     grownNode(1, 3);
     grownNode(2, 3);

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Envelope;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.Room;
 import dev.abreast.live.terms.Host;
@@ -220,7 +222,11 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     Bug bug = cluster.settings.bug();
     Request taken = bug == null ? sent : bug.distort(sent, toString());
     if (taken instanceof Request.Commit it) {
-      cluster.onProposed(CommitCodec.encode(it.commit()), ((Request.Commit) sent).commit());
+      byte[] encoded = CommitCodec.encode(it.commit());
+      // A replica with no data yet sends it on with the level that it needs.
+      for (byte[] form : List.of(encoded, Envelope.raisedTo(FeatureLevel.EIGHT, encoded))) {
+        cluster.onProposed(form, ((Request.Commit) sent).commit());
+      }
     }
     return bug == null ? json : RequestJson.encode(taken);
   }
