@@ -31,7 +31,7 @@ L.run(async () => {
     await sleep(1);
     c.done = true;
     c.ws.terminate();
-    return a.code ? a : typeof a == "string" ? a : {};
+    return a.code ? a : typeof a === "string" ? a : {};
   };
   const G = [];
   for (let i = 0; i < 20; i++)
