@@ -3,6 +3,7 @@ import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { connect, unchanged } from "../src/index.js";
 import { encode } from "../src/json.js";
 import { FakeSocket } from "./fake-socket.js";
+import { drawFrom, FIRST_SEED } from "./seeds.js";
 
 const CASES = new URL("../../../core/protocol/cases/", import.meta.url);
 const SEEDS = 20;
@@ -32,7 +33,7 @@ afterEach(() => {
 for (const file of readdirSync(CASES).filter((name) => name.endsWith(".json"))) {
   describe(file, () => {
     test.for(JSON.parse(readFileSync(new URL(file, CASES), "utf8")))("$name", async (scenario) => {
-      for (let seed = 1; seed <= SEEDS; seed++) await play(scenario, seed);
+      for (let n = 0; n < SEEDS; n++) await play(scenario, FIRST_SEED + n);
     });
   });
 }
@@ -49,11 +50,7 @@ function spoil(members) {
 
 /** Plays one case. The README beside the cases gives their format. */
 async function play({ urls = ["http://a:1"], tokens, steps }, seed) {
-  let random = seed * 104_729;
-  vi.spyOn(Math, "random").mockImplementation(() => {
-    random = (random * 48_271) % 2_147_483_647;
-    return random / 2_147_483_647;
-  });
+  drawFrom(seed);
   vi.setSystemTime(1_000_000_000);
   const sockets = [];
   const variables = new Map();

@@ -18,6 +18,7 @@ beforeEach(() => {
   vi.useFakeTimers();
   vi.spyOn(console, "error").mockReturnValue();
   socket = new FakeSocket("ws://a:1/v1/ws");
+  vi.spyOn(socket, "send");
   client = connect("a:1", { openSocket: () => socket });
   revision = 1;
   socket.open();
@@ -51,11 +52,21 @@ function push(op, set, more) {
   });
 }
 
-/** Answers as a node that refuses the query "BAD" would, and returns the ops that it got. */
+/** A client times its link, whenever it sees fit, by ending a group that it never asked for. */
+function isProbe({ op, id }) {
+  const requests = () => socket.send.mock.calls.map(([text]) => JSON.parse(text));
+  return op === "unsubscribe" && !requests().some((it) => it.op === "subscribe" && it.id === id);
+}
+
+/** Answers as a node that refuses the query "BAD" would, and returns the ops that groups sent. */
 async function serve(most = Infinity) {
   const ops = [];
   while (socket.sent.length > 0 && ops.length < most) {
     const { op, id, members, set = members, drop } = socket.sent.shift();
+    if (isProbe({ op, id })) {
+      await receive({ op: "unsubscribed", id });
+      continue;
+    }
     ops.push(op);
     if (Object.values(set ?? {}).some(({ query }) => query === "BAD")) {
       await receive({ op: "error", id, request: op, code: "bad_query", message: "" });
