@@ -14,13 +14,19 @@ Such a row compares with no page's end, so only a member with no ends can see it
 
 ## Fix
 
-Near its end, a list also watches itself uncut, and gives an error if that has more rows. Its last rows wait for that member, so `hasMore` stays exact. A first try marked that state stale instead, but it still said that there were no more.
-Watching the uncut start at every page was turned down, since it would take away what pages save. So a row that belongs within the rows shown is missed until the end is reached, and lists of 10,000 rows or more are not checked.
+A list also watches its start uncut, with a limit that doubles as it grows. It shows no row past those, and gives an error if they differ from its pages.
+A first fix did this only near the end of a list of under 10,000 rows. A row that belonged within the rows shown was then missed until the end.
+Making the head grow instead was tried, but the head is also the first page of a list that starts again, which then went stale.
+
+If a node refuses the uncut rows, the client turns `($after IS NULL OR test)` into a search for a row whose test is null for some end. Only such rows pay for costly columns. The client checks the key of what it finds, so a wrong rewrite can't fail a good list.
+
+That leaves a list that is refused uncut and can't be rewritten, above all a named one. No choice of parameters helps there. A null first column compares with no end, so only a member with no ends shows that row, and it sorts last, so that member has all rows.
+Refusing such a list at its end would break good ones that 0.9.0 read. The node could do the rewrite, but that needs a new kind of member in the protocol.
 
 ## Test
 
-"a list whose last key is null" in `clients/js/test/pages.test.js`.
+"a list whose last key is null" and "a list shows no row past one whose key is null" in `clients/js/test/pages.test.js`. `pages-on-a-node.js` has a costly list.
 
 ## Cost
 
-A list that is read to its end is sent and kept twice.
+A list of more than one page is kept two or three times, and sent up to five times as it is read. A costly list is stale while a node tries its uncut rows.

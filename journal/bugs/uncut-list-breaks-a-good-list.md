@@ -22,4 +22,4 @@ If only the uncut list is refused, the list goes on without it. Only the JavaScr
 
 ## Cost
 
-Such a list doesn't notice a row with a null key, as in 0.9.1. It may be stale while the node tries the uncut list. A node that merely has no room for the uncut list still keeps the last rows waiting.
+[Such a list looks for null keys in another way](list-hides-a-row-with-a-null-key.md), if it can. It may be stale while the node tries the uncut list. A node that merely has no room for the uncut list keeps the next page waiting.

@@ -3,15 +3,22 @@
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
 import { canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
+import { strayQuery } from "./stray-query.js";
 
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
-/** @typedef {"later" | "now" | "never"} Check when a list watches itself uncut */
+/**
+ * How a list finds rows that are in no page: by so many uncut rows, by a query for those, or not.
+ * @typedef {number | "strays" | "none"} Check
+ */
 
 const LARGEST_SIZE = 1000;
 
 /** The limit of a page with two ends. It is split long before that, unless rows come in bulk. */
 const PINNED_LIMIT = 10_000;
+
+/** A node gives no member more rows. */
+const MOST_UNCUT = 100_000;
 
 /** A list that grows by itself keeps this many pages more than were asked for. */
 const MOST_GROWTH = 50;
@@ -24,9 +31,10 @@ const MOST_GROWTH = 50;
  * is full and gets an end of its own. A list with ends also keeps its head, the tail that it began
  * with, which shows whether the ends still suit it.
  *
- * A row whose key compares with no end is in no page. So a list that nears its last row also watches
- * itself uncut, before it says that it is whole. A node's limits are for each member, so it may refuse
- * the uncut list although it takes every page. The list then does without that check.
+ * A row whose key doesn't compare with an end is in no page. So a list also watches its start uncut,
+ * and no row shows unless that agrees with the pages up to there. A node's limits are for each member,
+ * so it may refuse the uncut rows although it takes every page. The list then asks for such strays
+ * directly, if it can.
  */
 export class PageLayout {
   #member;
@@ -49,7 +57,7 @@ export class PageLayout {
     ends = [],
     isOpen = true,
     asked = 1,
-    check = "later",
+    check = size + 1,
   ) {
     refuseOthers("a list of pages", others);
     if (!Array.isArray(by) || by.length === 0) refuse("`by` must list the columns that sort it");
@@ -73,8 +81,12 @@ export class PageLayout {
         this.#memberKey(ends[i - 1] ?? null, until, until ? PINNED_LIMIT : size + 1),
       ]),
     );
-    if (ends.length > 0) want.set("head", this.#memberKey(null, null, size + 1));
-    if (check === "now") want.set("whole", this.#memberKey(null, null, PINNED_LIMIT));
+    if (ends.length > 0) {
+      want.set("head", this.#memberKey(null, null, size + 1));
+      if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
+      const query = check === "strays" && strayQuery(member.query ?? "");
+      if (query) want.set("strays", this.#memberKey(ends, null, 1, { query }));
+    }
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
     /** @type {Want} */
@@ -91,7 +103,7 @@ export class PageLayout {
     }
     const pages = members.slice(0, this.#ends.length + 1);
     if (this.#ends.length === 0) return pages;
-    const head = (members[pages.length] ?? []).map((row) => encode(this.#key(row)));
+    const head = this.#rowsOf("head", members).map((row) => encode(this.#key(row)));
     if (this.#cutsRightly(pages, head[0])) return pages;
     if (this.#ends.every((end) => encode(end) === head[this.#size - 1])) {
       refuse("the query must compare the columns of `by` with $after and $until, in its own order");
@@ -99,12 +111,9 @@ export class PageLayout {
     return undefined;
   }
 
-  /**
-   * The rows of the uncut list, if it watches that.
-   * @param {Item[][]} members as for `pagesAmong`
-   */
-  wholeAmong(members) {
-    return members[[...this.want.keys()].indexOf("whole")];
+  /** @type {(name: string, members: Item[][]) => Item[]} */
+  #rowsOf(name, members) {
+    return members[[...this.want.keys()].indexOf(name)] ?? [];
   }
 
   /**
@@ -127,20 +136,25 @@ export class PageLayout {
 
   /** The layout of the first page. */
   restarted() {
-    return this.#with([], true, 1, "later");
-  }
-
-  /** The same layout, for a list that can't be watched uncut. */
-  unchecked() {
-    return this.#with(this.#ends, this.#isOpen, this.#asked, "never");
+    return this.#with([], true, 1, this.#size + 1);
   }
 
   /**
-   * The start of the whole list, with no gap. So it stops at a page that has reached its limit.
-   * @param {Item[][]} pages the rows of each member
-   * @param {Item[] | undefined} whole
+   * The same pages with a cheaper check, if the member that a node has refused is only for that.
+   * @param {string} refused
    */
-  read(pages, whole) {
+  without(refused) {
+    const isUncut = refused === this.want.get("uncut");
+    if (!isUncut && refused !== this.want.get("strays")) return undefined;
+    return this.#with(this.#ends, this.#isOpen, this.#asked, isUncut ? "strays" : "none");
+  }
+
+  /**
+   * The start of the whole list, with no gap. So it stops where any member reaches its limit.
+   * @param {Item[][]} pages
+   * @param {Item[][]} members as for `pagesAmong`
+   */
+  read(pages, members) {
     const overfull = pages.findIndex(({ length }) => length >= PINNED_LIMIT);
     const known = (overfull < 0 ? pages : pages.slice(0, overfull + 1)).flat();
     const keys = known.map((row) => this.#key(row));
@@ -155,32 +169,32 @@ export class PageLayout {
     }
     const inTail = pages.at(-1)?.length ?? 0;
     const ahead = inTail - (this.#isOpen ? this.#size : 0);
-    /** @type {(hidden: number, hasMore: boolean) => { rows: readonly Item[], hasMore: boolean }} */
-    const allBut = (hidden, hasMore) => ({
-      rows: Object.freeze(known.slice(0, known.length - hidden)),
-      hasMore,
+    let hasMore = overfull >= 0 || ahead > 0;
+    let count = known.length - (overfull >= 0 ? 0 : Math.max(0, ahead));
+    let strays = this.#rowsOf("strays", members).filter((row) => {
+      const key = this.#key(row);
+      return !this.#ends.every((end) => canCompare(key, end));
     });
-    if (overfull >= 0) return allBut(0, true);
-    if (ahead > 0) return allBut(ahead, true);
-    const canCheck = known.length < PINNED_LIMIT && this.#check !== "never";
-    if (this.#ends.length === 0 || !canCheck) return allBut(0, false);
-    // The last rows wait for the uncut list, so that there really are more until then.
-    if (!whole) return allBut(Math.max(1, inTail), true);
-    if (whole.length > known.length) {
+    if (this.#ends.length > 0 && typeof this.#check === "number") {
+      const uncut = this.#rowsOf("uncut", members);
+      if (count >= this.#check) [count, hasMore] = [this.#check - 1, true];
+      const compared = hasMore ? uncut.slice(0, count) : uncut;
+      strays = compared.filter((row, i) => encode(this.#key(row)) !== encode(keys[i] ?? []));
+    }
+    if (strays.length > 0) {
       refuse(
         "some rows are in no page; each column of `by` must hold values of one type, and never null",
       );
     }
-    return allBut(0, false);
+    return { rows: Object.freeze(known.slice(0, count)), hasMore };
   }
 
   /**
    * The layout that suits these rows, which is mostly this one. It pins a full tail, splits long
    * pages and joins short ones. A list opens again once its tail or all that it shows is empty.
    * @param {Item[][]} pages
-   * @param {Item[] | undefined} whole
    */
-  fit(pages, whole) {
+  fit(pages) {
     const size = this.#size;
     /** @type {Value[][]} */
     const ends = [];
@@ -202,15 +216,24 @@ export class PageLayout {
     const isOpen = dropped.length === 0 && (this.#isOpen ? !pins : hasRunOut);
     const isSame =
       ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
-    const count = pages.reduce((sum, { length }) => sum + length, 0);
-    // The uncut list is sent anew each time, so it stays while a few rows come and go.
-    const isNear = tail.length <= size || (whole !== undefined && whole.length <= count + size);
-    const isEnding = isNear && ends.length > 0 && dropped.length === 0 && count < PINNED_LIMIT;
-    const due = isEnding ? "now" : "later";
-    const check = this.#check === "never" ? "never" : due;
+    const pinned = pages.flat().length - tail.length + (pins ? size : 0);
+    const check = this.#checkFor(Math.min(pinned, ends.length * 2 * size) + size + 1);
     return isSame && isOpen === this.#isOpen && check === this.#check
       ? this
       : this.#with(ends, isOpen, this.#asked, check);
+  }
+
+  /**
+   * The uncut rows are sent anew when their limit changes, so that doubles, and seldom falls.
+   * @param {number} rows how many are needed
+   * @returns {Check}
+   */
+  #checkFor(rows) {
+    const check = this.#check;
+    if (typeof check !== "number" || (rows <= check && check < 4 * rows)) return check;
+    if (rows > MOST_UNCUT) return "strays";
+    const least = this.#size + 1;
+    return Math.min(MOST_UNCUT, least * 2 ** Math.ceil(Math.log2(rows / least)));
   }
 
   /** The layout that shows one more page. */
@@ -230,10 +253,10 @@ export class PageLayout {
     );
   }
 
-  /** @type {(after: Value, until: Value, limit: number) => string} */
-  #memberKey(after, until, limit) {
+  /** @type {(after: Value, until: Value, limit: number, other?: Member) => string} */
+  #memberKey(after, until, limit, other) {
     const params = { ...this.#member.params, after, until, limit: BigInt(limit) };
-    return JSON.stringify(copy({ ...this.#member, params }));
+    return JSON.stringify(copy({ ...this.#member, ...other, params }));
   }
 
   /** @param {Item | undefined} row */

@@ -122,8 +122,9 @@ export class Pages {
     const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
     const refused = keysOf(wanted.layout).find((key) => refusals.has(key));
     if (refused) {
-      if (refused !== wanted.layout.want.get("whole")) return { error: refusals.get(refused) };
-      this.#want(wanted.layout.unchecked(), wanted.member);
+      const cheaper = wanted.layout.without(refused);
+      if (!cheaper) return { error: refusals.get(refused) };
+      this.#want(cheaper, wanted.member);
       return this.#resultAt({ state, results, refusals, error });
     }
     /** @param {{ layout: PageLayout }} one */
@@ -145,9 +146,8 @@ export class Pages {
         this.#layouts = this.#layouts.filter((one) => one !== shown);
         return this.#resultAt({ state, results, refusals, error });
       }
-      const whole = layout.wholeAmong(members);
-      this.#read = { layout, results: own, ...layout.read(pages, whole) };
-      const fitted = shown === wanted ? layout.fit(pages, whole) : layout;
+      this.#read = { layout, results: own, ...layout.read(pages, members) };
+      const fitted = shown === wanted ? layout.fit(pages) : layout;
       if (fitted !== layout) {
         this.#want(fitted, member);
         // The group may have all its members already, and then has no more news.

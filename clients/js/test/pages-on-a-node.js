@@ -101,6 +101,35 @@ await assert.rejects(failure({ query: backwards }, options), /in its own order/)
 const mixed = query.replaceAll("m.at", "CASE m.id % 2 WHEN 0 THEN 'even' ELSE 1 END");
 await assert.rejects(failure({ query: mixed }, options), /values of one type/);
 
+// No page has a row with a null key. The list notices, even if it is too expensive to watch uncut.
+const costly = `MATCH (p:Person)
+  WHERE ($after IS NULL OR [p.city, p.rank] > $after) AND ($until IS NULL OR [p.city, p.rank] <= $until)
+  WITH p ORDER BY p.city, p.rank LIMIT $limit
+  RETURN p.city AS city, p.rank AS rank, reduce(s = 0, i IN range(1, $work) | s + i * p.id) AS score
+  ORDER BY city, rank LIMIT $limit`;
+const person = (i) => ({ put: ["Person", i], set: { city: i < 800 ? "A" : "B", rank: i } });
+await client.commit({ do: Array.from({ length: 1000 }, (_, i) => person(i)) });
+for (const work of [1n, 30_000n]) {
+  let latest;
+  const people = client.watchPages(
+    { query: costly, params: { work } },
+    { by: ["city", "rank"], size: 50 },
+    (state) => {
+      latest = state;
+      people.loadMore();
+    },
+    (error) => {
+      latest = error;
+    },
+  );
+  while (!latest?.code && latest?.hasMore !== false) await sleep(10);
+  assert.equal(latest.rows?.length, 1000);
+  await client.commit({ do: [{ put: ["Person", 700], set: { rank: null } }] });
+  while (latest.rows?.length === 1000) await sleep(10);
+  assert.equal(latest.code, "bad_request");
+  await client.commit({ do: [person(700)] });
+}
+
 // A list starts again when its keys get another type, and when they get the opposite order.
 await add(10, 55);
 await define({ query });

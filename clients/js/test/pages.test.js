@@ -113,6 +113,27 @@ test.for([
   expect([...new Set(ends)]).toEqual([expected]);
 });
 
+test.for([[null], ["text"]])("a list shows no row past one whose key is %s", async ([key]) => {
+  const ids = [1, 2, 3, 4, 5, key, ...Array.from({ length: 20 }, (_, i) => 7 + i)];
+  const codes = [];
+  let most = 0;
+  const list = client.watchPages(
+    { query },
+    options,
+    ({ rows }) => {
+      most = Math.max(most, rows.length);
+      list.loadMore();
+    },
+    ({ code }) => codes.push(code),
+  );
+
+  do await serve(ids);
+  while (socket.sent[0]?.op === "modify");
+
+  expect(codes).toEqual(["bad_request"]);
+  expect(most).toBeLessThanOrEqual(5);
+});
+
 test.for(["modify", "subscribe"])(
   "a list that is too costly uncut is read to its end, if its first error is of the %s",
   async (first) => {
@@ -129,7 +150,7 @@ test.for(["modify", "subscribe"])(
       await vi.advanceTimersByTimeAsync(500);
       socket.receive({ op: "alive" });
       const { op, id, members, set = members } = socket.sent[0] ?? {};
-      if (set?.whole) {
+      if (Object.values(set ?? {}).some(({ params }) => !params.until && params.limit.$int > 6)) {
         socket.sent.shift();
         const failure = { code: "too_expensive", message: "too many steps" };
         socket.receive({ op: "error", id, request: requests.pop() ?? op, ...failure });
@@ -190,7 +211,6 @@ test("a listener that asks for more hears of it after it has returned", async ()
     list.loadMore();
     drawn.push(rows.length);
   });
-  await serve([1, 2, 3]);
   await serve([1, 2, 3]);
   await serve([1, 2, 3]);
 

@@ -1,4 +1,4 @@
-// One row of a long list has a null key. Each page is within the node's limits, but the uncut list, which would show the gap, is too expensive.
+// One row of a named long list has a null key. Each page is within the node's limits, but the uncut list, which would show the gap, is too expensive.
 // Good: the list has that row, or gives an error. CONTROL=1 makes the rows cheap.
 const { CONTROL, jsClient, list, log, loneVoter, run } = require("../lib");
 
@@ -8,7 +8,11 @@ const query = `MATCH (p:Person)
   RETURN p.rank AS rank, reduce(s = 0, i IN range(1, $work) | s + i * p.id) AS score ORDER BY rank LIMIT $limit`;
 
 run(async () => {
-  const client = (await jsClient()).connect((await loneVoter("512m")).url);
+  const { url } = await loneVoter("512m");
+  const body = JSON.stringify({ people: { query } });
+  const defined = await fetch(`${url}/v1/definitions`, { method: "POST", body });
+  if (!defined.ok) throw new Error(await defined.text());
+  const client = (await jsClient()).connect(url);
   await client.commit({
     do: list(1000, (i) => ({ put: ["Person", i], set: { rank: i || null } })),
   });
@@ -16,7 +20,7 @@ run(async () => {
     const onState = (state) => (state.hasMore ? pages.loadMore() : resolve(state));
     const params = { work: CONTROL ? 1n : 30000n };
     const pages = client.watchPages(
-      { query, params },
+      { name: "people", params },
       { by: ["rank"], size: 25 },
       onState,
       resolve,
