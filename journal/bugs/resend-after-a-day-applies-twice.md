@@ -23,4 +23,4 @@ The protocol case "a commit in doubt is not sent again after the machine has sle
 
 ## Cost
 
-A commit in doubt gets `unknown_outcome` if its client moves to a node whose clock is 20 hours ahead of the last one's.
+A node's wrong clock could [fail commits in flight](one-wrong-clock-fails-commits.md).

@@ -35,7 +35,7 @@ function settles({ code, revision }) {
  * Sends a request until its one answer comes or the time is up.
  * @template {Message["op"]} Op
  * @param {Session} session
- * @param {{ op: string, writer?: string, seq?: number }} request
+ * @param {{ op: string, writer?: string, seq?: number, deadline?: number }} request
  * @param {Op} answerOp
  * @param {Turn} [turn] that of a commit which must apply in order
  * @returns {Promise<Extract<Message, { op: Op }>>}
@@ -53,6 +53,9 @@ export function call(session, request, answerOp, turn) {
     /** Whether one of this call's own attempts may have applied. */
     let leftDoubt = false;
     let wasWithheld = false;
+    /** Whether an attempt got a deadline from the client, whose end says nothing of earlier ones. */
+    let wasGivenDeadline = false;
+    const takesDeadline = request.deadline === undefined;
     const isCommit = request.op === "commit";
     const ownKey = isCommit && !turn ? `${request.seq} ${request.writer}` : undefined;
     const doubt = ownKey ? session.doubts.join(ownKey) : new Doubt();
@@ -101,16 +104,27 @@ export function call(session, request, answerOp, turn) {
         return turn?.after?.operation;
       },
       attempt() {
-        // A writer that the client has drawn is the same in every scope.
-        const now = { clocks: session.link.clocks, writers: ownKey && session.link.writers };
-        const obstacle = isCommit && doubt.obstacle(now);
+        const now = {
+          monotonicTime: performance.now(),
+          unixTime: Date.now(),
+          clusterTime: session.link.clusterTime,
+          revisionTime: session.revisionTime,
+          // A writer that the client has drawn is the same in every scope.
+          writers: ownKey && session.link.writers,
+        };
+        const obstacle = isCommit && doubt.obstacle(now, takesDeadline);
         if (obstacle) withhold(obstacle);
         if (wasWithheld || (turn && !turn.take())) return undefined;
+        const deadline = isCommit ? doubt.deadline(now) : undefined;
+        wasGivenDeadline ||= deadline !== undefined;
         doubt.attemptBegan(now);
         firstSentHere ??= performance.now();
         inFlight = true;
-        if (!turn || !session.link.hasFeature("follows")) return [id, text];
-        return [id, `{"follows":${turn.before?.seq ?? 0},${text.slice(1)}`];
+        let fields = deadline === undefined ? "" : `"deadline":${deadline},`;
+        if (turn && session.link.hasFeature("follows")) {
+          fields += `"follows":${turn.before?.seq ?? 0},`;
+        }
+        return [id, fields ? `{${fields}${text.slice(1)}` : text];
       },
       receive(message) {
         if (message.op !== answerOp) return;
@@ -135,7 +149,8 @@ export function call(session, request, answerOp, turn) {
         if (lastRefusal) moveAfterMs = LATER_MOVE_AFTER_MS;
       },
       failed(error, answered) {
-        const isSettled = answered && settles(error);
+        const isTooLate = wasGivenDeadline && error.code === "expired";
+        const isSettled = answered && settles(error) && !isTooLate;
         endAttempt(!answered);
         finish(answered, isSettled);
         if (!isCommit || isSettled || !doubt.mayApply) return reject(error);

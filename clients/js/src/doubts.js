@@ -6,7 +6,10 @@ const MOST_REMEMBERED = 100_000;
 /**
  * When and as whom an attempt is made.
  * @typedef {object} Occasion
- * @property {number[]} clocks the time by each clock. Any one may stand still while a machine sleeps
+ * @property {number} monotonicTime it may stand still while this machine sleeps
+ * @property {number} unixTime so may this
+ * @property {number} clusterTime as the node in use tells it, or NaN
+ * @property {number} revisionTime that of the newest revision that the client has seen
  * @property {string | undefined} writers names the scope in which the node looks up a writer
  */
 
@@ -32,13 +35,31 @@ export class Doubt {
   /**
    * Why the cluster might take a further attempt for a new commit.
    * @param {Occasion} now
+   * @param {boolean} takesDeadline whether that attempt can be given a deadline
    */
-  obstacle(now) {
+  obstacle(now, takesDeadline) {
     const first = this.#first;
     if (!first || !this.mayApply) return undefined;
     if (first.writers !== now.writers) return "the client's subject or role has changed since";
-    const isOld = now.clocks.some((time, i) => time - (first.clocks[i] ?? time) >= RESEND_MS);
+    const isOld =
+      now.monotonicTime - first.monotonicTime >= RESEND_MS ||
+      now.unixTime - first.unixTime >= RESEND_MS ||
+      (!takesDeadline && this.deadline(now) !== undefined);
     return isOld ? "it is so old that the cluster may have forgotten its writer" : undefined;
+  }
+
+  /**
+   * The deadline that a further attempt needs, if the nodes' clocks make the commit old. Either this
+   * machine has slept or one of those clocks is wrong, and the log can tell which.
+   * @param {Occasion} now
+   */
+  deadline(now) {
+    const first = this.#first;
+    const isOld = first && this.mayApply && now.clusterTime - first.clusterTime >= RESEND_MS;
+    if (!isOld) return undefined;
+    // It takes two clocks to overrule the first node's, since revision time may be ahead too.
+    const atLeast = Math.min(first.revisionTime, first.unixTime);
+    return Math.floor(Math.max(first.clusterTime, atLeast)) + RESEND_MS;
   }
 
   /** @param {Occasion} now */

@@ -127,10 +127,9 @@ export class Link {
     return this.#current?.hello?.shared_by ?? 1;
   }
 
-  /** The time by the monotonic clock, by this device's time of day, and by the cluster's. */
-  get clocks() {
-    const now = performance.now();
-    return [now, Date.now(), now + (this.#current?.clockLeadMs ?? NaN)];
+  /** The cluster's time of day as the node in use tells it, or NaN. */
+  get clusterTime() {
+    return performance.now() + (this.#current?.clockLeadMs ?? NaN);
   }
 
   /** Names the scope in which the node in use looks up a writer of the caller's own. */

@@ -24,6 +24,8 @@ export class Session {
   writtenRevision = 0;
   /** The highest revision that any node has mentioned. */
   newestRevision = 0;
+  /** The latest time of a revision in any answer or push. */
+  revisionTime = 0;
   /** @type {Set<(connection: ConnectionState) => void>} */
   connectionListeners = new Set();
   doubts = new Doubts();
@@ -233,6 +235,7 @@ export class Session {
     } else if (operation) {
       if ("time" in message) {
         this.newestRevision = Math.max(this.newestRevision, message.revision);
+        this.revisionTime = Math.max(this.revisionTime, message.time ?? 0);
         this.link.confirmWorking();
       }
       if (message.op === "committed") {

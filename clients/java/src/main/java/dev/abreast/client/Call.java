@@ -3,6 +3,7 @@ package dev.abreast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.RetryKey;
@@ -25,6 +26,7 @@ final class Call<T extends Response> extends Operation {
 
   private final byte[] request;
   private final Class<T> answerType;
+  private final boolean takesDeadline;
   private @Nullable RetryKey retryKey;
   private @Nullable OpenCommit turn;
   private Environment.Timer timeout = Environment.Timer.NONE;
@@ -38,6 +40,9 @@ final class Call<T extends Response> extends Operation {
   /** Whether one of this call's own attempts may have applied. */
   private boolean leftDoubt;
 
+  /** Whether an attempt got a deadline from the client, whose end says nothing of earlier ones. */
+  private boolean wasGivenDeadline;
+
   private boolean wasWithheld;
   private boolean wasRefusedForGood;
   private boolean isSettled;
@@ -48,6 +53,9 @@ final class Call<T extends Response> extends Operation {
     this.request = Client.encode(request);
     this.answerType = answerType;
     retryKey = request instanceof Request.Commit commit ? commit.commit().retryKey() : null;
+    takesDeadline =
+        request instanceof Request.Commit commit
+            && commit.commit().deadlineMillis() == Commit.NO_DEADLINE;
   }
 
   /** A commit that has no retry key gets the next of {@code writer}, and applies in its turn. */
@@ -65,21 +73,27 @@ final class Call<T extends Response> extends Operation {
   @Override
   void start() {
     // A writer that the client has drawn is the same in every scope.
-    Doubt.Occasion now = session.link.occasion(turn == null);
-    String obstacle = retryKey == null ? null : doubt.obstacle(now);
+    Doubt.Occasion now = session.link.occasion(turn == null, session.revisionMillis);
+    String obstacle = retryKey == null ? null : doubt.obstacle(now, takesDeadline);
     if (obstacle != null) {
       withhold(new Failure(ErrorCode.OUTCOME_FORGOTTEN, obstacle));
     }
     if (wasWithheld || (turn != null && !turn.take())) {
       return;
     }
+    long deadlineMillis = takesDeadline ? doubt.deadlineMillis(now) : Commit.NO_DEADLINE;
     doubt.onAttemptBegan(now);
     if (firstSentHereMillis == null) {
       firstSentHereMillis = session.environment.monotonicMillis();
     }
     inFlight = true;
     boolean withFollows = session.link.hasFeature("follows");
-    session.attempt(this, id, turn == null ? request : with(turn.fields(withFollows)));
+    byte[] attempt = turn == null ? request : with(request, turn.fields(withFollows));
+    if (deadlineMillis != Commit.NO_DEADLINE) {
+      wasGivenDeadline = true;
+      attempt = with(attempt, "\"deadline\":" + deadlineMillis);
+    }
+    session.attempt(this, id, attempt);
   }
 
   /** Fails in a task of its own, since each failure starts the next commit of the line. */
@@ -98,7 +112,7 @@ final class Call<T extends Response> extends Operation {
   }
 
   /** The request, with these fields at its end. */
-  private byte[] with(String fields) {
+  private static byte[] with(byte[] request, String fields) {
     byte[] end = ("," + fields + "}").getBytes(UTF_8);
     int kept = request.length - 1;
     return ByteBuffer.allocate(kept + end.length).put(request, 0, kept).put(end).array();
@@ -152,7 +166,8 @@ final class Call<T extends Response> extends Operation {
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
     isSettled =
         switch (failure.code()) {
-          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> true;
+          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE -> true;
+          case EXPIRED -> !wasGivenDeadline;
           // With no revision, a node had no room to read it, or the log none to remember its
           // writer.
           case TOO_LARGE, GRAPH_FULL -> failure.revision() != Failure.NONE;

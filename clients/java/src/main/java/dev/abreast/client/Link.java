@@ -137,7 +137,7 @@ final class Link {
   }
 
   /** That of an attempt on the node in use. It names a scope of writers only if that matters. */
-  Doubt.Occasion occasion(boolean isScoped) {
+  Doubt.Occasion occasion(boolean isScoped, long revisionMillis) {
     Connection used = Objects.requireNonNull(current);
     Response.Hello hello = Objects.requireNonNull(used.hello);
     long nowMillis = environment.monotonicMillis();
@@ -148,6 +148,7 @@ final class Link {
         hello.clusterTimeMillis() == Protocol.NONE
             ? Protocol.NONE
             : hello.clusterTimeMillis() + nowMillis - used.greetedAtMillis,
+        revisionMillis,
         isScoped ? writers : null);
   }
 

@@ -51,6 +51,10 @@ final class Session implements Link.Listener {
   private long runBeganAtMillis;
 
   private long newestRevision;
+
+  /** The latest time of a revision in any answer or push. */
+  long revisionMillis;
+
   private volatile long writtenRevision;
   private volatile boolean closed;
 
@@ -298,10 +302,13 @@ final class Session implements Link.Listener {
     long revision = 0;
     if (response instanceof Response.Push push) {
       revision = push.revision();
+      revisionMillis = Math.max(revisionMillis, push.timeMillis());
     } else if (response instanceof Response.Result result) {
       revision = result.revision();
+      revisionMillis = Math.max(revisionMillis, result.timeMillis());
     } else if (response instanceof Response.Committed committed) {
       revision = committed.revision();
+      revisionMillis = Math.max(revisionMillis, committed.timeMillis());
       writtenRevision = Math.max(writtenRevision, revision);
     }
     newestRevision = Math.max(newestRevision, revision);
