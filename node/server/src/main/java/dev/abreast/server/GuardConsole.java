@@ -33,14 +33,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Watches the guards of one commit as a group, the way that a client would. So it shares views with
  * the node's consoles, and each view is under the same limits. Consoles that fill the node do not
- * keep it out. Its lane's thread owns all but the volatile and atomic fields.
+ * keep it out. Its lane's thread owns all but the volatile fields.
  *
  * <p>A guard that reads claims may be the permission for those after it. As in the log, they run
  * only once it holds, or their cost would tell of rows that the caller may not see. Each change of
@@ -55,6 +54,7 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private final Lane lane;
   private final GuardRoom room;
+  private final Account account = Account.forGuards();
   private final Map<String, Guard.ByQuery> guards = new LinkedHashMap<>();
   private final GuardResults results = new GuardResults();
   private final Map<String, @Nullable Failure> objections = new LinkedHashMap<>();
@@ -69,7 +69,7 @@ final class GuardConsole implements GuardViews, Outlet {
   private final GuardResults reports = new GuardResults();
   private final Set<String> objectors = new HashSet<>();
   private final List<Long> scouts = new ArrayList<>();
-  private final AtomicInteger scoutsSent = new AtomicInteger();
+  private int scoutsSent;
 
   private long guardBytes;
   private long heldBytes;
@@ -140,7 +140,7 @@ final class GuardConsole implements GuardViews, Outlet {
                 guard -> HeapBytes.deep(List.of(guard.query().query(), guard.query().params())))
             .sum();
     console = lane.open(this);
-    console.account = Account.forGuards();
+    console.account = account;
     console.setCaller(Caller.BOUND);
     console.handle(subscription(GROUP_ID, nextMembers()));
   }
@@ -193,7 +193,7 @@ final class GuardConsole implements GuardViews, Outlet {
       Map<String, Member> next = nextMembers();
       scouted.putAll(next);
       if (asked < guards.size()) {
-        scouts.add(GROUP_ID + scoutsSent.incrementAndGet());
+        scouts.add(GROUP_ID + ++scoutsSent);
         console.handle(subscription(scouts.getLast(), next));
         return;
       }
@@ -218,8 +218,8 @@ final class GuardConsole implements GuardViews, Outlet {
   }
 
   @Override
-  public int waits() {
-    return scoutsSent.get();
+  public long stepsToFollow() {
+    return account.stepsToFollow;
   }
 
   @Override

@@ -44,6 +44,11 @@ final class Priorities {
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
               FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle GET_PRIORITY =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("getpriority"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
   private Priorities() {}
 
@@ -87,7 +92,10 @@ final class Priorities {
   private static void lower(Path thread, int nice) {
     int id = Integer.parseInt(thread.getFileName().toString());
     try {
-      SET_PRIORITY.invokeExact(PRIO_PROCESS, id, nice);
+      // Root may raise a priority too, as this would in a process that was started with nice.
+      if ((int) GET_PRIORITY.invokeExact(PRIO_PROCESS, id) < nice) {
+        SET_PRIORITY.invokeExact(PRIO_PROCESS, id, nice);
+      }
     } catch (Throwable impossible) {
       throw new AssertionError("setpriority threw", impossible);
     }

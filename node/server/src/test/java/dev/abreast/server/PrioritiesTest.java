@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import org.junit.jupiter.api.Test;
 
 class PrioritiesTest {
@@ -28,9 +29,18 @@ class PrioritiesTest {
     assertThat(nice()).isEqualTo(usual);
   }
 
+  @Test
+  void aSweepNeverRaisesAPriority() throws Exception {
+    var background = Priorities.lowered(Thread.ofPlatform().name("background-1").factory());
+    assertThat(niceAfterASweep(background)).isEqualTo(Math.max(nice(), Priorities.NICE));
+  }
+
   private static int niceAfterASweep(String name) throws Exception {
-    try (ExecutorService thread =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
+    return niceAfterASweep(Thread.ofPlatform().name(name).factory());
+  }
+
+  private static int niceAfterASweep(ThreadFactory factory) throws Exception {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor(factory)) {
       return thread
           .submit(() -> {
             Priorities.lowerBackground();

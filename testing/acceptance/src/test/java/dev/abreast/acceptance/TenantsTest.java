@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -363,7 +364,13 @@ class TenantsTest extends WithTenants {
     return post(port, token, "/v1/query", "{" + fields + "}");
   }
 
+  /** As a client does, it sends a commit again while the leader's views are still starting. */
   private JsonNode write(String token, String fields) throws Exception {
-    return post(port, token, "/v1/commit", "{" + fields + "}");
+    var answer = new AtomicReference<JsonNode>();
+    Shell.await(() -> {
+      answer.set(post(port, token, "/v1/commit", "{" + fields + "}"));
+      return !code(answer.get()).equals("overloaded");
+    });
+    return answer.get();
   }
 }

@@ -30,7 +30,12 @@ public final class Account {
   /** What their queries and parameters take. */
   public final AtomicLong groupBytes = new AtomicLong();
 
-  /** Those of them that are behind. */
+  /**
+   * If it is for guards: the most steps that the views of one of its cuts have taken to advance.
+   */
+  public volatile long stepsToFollow;
+
+  /** Those of its groups that are behind. */
   final AtomicInteger lateGroups = new AtomicInteger();
 
   /** The coordinator's own: recent work, which halves as time passes. */

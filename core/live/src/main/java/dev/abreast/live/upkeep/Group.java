@@ -346,6 +346,10 @@ final class Group {
     }
     open = null;
     moved = false;
+    if (client.isForGuards) {
+      long steps = Arrays.stream(views).mapToLong(view -> view.lastWork).sum();
+      client.stepsToFollow = Math.max(client.stepsToFollow, steps);
+    }
     first = sameThrough < openRevision ? sameThrough + 1 : first;
     boolean rung = openRevision >= rungAt;
     rungAt = rung ? NEVER : rungAt;

@@ -10,8 +10,8 @@ public interface GuardViews {
   /** Whether {@link #verdictsAt} would now answer quickly. */
   boolean isReady();
 
-  /** How often so far guards have had to wait for a permission before they could start. */
-  int waits();
+  /** The most steps that they have taken so far to follow the graph to another revision. */
+  long stepsToFollow();
 
   /** Whether a guard reads the clock. It is known once they are ready. */
   boolean readClock();

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -36,19 +35,14 @@ import org.jspecify.annotations.Nullable;
  * whatever its query, and no write can slip in between. A guard that reads the clock costs two: an
  * empty commit first brings the views to the present, and the commit then takes that one's time.
  *
+ * <p>Views may take any time to start, since their own limits are in steps and memory. So a busy
+ * machine delays a commit, and doesn't refuse it.
+ *
  * <p>Nothing here bears on safety: the log ignores verdicts from any revision but its newest. Any
  * thread may call it.
  */
 final class LongGuards {
   private static final int MOST_OPEN = 64;
-
-  /** Views have 3 s to start. That is counted in looks, so a pause of the process is only one. */
-  private static final int LOOKS = 30;
-
-  /** Each wait for a permission adds 5 ms, which passes between threads and not in any view. */
-  private static final int WAITS_FOR_A_LOOK = 20;
-
-  private static final long LOOK_NANOS = MILLISECONDS.toNanos(100);
 
   /** A client that was refused may take this long to come again. */
   private static final long OPEN_NANOS = SECONDS.toNanos(15);
@@ -62,10 +56,13 @@ final class LongGuards {
   /** It doubles each time that a commit's views miss it. */
   private static final long VIEW_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
-  private static final Failure TOO_EXPENSIVE =
+  /** Views that miss every hold with fewer steps than this lack only the machine's time. */
+  private static final long MANY_STEPS = 1_000_000;
+
+  private static final Failure NO_VIEWS =
       new Failure(
           ErrorCode.TOO_EXPENSIVE,
-          "the guards of this commit take more than 3 s to evaluate; start each pattern from an id or a selective property");
+          "the guards of this commit take too many steps; start each pattern from an id or a selective property");
 
   private static final Failure TOO_SLOW =
       new Failure(
@@ -89,16 +86,11 @@ final class LongGuards {
 
   /**
    * @param serial names it to timers, which outlast it and so must not keep its views
-   * @param isSlow whether its views were not ready in time
    * @param askedNanos when its commit last came
    * @param waitNanos how long the next hold waits for the views
    */
   private record Open(
-      long serial,
-      @Nullable GuardViews views,
-      AtomicBoolean isSlow,
-      AtomicLong askedNanos,
-      AtomicLong waitNanos) {}
+      long serial, @Nullable GuardViews views, AtomicLong askedNanos, AtomicLong waitNanos) {}
 
   private record Submission(List<byte[]> commits, Consumer<List<Outcome>> done) {}
 
@@ -170,11 +162,12 @@ final class LongGuards {
 
   private @Nullable Failure failureOf(Open known) {
     GuardViews views = known.views();
-    Failure failure = views == null ? TOO_EXPENSIVE : views.failure();
-    if (failure == null && known.waitNanos().get() >= 2 * HOLD_NANOS) {
-      return TOO_SLOW;
+    if (views == null) {
+      return NO_VIEWS;
     }
-    return failure == null && known.isSlow().get() ? TOO_EXPENSIVE : failure;
+    Failure failure = views.failure();
+    boolean isSlow = known.waitNanos().get() >= 2 * HOLD_NANOS;
+    return failure == null && isSlow && views.stepsToFollow() > MANY_STEPS ? TOO_SLOW : failure;
   }
 
   /** Puts a submission back as two, which answer as one. */
@@ -249,7 +242,7 @@ final class LongGuards {
       ByteBuffer key = keyOf(held.alone.commits().getFirst());
       Optional.ofNullable(open.get(key)).ifPresent(known -> close(key, known));
     } else if (held.hasAsked) {
-      held.waitNanos.updateAndGet(missed -> 2 * missed);
+      held.waitNanos.updateAndGet(missed -> 2 * Math.min(missed, HOLD_NANOS));
     }
     pass(held.alone, verdicts);
     drain();
@@ -291,12 +284,10 @@ final class LongGuards {
           new Open(
               serial,
               log.openViews(commit),
-              new AtomicBoolean(),
               new AtomicLong(log.nanoTime()),
               new AtomicLong(VIEW_WAIT_NANOS));
       open.put(key, known);
-      later(LOOK_NANOS, key, serial, same -> stopIfSlow(key, same, 1));
-      later(OPEN_NANOS, key, serial, same -> close(key, same));
+      closeOnceForgotten(key, known);
     }
   }
 
@@ -330,16 +321,12 @@ final class LongGuards {
         .forEach(idle -> close(idle.getKey(), idle.getValue()));
   }
 
-  private synchronized void stopIfSlow(ByteBuffer key, Open known, int looks) {
-    GuardViews views = known.views();
-    if (views == null || views.isReady()) {
-      return;
-    }
-    if (looks >= LOOKS + views.waits() / WAITS_FOR_A_LOOK) {
-      known.isSlow().set(true);
-      views.close();
+  private void closeOnceForgotten(ByteBuffer key, Open known) {
+    long leftNanos = known.askedNanos().get() + OPEN_NANOS - log.nanoTime();
+    if (leftNanos <= 0) {
+      close(key, known);
     } else {
-      later(LOOK_NANOS, key, known.serial(), same -> stopIfSlow(key, same, looks + 1));
+      later(leftNanos, key, known.serial(), same -> closeOnceForgotten(key, same));
     }
   }
 

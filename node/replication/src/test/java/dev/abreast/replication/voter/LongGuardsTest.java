@@ -49,7 +49,7 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   private boolean readClock;
   private long viewsMillis;
   private int openViews;
-  private int waits;
+  private long stepsToFollow;
   private int closings;
   private @Nullable Failure failure;
   private WeakReference<GuardViews> lastViews = new WeakReference<>(null);
@@ -102,7 +102,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
         CommitCodec.encode(
             new Commit(List.of(cheap, Verdicts.guardsOf(LONG).getFirst()), List.of()));
     guards.submit(List.of(LONG, both), _ -> {});
-    pass(3100);
+    pass(1);
+    failure = new Failure(ErrorCode.TOO_EXPENSIVE, "too many steps");
     guards.submit(List.of(LONG, both), outcomes::addAll);
     pass(1);
 
@@ -139,37 +140,39 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   }
 
   @Test
-  void viewsThatTakeTooLongRefuseTheCommit() {
+  void viewsMayTakeAnyTimeToStartWhileTheirCommitKeepsComing() {
     ask();
-    pass(3100);
-    assertThat(openViews).isZero();
-    guards.submit(List.of(LONG), outcomes::addAll);
+    for (int i = 0; i < 6; i++) {
+      pass(10_000);
+      guards.submit(List.of(LONG), outcomes::addAll);
+    }
     pass(1);
-    assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
-  }
+    assertThat(outcomes).hasSize(6).containsOnly(Verdicts.NEEDED);
+    assertThat(closings).isZero();
 
-  @Test
-  void eachWaitForAPermissionGivesTheViewsALittleLonger() {
-    ask();
-    waits = 1000;
-    pass(7900);
-    assertThat(openViews).isOne();
-    pass(200);
-    guards.submit(List.of(LONG), outcomes::addAll);
-    pass(1);
-    assertThat(((Failure) outcomes.getFirst()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
-  }
-
-  @Test
-  void aPauseOfTheLeaderIsNotTheViewsTime() {
-    ask();
-    nowNanos += MILLISECONDS.toNanos(5000);
-    pass(200);
-    assertThat(openViews).as("the views stay open").isOne();
     isReady = true;
     guards.submit(List.of(LONG), outcomes::addAll);
     pass(1);
-    assertThat(outcomes).singleElement().isInstanceOf(Committed.class);
+    assertThat(outcomes.getLast()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void viewsEndOnceTheirCommitStaysAway() {
+    ask();
+    pass(15_100);
+    assertThat(openViews).isZero();
+  }
+
+  @Test
+  void cheapViewsThatABusyMachineHoldsUpDoNotRefuseTheCommit() {
+    viewsAnswer = false;
+    assertThat(sendUntilDecided()).isEqualTo(Verdicts.NEEDED);
+
+    viewsAnswer = true;
+    pass(1100);
+    guards.submit(List.of(LONG), outcomes::addAll);
+    pass(1);
+    assertThat(outcomes.getLast()).isInstanceOf(Committed.class);
   }
 
   @Test
@@ -215,7 +218,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   }
 
   @Test
-  void viewsThatNeverCatchUpRefuseTheCommit() {
+  void costlyViewsThatNeverCatchUpRefuseTheCommit() {
+    stepsToFollow = 5_000_000;
     viewsAnswer = false;
     assertThat(((Failure) sendUntilDecided()).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
   }
@@ -293,8 +297,8 @@ final class LongGuardsTest implements LongGuards.Log, GuardViews {
   }
 
   @Override
-  public int waits() {
-    return waits;
+  public long stepsToFollow() {
+    return stepsToFollow;
   }
 
   @Override
