@@ -21,4 +21,5 @@ And a table that outgrows its room is given up for scanning, since a join of few
 ## Cost and what is left
 A query that splits over 3,200 million characters with no index is `too_expensive`. The router still splits a changed text at no charge, and a cursor of an index still checks the values that it finds at no charge.
 
-A tester of the fix, a model, found that a search in a comprehension's subquery was then refused before its index was built. Such a subquery now reports the indexes that it missed, as `MissedIndexTest` shows. That was not enough: the tester's first group is still refused, for a reason that we have not traced. It is a known issue.
+A tester of the fix, a model, found that a search in a comprehension's subquery was then refused before its index was built. Such a subquery now reports the indexes that it missed, as `MissedIndexTest` shows. That was not enough, for two reasons. A plan did not list the indexes of such a subquery, so neither a read nor a group waited for them. And only a view that failed in the slow lane was tried again with its indexes, while this one failed in its first slice.
+Both are mended, and `MissedIndexTest.aQueryAsksBeforehandForThoseOfASubqueryInsideALoop` failed before. The second has no test of its own. Such a search over megabytes is still refused `at` a revision that is older than its index, or if the graph has no room for one.

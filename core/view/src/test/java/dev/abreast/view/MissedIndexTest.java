@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Member;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,21 @@ final class MissedIndexTest {
       while (view.missedIndexes().isEmpty() && !view.proceed(1)) {}
 
       assertThat(view.missedIndexes()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aQueryAsksBeforehandForThoseOfASubqueryInsideALoop() {
+    try (Roads roads = new Roads(1, 1)) {
+      roads.commit(Warehouse.put(Roads.depot(1), Map.of("name", "north")));
+      String count = "COUNT { MATCH (d:Depot) WHERE search(d.name, w) }";
+      Snapshot now = roads.graph.pinNewest();
+
+      for (String inLoop : List.of(count, "COLLECT { RETURN [w IN [w + 'x'] | " + count + "] }")) {
+        var member =
+            new Member("RETURN [w IN $words | " + inLoop + "]", Map.of("words", List.of("north")));
+        assertThat(roads.planner.indexes(roads.planner.key(member), now)).hasSize(1);
+      }
     }
   }
 }

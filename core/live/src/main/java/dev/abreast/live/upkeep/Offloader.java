@@ -110,8 +110,11 @@ final class Offloader {
       boolean done = !isSlow && overlap.mayBegin(advance) && advance.run(pacing.sliceWork());
       isSlow |= advance.from == null && context.nowMillis() - startMillis > SlowLane.SLICE_MILLIS;
       work += advance.work;
-      if (done) {
+      if (done && advance.indexesToBlame().isEmpty()) {
         ended.add(advance);
+      } else if (done) {
+        returns.addOverdue(advance.shared);
+        finishWithIndexes(advance);
       } else {
         context.counters.slowAdvances.increment();
         overlap.count(advance);

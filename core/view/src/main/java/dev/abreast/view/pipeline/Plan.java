@@ -13,6 +13,7 @@ import dev.abreast.view.operator.sort.SortStep;
 import dev.abreast.view.row.Shelf;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a query, ready to run. It is immutable, and any number of views share it. */
@@ -45,9 +46,15 @@ public final class Plan {
    * @param chars the length of the steps as text, which stands for the size of their expressions
    * @param types how many edge types its steps name
    * @param slopes what is known of the values in some slots
+   * @param inner the plans that run inside its expressions
    */
   public Plan(
-      List<Step> steps, int width, int chars, int types, Map<Integer, List<SortKey>> slopes) {
+      List<Step> steps,
+      int width,
+      int chars,
+      int types,
+      Map<Integer, List<SortKey>> slopes,
+      List<Plan> inner) {
     steps.reversed().forEach(Step::prepare);
     this.screen = screenOf(steps, slopes);
     if (screen != null) {
@@ -77,7 +84,11 @@ public final class Plan {
     for (StatefulStep step : stateful) {
       step.layOut(layout);
     }
-    this.indexes = steps.stream().flatMap(step -> step.indexes().stream()).distinct().toList();
+    this.indexes =
+        Stream.concat(steps.stream().map(Step::indexes), inner.stream().map(Plan::indexes))
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
     this.extent = new Extent(steps);
     this.bytes =
         steps.size() * (BYTES_A_STEP + (long) BYTES_A_STEP_AND_SLOT * width)

@@ -59,6 +59,9 @@ final class Draft {
   /** The sort keys that a {@code CoarseKeyStep} is to give. */
   Set<Variable> coarseKeys = Set.of();
 
+  /** The plans that run inside its expressions. */
+  final List<Plan> inner = new ArrayList<>();
+
   private final List<Line> lines = new ArrayList<>();
   private final Map<String, String> meanings;
   private final Map<EdgeKinds, Edges> edges = new HashMap<>();
@@ -168,7 +171,8 @@ final class Draft {
         slots,
         lines.stream().mapToInt(line -> line.text.length()).sum(),
         edges.keySet().stream().mapToInt(kinds -> kinds.types.size()).sum(),
-        slopes);
+        slopes,
+        inner);
   }
 
   /** Once finished: the steps, and what each watches. */

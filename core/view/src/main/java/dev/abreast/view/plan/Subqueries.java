@@ -17,6 +17,7 @@ import dev.abreast.view.operator.nested.JoinStep;
 import dev.abreast.view.operator.nested.Yields;
 import dev.abreast.view.operator.reduce.ReduceStep;
 import dev.abreast.view.operator.sort.SortStep;
+import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.pipeline.Subquery;
 import java.util.ArrayList;
 import java.util.List;
@@ -221,8 +222,9 @@ final class Subqueries {
     inner.append(
         new Layout(body.order(), columns, inner).sort(SortStep.Range.ALL, Step.NO_SCOPE, columns),
         "");
-    Subquery scalar =
-        new Subquery(inner.draft.finish(), imports.stream().map(Typed::scalar).toList(), yields);
+    Plan plan = inner.draft.finish();
+    flow.draft.inner.add(plan);
+    Subquery scalar = new Subquery(plan, imports.stream().map(Typed::scalar).toList(), yields);
     Code code = Code.over(scalar, imports.stream().map(Typed::code).toArray(Code[]::new));
     return new Typed(code.failingIf(true).trackedIf(true), kind(subquery, inner));
   }

@@ -1,11 +1,14 @@
 package dev.abreast.server.port;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * What all of a node's connections hold of long requests that have no share of the {@link
  * MessageMemory}. Each holds little, but there may be many thousands. Safe for any thread.
  */
 final class Beginnings {
   private final BufferAccount.Allowance allowance;
+  private final AtomicLong heldBackBytes = new AtomicLong();
 
   Beginnings(BufferAccount.Allowance allowance) {
     this.allowance = allowance;
@@ -31,7 +34,21 @@ final class Beginnings {
         <= Math.min(allowance.mostBytes / 4, allowance.limitBytes() / 2);
   }
 
-  /** Whether no more may wait. */
+  /** Notes how much of what was added belongs to requests that were stopped at their very start. */
+  void addHeldBack(long bytes) {
+    heldBackBytes.addAndGet(bytes);
+  }
+
+  /**
+   * Whether one more request may wait. Other uses may take the room of requests that have already
+   * been read, but those that are held back keep their quarter.
+   */
+  boolean hasPlaceToWait() {
+    return !isFull()
+        || (allowance.usedBytes() <= allowance.mostBytes
+            && heldBackBytes.get() <= allowance.mostBytes / 4);
+  }
+
   boolean isFull() {
     return allowance.usedBytes() > allowance.limitBytes();
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class MessageMemory {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A request that keeps arriving has this long, unless one that comes much faster waits. */
+  private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private static final AttributeKey<String> SUBJECT = AttributeKey.valueOf("subject");
 
   /** What one message holds. */
@@ -34,6 +38,7 @@ final class MessageMemory {
     private final long sinceNanos;
     private final Predicate<Share> goesOnWithout;
     private volatile long movedNanos;
+    private final AtomicLong movedBytes = new AtomicLong();
     private volatile boolean isWhole;
     private boolean evicted;
 
@@ -48,7 +53,8 @@ final class MessageMemory {
     }
 
     /** More of its request has been read. */
-    void noteProgress() {
+    void noteProgress(long moreBytes) {
+      movedBytes.addAndGet(moreBytes);
       movedNanos = nowNanos();
     }
 
@@ -59,6 +65,12 @@ final class MessageMemory {
 
     private boolean hasStalled() {
       return !isWhole && nowNanos() - movedNanos >= TIMEOUT_NANOS;
+    }
+
+    /** Nothing is gained by ending one slow request for another. */
+    private boolean yieldsTo(double bytesPerNano) {
+      long heldNanos = nowNanos() - sinceNanos;
+      return heldNanos >= LONG_TIMEOUT_NANOS || bytesPerNano * heldNanos > 2.0 * movedBytes.get();
     }
 
     private long nowNanos() {
@@ -90,23 +102,24 @@ final class MessageMemory {
 
   /** Returns null if there is no room now. A message alone always fits. */
   @Nullable Share tryTake(Channel channel, long bytes) {
-    return tryTake(channel, bytes, _ -> false);
+    return tryTake(channel, bytes, Double.POSITIVE_INFINITY, _ -> false);
   }
 
   /**
    * The same for a request that may be able to do without its share.
    *
+   * @param bytesPerNano how fast it has come so far
    * @param goesOnWithout is asked on the channel's thread when others need the share, unless the
    *     request has stalled. If it has released the share, the connection stays open
    */
   synchronized @Nullable Share tryTake(
-      Channel channel, long bytes, Predicate<Share> goesOnWithout) {
+      Channel channel, long bytes, double bytesPerNano, Predicate<Share> goesOnWithout) {
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
     long left = allowance.limitBytes() - usedBytes() - bytes;
     if (!shares.isEmpty() && left < 0) {
       // A subject that is being served already ends nothing that still moves.
-      evictOverdue(share -> held == 0 || share.hasStalled());
+      evictOverdue(share -> share.hasStalled() || (held == 0 && share.yieldsTo(bytesPerNano)));
       return null;
     }
     if (held > 0 && !Shares.allows(held + bytes, left)) {

@@ -63,6 +63,12 @@ final class ReadControl extends ChannelDuplexHandler {
 
   private long countedWholeBytes;
   private long countedSinceNanos;
+  private long heldBackBytes;
+  private long begunNanos;
+
+  /** How fast the partial request had come when it last stopped being read. */
+  private double bytesPerNano;
+
   private boolean paused;
   private boolean awaitsShare;
   private boolean gaveUpShare;
@@ -93,20 +99,24 @@ final class ReadControl extends ChannelDuplexHandler {
     lastReadBytes = bytes.readableBytes();
     partialBytes += lastReadBytes;
     if (ofPartialRequest != null) {
-      ofPartialRequest.noteProgress();
+      ofPartialRequest.noteProgress(lastReadBytes);
     }
     int room = bytes.capacity();
     context.fireChannelRead(bytes);
     spareBytes =
         partialBytes == 0 ? 0 : Math.max(spareBytes, room - Math.min(partialBytes, lastReadBytes));
+    if (partialBytes > 0 && partialBytes <= lastReadBytes) {
+      begunNanos = nowNanos();
+    }
     if (refuseStranger != null && partialBytes > STRANGER_BYTES) {
       refuseStranger.run();
     } else if (partialBytes > SHORT_BYTES && ofPartialRequest == null) {
       countedSinceNanos = countedPartialBytes == 0 ? nowNanos() : countedSinceNanos;
       countPartial(partialBytes);
       if (!awaitsShare) {
+        bytesPerNano = (double) partialBytes / (nowNanos() - begunNanos);
         askForShare();
-        if (awaitsShare && beginnings.isFull()) {
+        if (awaitsShare && !beginnings.hasPlaceToWait()) {
           refuse(NO_ROOM);
         }
       }
@@ -143,6 +153,7 @@ final class ReadControl extends ChannelDuplexHandler {
     gaveUpShare = false;
     countedWholeBytes += countedPartialBytes;
     countedPartialBytes = 0;
+    countHeldBack(0);
     if (ofPartialRequest != null) {
       ofPartialRequest.noteWhole();
       ofWholeRequests.add(ofPartialRequest);
@@ -214,10 +225,11 @@ final class ReadControl extends ChannelDuplexHandler {
             && ofPartialRequest == null
             && !(gaveUpShare && beginnings.isAmple(0));
     if (needsShare) {
-      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES, this::giveUp);
+      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES, bytesPerNano, this::giveUp);
       countPartial(ofPartialRequest == null ? partialBytes : 0);
     }
     awaitsShare = needsShare && ofPartialRequest == null;
+    countHeldBack(awaitsShare && partialBytes <= 2 * SHORT_BYTES ? partialBytes : 0);
     channel.config().setAutoRead(mayRead());
     if (awaitsShare) {
       thread.schedule(isCrowded ? RETRY_IN_A_CROWD_NANOS : RETRY_NANOS, this::askForShare);
@@ -246,5 +258,12 @@ final class ReadControl extends ChannelDuplexHandler {
   private void countPartial(long bytes) {
     beginnings.add(bytes - countedPartialBytes);
     countedPartialBytes = bytes;
+  }
+
+  private void countHeldBack(long bytes) {
+    if (bytes != heldBackBytes) {
+      beginnings.addHeldBack(bytes - heldBackBytes);
+      heldBackBytes = bytes;
+    }
   }
 }

@@ -44,7 +44,7 @@ class HttpConnectionTest extends WithBackend {
   private static final int BACKLOGS_BYTES = 200_000;
 
   private final MessageMemory shares = new MessageMemory(Allowances.of(Limits.REQUEST_BYTES));
-  private final Beginnings beginnings = new Beginnings(Allowances.of(BEGINNINGS_BYTES));
+  private Beginnings beginnings = new Beginnings(Allowances.of(BEGINNINGS_BYTES));
   private final Backlogs backlogs = new Backlogs(Allowances.of(BACKLOGS_BYTES));
   private final List<CompletableFuture<Reply>> replies = new ArrayList<>();
   private final List<String> bodies = new ArrayList<>();
@@ -130,6 +130,42 @@ class HttpConnectionTest extends WithBackend {
     waiting.runScheduledPendingTasks();
     send(waiting, length - PIECE_BYTES);
     assertThat(replies).hasSize(2);
+  }
+
+  @Test
+  void requestsMayStillWaitWhenOtherUsesHaveTakenTheRoomOfThoseBeforeThem() {
+    var account = new BufferAccount(BEGINNINGS_BYTES);
+    beginnings = new Beginnings(account.allow(BEGINNINGS_BYTES));
+    int length = 20 * PIECE_BYTES;
+    for (int i = 0; i < 4; i++) {
+      post(length, length - 1);
+    }
+    BufferAccount.Allowance other = account.allow(0);
+    other.add(BEGINNINGS_BYTES);
+
+    List<Boolean> waits =
+        Stream.generate(() -> unsent(post(length, length - 1)).isEmpty()).limit(20).toList();
+
+    assertThat(waits.subList(0, 15)).containsOnly(true);
+    assertThat(waits.subList(16, 20)).as("past a quarter of their room").containsOnly(false);
+    other.add(-BEGINNINGS_BYTES);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 11, true", "0, 11, false", "100, 61, false"})
+  void aSlowUploadKeepsItsShareForAMinuteAgainstOneThatIsNoFaster(
+      int otherSeconds, int heldSeconds, boolean goesOn) {
+    EmbeddedChannel slow = post(30 * PIECE_BYTES, 19 * PIECE_BYTES);
+    slow.advanceTimeBy(heldSeconds, TimeUnit.SECONDS);
+    slow.freezeTime();
+    send(slow, PIECE_BYTES);
+
+    EmbeddedChannel other = post(30 * PIECE_BYTES, PIECE_BYTES);
+    other.advanceTimeBy(otherSeconds, TimeUnit.SECONDS);
+    send(other, 29 * PIECE_BYTES);
+    slow.runPendingTasks();
+
+    assertThat(slow.isOpen()).isEqualTo(goesOn);
   }
 
   @Test

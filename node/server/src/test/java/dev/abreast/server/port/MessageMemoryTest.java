@@ -48,7 +48,7 @@ class MessageMemoryTest {
     var share = Objects.requireNonNull(memory.tryTake(sending, BYTES));
 
     for (int seconds = 6; seconds <= 30; seconds += 6) {
-      share.noteProgress();
+      share.noteProgress(1);
       sending.advanceTimeBy(6, TimeUnit.SECONDS);
       assertThat(memory.tryTake(waiting, BYTES)).isNull();
       sending.runPendingTasks();
@@ -69,7 +69,7 @@ class MessageMemoryTest {
     assertThat(memory.tryTake(stalled, BYTES)).isNotNull();
     List.of(sending, stalled).forEach(channel -> channel.advanceTimeBy(11, TimeUnit.SECONDS));
     sending.freezeTime();
-    share.noteProgress();
+    share.noteProgress(1);
 
     assertThat(memory.tryTake(connect(Role.CONSOLE, "ann"), BYTES)).isNull();
 
