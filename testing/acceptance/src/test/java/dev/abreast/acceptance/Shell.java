@@ -112,6 +112,17 @@ final class Shell implements AutoCloseable {
     return node(data, port, List.of(port), options);
   }
 
+  /** Starts an only voter with a heap of 256 MiB, and waits until it is ready. */
+  Program smallVoter(int port, Object... options) throws Exception {
+    List<Object> command = new ArrayList<>(List.of("env", "ABREAST_JAVA_OPTS=-Xmx256m", LAUNCHER));
+    command.addAll(
+        List.of("node", "--data", "d", "--listen", address(port), "--voters", address(port)));
+    command.addAll(Arrays.asList(options));
+    Program node = start(command.toArray()).awaitOutput("serves clients");
+    await(() -> Wire.probe(port, "GET") == 200);
+    return node;
+  }
+
   /** The nodes that {@link #cluster} started, as its manifest lists them. */
   JsonNode clusterNodes() throws IOException {
     return Wire.json(Files.readString(folder.resolve("data/cluster.json"))).path("nodes");

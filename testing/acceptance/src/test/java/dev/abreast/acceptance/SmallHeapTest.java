@@ -38,10 +38,7 @@ class SmallHeapTest extends InShell {
 
   @BeforeEach
   void startNode() throws Exception {
-    String command = "ABREAST_JAVA_OPTS=-Xmx256m exec \"$0\" node --data d --listen $1 --voters $1";
-    node = shell.start("bash", "-c", command, Shell.LAUNCHER, "127.0.0.1:" + port);
-    node.awaitOutput("serves clients");
-    Shell.await(() -> Wire.probe(port, "GET") == 200);
+    node = shell.smallVoter(port);
   }
 
   @Test
