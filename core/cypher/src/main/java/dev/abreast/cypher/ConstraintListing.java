@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,20 @@ public final class ConstraintListing {
           .mapToObj(i -> "row[" + i + "] AS " + COLUMNS.get(i))
           .collect(Collectors.joining(", ", "UNWIND $`" + ROWS + "` AS row WITH ", " "));
 
+  private static final Map<String, String> ENTITIES =
+      Map.of("NODE", "NODE", "RELATIONSHIP", "RELATIONSHIP", "REL", "RELATIONSHIP");
+  private static final Map<String, String> KINDS =
+      Map.of(
+          "UNIQUE", "UNIQUENESS",
+          "UNIQUENESS", "UNIQUENESS",
+          "PROPERTY UNIQUENESS", "UNIQUENESS",
+          "EXIST", "EXISTENCE",
+          "EXISTENCE", "EXISTENCE",
+          "PROPERTY EXIST", "EXISTENCE",
+          "PROPERTY EXISTENCE", "EXISTENCE",
+          "PROPERTY TYPE", "TYPE",
+          "KEY", "KEY");
+
   private ConstraintListing() {}
 
   /** Whether a text starts with those words. It is quick for any that doesn't start with SHOW. */
@@ -38,19 +54,36 @@ public final class ConstraintListing {
       start++;
     }
     return text.regionMatches(true, start, "SHOW", 0, "SHOW".length())
-        && takeStart(new Words(text));
+        && takeStart(new Words(text)) != null;
   }
 
-  private static boolean takeStart(Words words) {
-    return words.take("SHOW CONSTRAINTS")
-        || words.take("SHOW CONSTRAINT")
-        || words.take("SHOW ALL CONSTRAINTS");
+  /** Takes words such as SHOW NODE KEY CONSTRAINTS, and gives their test of the column "type". */
+  private static @Nullable Predicate<String> takeStart(Words words) {
+    if (!words.take("SHOW")) {
+      return null;
+    }
+    boolean isAll = words.take("ALL");
+    String entity = isAll ? "" : takeOneOf(ENTITIES, words);
+    String kind = isAll ? "" : takeOneOf(KINDS, words);
+    return words.take("CONSTRAINTS") || words.take("CONSTRAINT")
+        ? type -> type.startsWith(entity) && type.endsWith(kind)
+        : null;
+  }
+
+  /** The meaning of the phrase that comes next, or "" if none does. */
+  private static String takeOneOf(Map<String, String> phrases, Words words) {
+    for (var phrase : phrases.entrySet()) {
+      if (words.take(phrase.getKey())) {
+        return phrase.getValue();
+      }
+    }
+    return "";
   }
 
   /** The query for a member that asks so. It may go on with WHERE, or with YIELD and RETURN. */
   public static Member of(Member asked, Map<String, Constraint> constraints) {
     Words words = new Words(asked.query());
-    var _ = takeStart(words);
+    Predicate<String> isAsked = Objects.requireNonNull(takeStart(words));
     boolean yields = words.take("YIELD");
     if (!yields && !words.sees("WHERE")) {
       words.expectEnd();
@@ -66,7 +99,11 @@ public final class ConstraintListing {
       words.skip();
     }
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    constraints.forEach((name, constraint) -> rows.add(row(name, constraint)));
+    constraints.forEach((name, constraint) -> {
+      if (isAsked.test(typeOf(constraint))) {
+        rows.add(row(name, constraint));
+      }
+    });
     Map<String, @Nullable Object> params = new HashMap<>(asked.params());
     params.put(ROWS, rows);
     String end =
@@ -87,8 +124,11 @@ public final class ConstraintListing {
     return names;
   }
 
-  private static List<@Nullable Object> row(String name, Constraint constraint) {
-    String entity = constraint.isOfEdges() ? "RELATIONSHIP" : "NODE";
+  private static String entityOf(Constraint constraint) {
+    return constraint.isOfEdges() ? "RELATIONSHIP" : "NODE";
+  }
+
+  private static String typeOf(Constraint constraint) {
     String kind =
         switch (constraint.demand()) {
           case Constraint.Unique unique -> unique.isKey() ? "KEY" : "PROPERTY_UNIQUENESS";
@@ -96,10 +136,14 @@ public final class ConstraintListing {
           case Constraint.Typed _ -> "PROPERTY_TYPE";
           case Constraint.FewEdges _ -> "RELATIONSHIP_COUNT";
         };
+    return entityOf(constraint) + "_" + kind;
+  }
+
+  private static List<@Nullable Object> row(String name, Constraint constraint) {
     return Arrays.asList(
         name,
-        entity + "_" + kind,
-        entity,
+        typeOf(constraint),
+        entityOf(constraint),
         List.of(constraint.subject()),
         constraint.demand().properties(),
         constraint.demand() instanceof Constraint.Typed typed ? typed.type().toString() : null,

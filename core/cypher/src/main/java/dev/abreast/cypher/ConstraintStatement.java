@@ -13,6 +13,7 @@ import dev.abreast.model.Constraint.Typed;
 import dev.abreast.model.Constraint.Unique;
 import dev.abreast.model.DeclaredType;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -35,12 +36,17 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
    * @throws dev.abreast.model.AbreastException with the line and column of a fault
    */
   public static @Nullable ConstraintStatement parse(String text) {
-    Words words = new Words(text);
+    return parse(new Member(text));
+  }
+
+  /** The same for a text in which a parameter may give the constraint's name. */
+  public static @Nullable ConstraintStatement parse(Member member) {
+    Words words = new Words(member.query());
     ConstraintStatement statement;
     if (words.take("DROP CONSTRAINT")) {
-      statement = new ConstraintStatement(storedName(words), null, words.take("IF EXISTS"));
+      statement = new ConstraintStatement(ownName(words, member), null, words.take("IF EXISTS"));
     } else if (!words.sees("CREATE CONSTRAINT =") && words.take("CREATE CONSTRAINT")) {
-      statement = create(words);
+      statement = create(words, member);
     } else {
       return null;
     }
@@ -48,9 +54,9 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     return statement;
   }
 
-  private static ConstraintStatement create(Words words) {
+  private static ConstraintStatement create(Words words, Member member) {
     boolean hasName = !words.sees("FOR (") && !words.sees("ON (") && !words.sees("IF NOT");
-    String name = hasName ? storedName(words) : null;
+    String name = hasName ? ownName(words, member) : null;
     boolean isLenient = words.take("IF NOT EXISTS");
     words.expect("FOR (");
     boolean isOfEdges = words.take(")");
@@ -154,9 +160,24 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     }
   }
 
+  private static String ownName(Words words, Member member) {
+    Position position = words.position();
+    String parameter = words.parameter();
+    if (parameter == null) {
+      return storedName(words);
+    }
+    if (member.params().get(parameter) instanceof String name) {
+      return storable(name, position);
+    }
+    throw position.bad("$" + parameter + " must be a string, since it names the constraint");
+  }
+
   private static String storedName(Words words) {
     Position position = words.position();
-    String name = words.name();
+    return storable(words.name(), position);
+  }
+
+  private static String storable(String name, Position position) {
     if (name.isEmpty()
         || name.charAt(0) == 0
         || name.getBytes(UTF_8).length > Limits.NAME_BYTES

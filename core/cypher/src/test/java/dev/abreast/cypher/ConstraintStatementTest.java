@@ -1,11 +1,15 @@
 package dev.abreast.cypher;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Member;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,5 +99,38 @@ final class ConstraintStatementTest {
     assertThat(ConstraintListing.isAskedBy(text)).isTrue();
     assertThat(Cypher.parse(ConstraintListing.of(new Member(text), Map.of())).columns())
         .hasSize(columns);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALL, abcde",
+    "UNIQUE, ab",
+    "node uniqueness, a",
+    "REL UNIQUE, b",
+    "NODE KEY, c",
+    "RELATIONSHIP KEY, ''",
+    "EXIST, d",
+    "NODE PROPERTY EXISTENCE, d",
+    "PROPERTY TYPE, e"
+  })
+  void aListingMayAskForOneKind(String kind, String names) {
+    Map<String, Constraint> all = new TreeMap<>();
+    for (String rest :
+        List.of(
+            "a FOR (t:T) REQUIRE t.a IS UNIQUE",
+            "b FOR ()-[t:T]-() REQUIRE t.a IS UNIQUE",
+            "c FOR (t:T) REQUIRE t.a IS KEY",
+            "d FOR (t:T) REQUIRE t.a IS NOT NULL",
+            "e FOR (t:T) REQUIRE t.a IS :: STRING")) {
+      var read = ConstraintStatement.parse("CREATE CONSTRAINT " + rest);
+      all.put(read.name(), read.constraint());
+    }
+    String text = "SHOW " + kind + " CONSTRAINTS YIELD name";
+
+    assertThat(ConstraintListing.isAskedBy(text)).isTrue();
+    var rows =
+        (List<?>) ConstraintListing.of(new Member(text), all).params().get("all constraints");
+    assertThat(rows.stream().map(row -> (String) ((List<?>) row).getFirst()).collect(joining()))
+        .isEqualTo(names);
   }
 }

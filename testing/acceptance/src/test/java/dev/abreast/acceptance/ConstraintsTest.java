@@ -14,6 +14,21 @@ final class ConstraintsTest extends WithTenants {
   private static final String PLATE = "{'put':['Truck',%d],'set':{'plate':'B-17'}}";
 
   @Test
+  void aParameterMayNameAConstraint() throws Exception {
+    start(1);
+    String commit = "{'do':[{'cypher':'%s CONSTRAINT $n %s','params':{'n':%s}}]}";
+    String rest = "FOR (t:Truck) REQUIRE t.plate IS UNIQUE";
+    String listing = "abreast query 'SHOW UNIQUE CONSTRAINTS YIELD name'";
+
+    assertThat(message(post(port, admin, "/v1/commit", commit.formatted("CREATE", rest, 7))))
+        .contains("$n must be a string");
+    post(port, admin, "/v1/commit", commit.formatted("CREATE", rest, "'one plate'"));
+    assertThat(shell.script(listing, at(1), admin).result()).contains("one plate");
+    post(port, admin, "/v1/commit", commit.formatted("DROP", "", "'one plate'"));
+    assertThat(shell.script(listing, at(1), admin).result()).contains("0 rows");
+  }
+
+  @Test
   void theManualsConstraintsHoldForEveryWayToWriteAndInARestoredBackup() throws Exception {
     start(1);
     Document manual = Document.read("docs/constraints.md", port, port);

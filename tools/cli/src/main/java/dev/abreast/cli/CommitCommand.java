@@ -99,8 +99,7 @@ final class CommitCommand implements Callable<Integer> {
   private static boolean createsConstraint(Commit commit) {
     return commit.changes().size() == 1
         && commit.changes().getFirst() instanceof Change.Cypher(Member statement)
-        && ConstraintStatement.parse(statement.query())
-            instanceof ConstraintStatement(_, var made, _)
+        && ConstraintStatement.parse(statement) instanceof ConstraintStatement(_, var made, _)
         && made != null;
   }
 

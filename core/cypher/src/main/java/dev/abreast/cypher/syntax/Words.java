@@ -8,6 +8,7 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.misc.Interval;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps through the tokens of a command. Commands are no part of the grammar, so that their words
@@ -113,6 +114,13 @@ public final class Words {
       throw unexpected("a name");
     }
     return Literals.name(tokens.get(at++).getText());
+  }
+
+  /** Takes a parameter and gives its name, or else gives null. */
+  public @Nullable String parameter() {
+    return tokens.get(at).getType() == CypherLexer.PARAMETER
+        ? Literals.name(tokens.get(at++).getText().substring(1))
+        : null;
   }
 
   /** Takes a whole number within bounds. */

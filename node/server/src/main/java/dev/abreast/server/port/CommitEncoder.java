@@ -152,7 +152,7 @@ public final class CommitEncoder {
       codec.add(new Change.Cypher(bound));
       noteForUpgrade(bound, true);
     } catch (AbreastException refused) {
-      ConstraintStatement asked = ConstraintStatement.parse(statement.query());
+      ConstraintStatement asked = ConstraintStatement.parse(statement);
       if (asked == null) {
         throw refused;
       }
