@@ -5,6 +5,9 @@ import { encode } from "./json.js";
 /** After the client has left, the forerunner keeps the views in use for this long. */
 const OVERLAP_MS = 1000;
 
+/** How long the first node has to greet, if there is another to try. Each later one has longer. */
+const GREETING_MS = 1000;
+
 /** How often a dial is repeated that has reached no node, or the wrong one of several. */
 const MOST_REDIALS = 8;
 
@@ -13,8 +16,7 @@ const MOST_REDIALS = 8;
  * there, while the old node still keeps them live. The client then finds their views ready.
  */
 export class Handover {
-  #dial;
-  #send;
+  #link;
   /** @type {Connection | undefined} */
   #forerunner;
   /**
@@ -28,15 +30,18 @@ export class Handover {
   #isWaiting = false;
   /** @type {Timer} */
   #overlap;
+  /** @type {Timer} */
+  #greeting;
 
   /**
-   * @param {(onMessage: (message: Message) => void, onLost: () => void, isRedial: boolean) => Connection | undefined} dial
-   *   opens a forerunner, if there is a node for it
-   * @param {(request: string) => void} send sends to the node in use
+   * @param {object} link
+   * @param {(isRedial: boolean) => string | undefined} link.choose a node for a forerunner
+   * @param {(node: string | undefined, onMessage: (message: Message) => void, onLost: () => void) => Connection | undefined} link.dial
+   * @param {(node: string) => void} link.shun
+   * @param {(request: string) => void} link.send sends to the node in use
    */
-  constructor(dial, send) {
-    this.#dial = dial;
-    this.#send = send;
+  constructor(link) {
+    this.#link = link;
   }
 
   /**
@@ -51,6 +56,7 @@ export class Handover {
     };
     /** @param {Message} message */
     const onMessage = (message) => {
+      if (message.op === "hello") clearTimeout(this.#greeting);
       if (message.op === "hello" && message.shared_by && message.node === stopping) {
         dialAgain();
       } else if (message.op === "hello") {
@@ -68,8 +74,14 @@ export class Handover {
       this.close();
       this.#endWait();
     };
-    if (groups.size > 0) this.#forerunner = this.#dial(onMessage, onLost, redials > 0);
-    if (!this.#forerunner) this.#endWait();
+    const node = groups.size > 0 ? this.#link.choose(redials > 0) : undefined;
+    if (node === undefined) return this.#endWait();
+    this.#forerunner = this.#link.dial(node, onMessage, onLost);
+    const onSilence = () => {
+      this.#link.shun(node);
+      if (this.#link.choose(true) !== undefined) dialAgain();
+    };
+    this.#greeting = setTimeout(onSilence, GREETING_MS * (redials + 1));
   }
 
   /** The client has left its node. Returns where it should go, if a forerunner is there. */
@@ -105,12 +117,13 @@ export class Handover {
 
   close() {
     clearTimeout(this.#overlap);
+    clearTimeout(this.#greeting);
     this.#forerunner?.close();
     this.#forerunner = this.#destination = this.#overlap = undefined;
   }
 
   #endWait() {
-    if (this.#isWaiting) this.#send(encode({ op: "leave" }));
+    if (this.#isWaiting) this.#link.send(encode({ op: "leave" }));
     this.#isWaiting = false;
   }
 }

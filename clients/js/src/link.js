@@ -76,17 +76,15 @@ export class Link {
     () => this.#scout(),
     (to, reason) => this.#move(reason, { to }),
   );
-  #handover = new Handover(
-    (onMessage, onLost, isRedial) =>
-      this.#dialAside(
-        this.#nodes.besides(this.node, undefined, 1) ??
-          (this.sharedBy > 1 ? this.node : undefined) ??
-          (isRedial ? this.#nodes.hintBesides(this.node) : undefined),
-        onMessage,
-        onLost,
-      ),
-    (request) => this.send(request),
-  );
+  #handover = new Handover({
+    choose: (isRedial) =>
+      this.#nodes.besides(this.node, undefined, 1) ??
+      (this.sharedBy > 1 ? this.node : undefined) ??
+      (isRedial ? this.#nodes.hintBesides(this.node) : undefined),
+    dial: (node, onMessage, onLost) => this.#dialAside(node, onMessage, onLost),
+    shun: (node) => this.#nodes.failed(node),
+    send: (request) => this.send(request),
+  });
 
   /**
    * @param {readonly string[]} urls

@@ -20,6 +20,11 @@ final class Handover {
   /** After the link has left, the forerunner keeps the views in use for this long. */
   private static final long OVERLAP_MILLIS = 1000;
 
+  /**
+   * How long the first node has to greet, if there is another to try. Each later one has longer.
+   */
+  private static final long GREETING_MILLIS = 1000;
+
   /** How often a dial is repeated that has reached no node, or the wrong one of several. */
   private static final int MOST_REDIALS = 8;
 
@@ -32,6 +37,7 @@ final class Handover {
   private @Nullable URI destination;
 
   private Environment.Timer overlap = Environment.Timer.NONE;
+  private Environment.Timer greeting = Environment.Timer.NONE;
 
   Handover(Environment environment, NodeDirectory nodes, Link link) {
     this.environment = environment;
@@ -46,19 +52,27 @@ final class Handover {
 
   private void dial(URI stopping, Response.Hello hello, List<Request> groups, int redials) {
     close();
-    URI doubted = redials > 0 ? nodes.hintBesides(stopping).orElse(null) : null;
-    URI lastResort = hello.sharedBy() > 1 ? stopping : doubted;
-    URI next =
-        groups.isEmpty() || redials > MOST_REDIALS
-            ? null
-            : nodes.bestBesides(stopping).orElse(lastResort);
+    URI next = groups.isEmpty() ? null : choose(stopping, hello, redials);
     if (next == null) {
       askToLeave();
-    } else {
-      forerunner =
-          new Forerunner(
-              next, groups, hello.node(), () -> dial(stopping, hello, groups, redials + 1));
+      return;
     }
+    Runnable dialAgain = () -> dial(stopping, hello, groups, redials + 1);
+    forerunner = new Forerunner(next, groups, hello.node(), dialAgain);
+    Runnable onSilence =
+        () -> {
+          nodes.failed(next);
+          if (choose(stopping, hello, redials + 1) != null) {
+            dialAgain.run();
+          }
+        };
+    greeting = environment.schedule(GREETING_MILLIS * (redials + 1), onSilence);
+  }
+
+  private @Nullable URI choose(URI stopping, Response.Hello hello, int redials) {
+    URI doubted = redials > 0 ? nodes.hintBesides(stopping).orElse(null) : null;
+    URI lastResort = hello.sharedBy() > 1 ? stopping : doubted;
+    return redials > MOST_REDIALS ? null : nodes.bestBesides(stopping).orElse(lastResort);
   }
 
   /** The link has left its node. Returns where it should go, if a forerunner is there. */
@@ -98,6 +112,7 @@ final class Handover {
 
   void close() {
     overlap.cancel();
+    greeting.cancel();
     if (forerunner != null) {
       forerunner.close();
     }
@@ -131,6 +146,7 @@ final class Handover {
 
     @Override
     void onGreeted(Response.Hello hello) {
+      greeting.cancel();
       if (hello.sharedBy() > 1 && hello.node().equals(stopping)) {
         dialAgain.run();
         return;
