@@ -14,11 +14,11 @@ Those rules were private to the node's endpoint.
 
 ## Fix
 
-They are in `DefinitionRules`, which the node and the command both use.
+They are in `DefinitionRules`, which the node and the command both use. The command also adds up the size of all definitions, which it missed at first.
 
 ## Test
 
-`PoliciesTest.aCheckRefusesAFileThatDefineRefuses`, among the acceptance tests. Only the script of the known issue showed the bug before the fix.
+`PoliciesTest.aCheckRefusesAFileThatDefineRefuses`, among the acceptance tests. Its case of the size was seen to fail first. For the others, only the script of the known issue was.
 
 ## Cost
 

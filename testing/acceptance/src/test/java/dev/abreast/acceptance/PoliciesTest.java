@@ -139,9 +139,11 @@ final class PoliciesTest extends WithTenants {
   @Test
   void aCheckRefusesAFileThatDefineRefuses(@TempDir Path folder) throws Exception {
     start(0);
-    define("{" + LOADS + "}");
+    String overHalf = "'query':'RETURN $text','params':{'text':'" + "x".repeat(600_000) + "'}";
+    define("{" + LOADS + ",'long':{" + overHalf + "}}");
     for (String definition :
         List.of(
+            overHalf,
             "'label':'Load','visible':true",
             "'query':'RETURN $id','types':{'idd':'INTEGER'}",
             "'if':[{'none':'RETURN 1','sees':'all'},{'some':'RETURN 1'}],'do':[]")) {
@@ -149,7 +151,7 @@ final class PoliciesTest extends WithTenants {
       Path file = Files.writeString(folder.resolve("names.json"), names);
       var check = shell.abreast("define", url, "--token", admin, "--check", file.toString());
       var define = shell.abreast("define", url, "--token", admin, file.toString());
-      assertThat(check.exitCode()).as(names).isNotZero().isEqualTo(define.exitCode());
+      assertThat(check.exitCode()).as("%.80s", names).isNotZero().isEqualTo(define.exitCode());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.abreast.cypher.Policies;
 import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.DefinitionJson;
@@ -111,6 +112,12 @@ final class DefineCommand implements Callable<Integer> {
     if (file != null && faults.isEmpty()) {
       var _ = DefinitionRules.checked(files.getLast());
       DefinitionRules.requireInOrder(all);
+      if (DefinitionJson.encode(all).length > Limits.DEFINITION_BYTES) {
+        throw new AbreastException(
+            ErrorCode.TOO_LARGE,
+            "all definitions together would pass the limit of %d bytes"
+                .formatted(Limits.DEFINITION_BYTES));
+      }
     }
     var text = new StringBuilder(faults.isEmpty() ? "no definition is refused to consoles\n" : "");
     faults.forEach((name, own) ->
