@@ -1,7 +1,7 @@
 # Untried: it has not been built. Build it in the unpacked archive:
 #   docker build -f deploy/Dockerfile -t abreast:0.9.2 .
 # The archive's network library is for x86-64 alone.
-FROM --platform=linux/amd64 eclipse-temurin:25-jre
+FROM --platform=linux/amd64 eclipse-temurin:25-jdk
 COPY bin /opt/abreast/bin
 COPY lib /opt/abreast/lib
 USER 10001

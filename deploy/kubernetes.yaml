@@ -78,7 +78,7 @@ spec:
             httpGet: {path: /readyz, port: 7400, scheme: HTTPS}
             periodSeconds: 2
           resources:
-            requests: {cpu: "2", memory: 8Gi}
+            requests: {cpu: "4", memory: 8Gi}
             limits: {memory: 8Gi}
           volumeMounts:
             - {name: data, mountPath: /data}

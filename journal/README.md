@@ -144,6 +144,7 @@ and [the manual](../README.md#manual) describes today's.
 - [The audit of 0.9.0](audit-0.9.0.md): each promise, its check and its result.
 - [The soak](soak.md): finding what fills up over time.
 - [The known issues' suite](known-issues.md): a failing script for each open bug.
+- [Promises and contradictions](promises-and-contradictions.md): how each weakened promise and untrue sentence was settled.
 - [Test rigs](test-rigs.md): which of them share code.
 - [Parallel tests](parallel-ci.md): running the jobs side by side.
 - [Testing the engine](testing-the-flat-engine.md): registers, chains and bursts.

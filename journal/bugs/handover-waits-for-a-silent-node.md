@@ -19,7 +19,7 @@ Half a second was turned down, since healthy nodes greet slowly while a whole no
 
 ## Test
 
-The protocol cases "so does one that meets silence" and "it waits for a slow node if it knows no other". The first was seen to fail in JavaScript.
+The protocol cases "so does one that meets silence" and "it waits for a slow node if it knows no other". The first was seen to fail in JavaScript, and the second guards what worked before.
 
 ## Cost
 

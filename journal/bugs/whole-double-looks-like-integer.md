@@ -17,4 +17,4 @@ would have been a new feature, with a new type among its values.
 `aWholeDoubleDoesNotPassForAnInteger` in `node-page.js`, which `NodePageTest` runs in a browser.
 
 ## Cost
-The page scans each message once more, which was not measured. The demo's tab of queries still shows 2.0 as 2.
+The page scans each message once more, which was not measured. The demo's tab of queries [was mended later](pages-show-values-as-others.md).
