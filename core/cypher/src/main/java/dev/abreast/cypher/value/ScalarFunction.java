@@ -328,8 +328,10 @@ public enum ScalarFunction {
       case PATH_OF -> Entities.path((VertexHandle) in.get(0), in.list(1));
       case SAMPLE_DEVIATION -> Statistics.deviation(in.list(0), true);
       case POPULATION_DEVIATION -> Statistics.deviation(in.list(0), false);
-      case CONTINUOUS_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), true);
-      case DISCRETE_PERCENTILE -> Statistics.percentile(in.list(0), in.real(1), false);
+      case CONTINUOUS_PERCENTILE ->
+          Statistics.percentile(in.list(0), in.real(1), true, in.edition());
+      case DISCRETE_PERCENTILE ->
+          Statistics.percentile(in.list(0), in.real(1), false, in.edition());
     };
   }
 

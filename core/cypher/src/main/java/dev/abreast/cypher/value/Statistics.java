@@ -25,7 +25,8 @@ final class Statistics {
     return Math.sqrt((Double) squares.sum() / (values.size() - (ofSample ? 1 : 0)));
   }
 
-  static @Nullable Object percentile(List<?> values, double fraction, boolean interpolate) {
+  static @Nullable Object percentile(
+      List<?> values, double fraction, boolean interpolate, Edition edition) {
     if (!(fraction >= 0 && fraction <= 1)) {
       throw new QueryError("a percentile must be between 0.0 and 1.0");
     }
@@ -34,12 +35,27 @@ final class Statistics {
       return null;
     }
     if (!interpolate) {
-      return numbers.get(Math.max(0, (int) Math.ceil(fraction * numbers.size()) - 1));
+      return numbers.get(rank(fraction, numbers.size(), edition) - 1);
     }
     double position = fraction * (numbers.size() - 1);
     double below = numbers.get((int) position).doubleValue();
     double above = numbers.get((int) Math.ceil(position)).doubleValue();
     return below == above ? below : below + (above - below) * (position - Math.floor(position));
+  }
+
+  /**
+   * The least number of values that make up a fraction of them all. The product alone may be off by
+   * one, as 0.07 times 100 is a little over 7.
+   */
+  private static int rank(double fraction, int count, Edition edition) {
+    int rank = Math.max(1, (int) Math.ceil(fraction * count));
+    if (!edition.atLeast(Edition.SIXTH)) {
+      return rank;
+    }
+    if (rank > 1 && (rank - 1.0) / count >= fraction) {
+      return rank - 1;
+    }
+    return (double) rank / count < fraction ? rank + 1 : rank;
   }
 
   private static List<Number> sorted(List<?> values) {
