@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
@@ -40,7 +42,6 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class PoliciesTest {
   private static final int QUERIES = 5;
-  private static final Object TOO_MANY_BYTES = "more rows than a commit can return";
   private static final int COMMITS = 12;
 
   static LongStream seeds() {
@@ -94,11 +95,15 @@ final class PoliciesTest {
       for (Member query : queries) {
         now += 10_000;
         Object outcome = asStatement(random.policies.applyTo(query, random.use), graph, now);
+        MemberResult expected = NaiveEvaluator.evaluate(query, visible.atTime(now));
+        if (expected instanceof Rows rows
+            && OutcomeCodec.encodeResults(List.of(rows)).length > Limits.RESULT_BYTES_IN_COMMIT
+            && outcome == ErrorCode.TOO_LARGE) {
+          continue;
+        }
         if (outcome != ErrorCode.UNSUPPORTED
             && outcome != ErrorCode.BAD_QUERY
-            && outcome != ErrorCode.TOO_EXPENSIVE
-            && !outcome.equals(TOO_MANY_BYTES)) {
-          MemberResult expected = NaiveEvaluator.evaluate(query, visible.atTime(now));
+            && outcome != ErrorCode.TOO_EXPENSIVE) {
           assertThat(outcome)
               .as(() -> query + " under " + random)
               .isEqualTo(expected instanceof Failure failure ? failure.code() : expected);
@@ -170,9 +175,6 @@ final class PoliciesTest {
     try {
       return switch (graph.apply(now, Commit.of(new Change.Cypher(query)))) {
         case Committed done -> done.results().getFirst();
-        // Only this limit on size is excused, and not one that the policies make a query pass.
-        case Failure failure when failure.message().startsWith("a commit returns at most") ->
-            TOO_MANY_BYTES;
         case Failure failure -> failure.code();
       };
     } catch (AbreastException refused) {

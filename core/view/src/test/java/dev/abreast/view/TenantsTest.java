@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -146,12 +147,10 @@ final class TenantsTest {
   @ValueSource(
       strings = {
         // An index could answer a value, a range or an order.
-        "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
         "MATCH (l:Load {price: $free, carrier: $auth.sub})",
         "MATCH (l:Load) WHERE l.price > $least AND l.carrier CONTAINS $auth.sub",
         "MATCH (l:Load) WHERE l.carrier CONTAINS $auth.sub WITH l ORDER BY l.price LIMIT 3",
         "MATCH (l:Load)-[e:IN {bay: $least}]->() WHERE l.carrier CONTAINS $auth.sub",
-        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub",
         // The permission is a comparison too.
         "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
@@ -164,6 +163,21 @@ final class TenantsTest {
         "MATCH (:Depot {id: $depot})<-[:AT]-(l) WHERE l.late AND toLower(l.carrier) = $auth.sub"
       })
   void aWrittenPermissionHidesValuesAsAPolicyDoes(String clauses) {
+    hidesValues(clauses, World::stepsLeftAfter);
+  }
+
+  /** A commit's index finds these rows first, so only the veil hides its work. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
+        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub"
+      })
+  void aLookupUsesNoIndexInAReadAndIsVeiledInACommit(String clauses) {
+    hidesValues(clauses, World::unveiledStepsLeftAfter);
+  }
+
+  private static void hidesValues(String clauses, BiFunction<World, Member, Object> stepsLeft) {
     String text =
         clauses.replace("SAVED", "ME-[:KEEPS]->(s)").replace("ME", "(u:User {id: $auth.sub})");
     var query =
@@ -180,7 +194,7 @@ final class TenantsTest {
         world.addManyHiddenLoads();
       }
       same(query, one, other, world -> world.read(query));
-      same(query, one, other, world -> world.stepsLeftAfter(query));
+      same(query, one, other, world -> stepsLeft.apply(world, query));
       same(query, one, other, world -> world.watch(query));
     }
   }
@@ -358,7 +372,20 @@ final class TenantsTest {
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       List.of(one, other).forEach(World::addManyHiddenLoads);
-      same(query, one, other, world -> world.stepsLeftAfter(query));
+      same(query, one, other, world -> world.unveiledStepsLeftAfter(query));
+    }
+  }
+
+  @Test
+  void theMeasureOfAllWorkSeesBehindTheVeil() {
+    var query =
+        new Member(
+            "MATCH (l:Load {price: $free}) WHERE l.carrier <> $auth.rival RETURN l.id",
+            Map.of("auth.rival", "acme", "free", "free"));
+    try (World one = new World(0, false);
+        World other = new World(0, true)) {
+      List.of(one, other).forEach(World::addManyHiddenLoads);
+      assertThat(other.stepsLeftAfter(query)).isNotEqualTo(one.stepsLeftAfter(query));
     }
   }
 
@@ -727,16 +754,29 @@ final class TenantsTest {
       return outcome instanceof Committed done ? done.results() : ((Failure) outcome).message();
     }
 
+    /** What is left after all the work of a query. A veiled guard first uses up any slack. */
+    List<Object> stepsLeftAfter(Member query) {
+      return longestRangeBefore(
+          query, "MATCH (u:User {id: $auth.sub, carrier: $carrier}) WITH u WHERE %s RETURN 1");
+    }
+
+    /** What is left of the fixed limit, which the work of a veiled query doesn't count towards. */
+    List<Object> unveiledStepsLeftAfter(Member query) {
+      return longestRangeBefore(query, "RETURN %s");
+    }
+
     /**
      * The longest range that a guard may pay for before this one, for the log still to decide it.
      * That takes no time, since a range is paid for before its float is refused.
      */
-    List<Object> stepsLeftAfter(Member query) {
+    private List<Object> longestRangeBefore(Member query, String guard) {
       long low = 0;
       Object answer = "too long";
       for (long step = 1 << 18; step > 0; step /= 2) {
         Member filler =
-            new Member("RETURN range(1, $n) IS NULL OR true", Map.of("n", (double) (low + step)));
+            new Member(
+                guard.formatted("range(1, $n) IS NULL OR true"),
+                Map.of("n", (double) (low + step), "auth.sub", "bolt", "carrier", "bolt"));
         Object next =
             commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
         if (!next.equals(Verdicts.NEEDED.message())) {
@@ -744,6 +784,7 @@ final class TenantsTest {
           answer = next;
         }
       }
+      assertThat(low).as("the longest range that is tried").isLessThan((1 << 19) - 1);
       return List.of(answer, low);
     }
 
