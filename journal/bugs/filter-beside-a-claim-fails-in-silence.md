@@ -32,5 +32,8 @@ A query that lost such rows now gives `query_failed`.
 That exception was a wrong answer too. The error now counts, and each other filter accepts a row whose permission has failed, so the error tells nothing of that filter.
 Those filters lose their indexes, and no longer protect the test from rows that it fails for. `FailingPermissionTest.anErrorThatTheCallerCausesCountsWhateverTheBound` shows it.
 
-If the other filter is inside a permission itself, the row still goes missing. That permission can't stand back, or the error would count for the rows that it hides. And if it doesn't, the error tells what its filter found.
-Only refusing the form would close that. We have not, since it would refuse sound queries such as a subquery with `x.kind IN $kinds AND x.due < $before`.
+If the other filter was inside a permission itself, or on a chain's edges, the row still went missing. Such a filter can't stand back. The error now counts there too, and
+[`define` refuses the form](filter-runs-before-a-further-subquery.md) where that could tell of a hidden row. We had feared to refuse a subquery with `x.kind IN $kinds AND x.due < $before`, but those are plain filters, and need no refusal.
+
+While we were there, we found that `l.public AND l.price / l.km > 1` failed for a row whose flag was null, and which was therefore hidden. Its error now counts only if the flag holds.
+`anErrorOnARowThatIsAllowedStillCounts` has three more cases, and the test of the errors that must not count has one.

@@ -15,16 +15,27 @@ A subquery that read no claim was taken for a costly filter. And a row counted a
 ## Fix
 
 Within one clause, a subquery with no parameter goes before the caller's filters, though its errors still count.
-A filter or a column still runs before a permission in a later clause. That remains a known issue, which `testing/known-issues/tenants/filter-runs-before-a-further-subquery.js` shows.
-To refuse that form would refuse many queries whose subquery hides nothing.
+A filter or a column still runs before a permission in a later clause, since clauses take effect in their order. So `TellingErrors` objects to the text, and `define` refuses it to consoles, if both of these hold:
+
+- A parameter can cause an error that depends on a row's values, or that comes only if the row has passed another test with a parameter.
+- A later clause may hide that row. It tests a claim or the user on it, has a subquery with no parameter on it alone, or only asks about the user.
+
+The same goes for an alternative of a permission that a parameter can make fail, such as `l.code = toLower($code)`, behind or beside a filter that can't stand back.
+A bound that the caller gives, such as `l.price * $rate > 1`, lets any row pass, so an `OR` with one hides nothing.
+
+A `none` guard told the same through a malformed claim in the later clause. Such claims are now tested before the whole query.
+
+Work still tells, and so does an error that a hidden row's own values cause, as in `l.price / l.km`. To refuse those would refuse every filter before a later subquery, and most of those subqueries hide nothing.
+`testing/known-issues/tenants/own-error-tells-of-a-row-hidden-later.js` shows that.
 
 ## Test
 
-`TenantsTest.aWrittenPermissionHidesValuesAsAPolicyDoes`.
+`TenantsTest.aWrittenPermissionHidesValuesAsAPolicyDoes`, the cases of `ObjectionTest` on later clauses, and `FailingPermissionTest.aGuardThatWantsNoRowRefusesWhateverTheBound`.
 
 ## Cost
 
 The subquery runs for each of the user's rows that its flags accept, which partly undoes [an earlier choice](auth-subquery-runs-before-filter.md).
+Consoles get `forbidden` for a stored definition of a refused form, even if its later subquery was never meant to hide anything.
 
 ## A failed attempt: moving filters across clauses
 
@@ -37,6 +48,5 @@ A tester, a model, found three faults that were worse than the leak, so we took 
 
 `ClauseOrderTest` shows the first two, and the seven cases that we ran with the pass failed. The nine test cases that demanded the moving went with the pass.
 
-Three of the tester's finds have other causes, and are known issues. A filter also waits for a join within one clause (`filter-waits-for-a-whole-join.js`).
-A `none` guard fails for a row that a filter beside its permission rejects (`none-guard-fails-for-a-rejected-row.js`).
-And the errors that [now count inside a permission](filter-beside-a-claim-fails-in-silence.md) can tell a value which a further permission hides (`error-tells-a-price-before-a-further-permission.js`). They did so with the pass too.
+Three of the tester's finds had other causes. [A filter waited for a join](filter-waits-for-a-whole-join.md), and [a `none` guard failed for a rejected row](none-guard-fails-for-a-rejected-row.md).
+And the errors that [now count inside a permission](filter-beside-a-claim-fails-in-silence.md) told a value which a further permission hid. The refusal above covers those.

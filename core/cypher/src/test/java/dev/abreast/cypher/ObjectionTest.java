@@ -62,6 +62,108 @@ final class ObjectionTest {
     assertThat(underPolicy(text)).isNull();
   }
 
+  /** See {@link #spelled} for the words in capitals. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN WHERE FAILS WITH l WHERE OPEN",
+        "OWN WHERE FAILS WITH DISTINCT l WHERE OPEN",
+        "OWN WHERE FAILS WITH l LIMIT 9 WHERE l.dept = $auth.dept",
+        "OWN WHERE FAILS WITH l WHERE $auth.admin",
+        "OWN WHERE FAILS MATCH (:User {id: $auth.sub, admin: true})",
+        "OWN WHERE FAILS MATCH p = ANY SHORTEST (l)<-[:MAY*1..3]-(:User {id: $auth.sub})",
+        "OWN WHERE FAILS MATCH (l)-->(d) WHERE d.id IN $auth.depots WITH l, d ORDER BY d.name",
+        "OWN WHERE FAILS CALL (l) { MATCH (l)<--(u:User {id: $auth.sub}) RETURN u }",
+        "OWN WHERE FAILS WITH l, EXISTS { (l)<-[:SEALS]-() } AS sealed WHERE NOT sealed",
+        "OWN, (u:User {id: $auth.sub}) WHERE FAILS WITH l, u.dept AS dept WHERE l.dept = dept",
+        "OWN WHERE l.owner = $auth.sub OR FAILS WITH l WHERE l.dept = $auth.dept",
+        "OWN WHERE l.price = $guess AND l.kind IN $kinds WITH l WHERE OPEN",
+        "OWN WHERE l.price = $guess AND $all WITH l WHERE OPEN",
+        "OWN WHERE l.price = $guess WITH l, 1 / $zero AS n WHERE OPEN",
+        "OWN WHERE l.price = $guess SET l.code = toLower($code) WITH l WHERE OPEN",
+        "OWN WHERE EXISTS { (l)-[:AT]->() WHERE FAILS } WITH l WHERE OPEN",
+        "OWN WITH l ORDER BY FAILS WHERE OPEN",
+        "OWN WITH l, l.owner AS o, FAILS AS e WHERE o = $auth.sub AND e",
+        "OWN WITH l AS m, FAILS AS e WHERE NOT (m)<-[:SEALS]-() AND e WITH m AS l",
+        "OWN WITH collect(l) AS ls UNWIND ls AS l WITH l WHERE FAILS WITH l WHERE OPEN",
+        "OPTIONAL OWN WHERE FAILS WITH l WHERE OPEN",
+        "CALL () { OWN WHERE FAILS RETURN l UNION OWN RETURN l } WITH l WHERE OPEN",
+        "MATCH (u:User {id: $auth.sub})-->(l:Load) WHERE FAILS MATCH (u)-[:MAY_SEE]->()<--(l)",
+        "OWN-[r*1..2]->() WHERE all(e IN r WHERE 1 / (l.w - $guess) > 5) WITH l WHERE OPEN"
+      })
+  void anErrorThatTellsOfRowsWhichALaterClauseHidesNeedsAPolicy(String clauses) {
+    assertThat(objectionTo(clauses).message()).contains("before a later clause", "`l`");
+    assertThat(underPolicy(spelled(clauses))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN WHERE l.price = $guess WITH l WHERE SECRET",
+        "OWN WHERE (SECRET) AND (l.agent = $auth.sub OR l.price = $guess)",
+        "OWN WHERE l.owner = $auth.sub OR (l.price = $guess AND l.code = toLower($code))",
+        "OWN-[r*1..2]->() WHERE (SECRET) AND all(e IN r WHERE e.w = l.w + $guess)",
+        "OWN WHERE l.price = $guess AND EXISTS { (l)<--({c: $auth.c}) WHERE SECRET }"
+      })
+  void aPermissionThatFailsAtWillBehindAFilterNeedsAPolicy(String clauses) {
+    assertThat(objectionTo(clauses).message()).contains("make a permission fail");
+  }
+
+  @Test
+  void anErrorOnAChainsEdgesTellsOfItsEnd() {
+    assertThat(
+            objectionTo(
+                "MATCH (:User {id: $auth.sub})-[r*1..2]->(l) WHERE all(e IN r WHERE 1 / (e.w - $guess) > 5)"
+                    + " WITH l WHERE OPEN"))
+        .isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN WHERE OPEN AND FAILS",
+        "OWN WITH l WHERE OPEN WITH l WHERE FAILS",
+        "OWN WHERE l.due < $x AND l.kind = $kind WITH l WHERE OPEN AND l.dept = $auth.dept",
+        "OWN WHERE l.due < timestamp() + $x WITH l WHERE OPEN",
+        "OWN WHERE l.kind IN $kinds WITH l WHERE OPEN",
+        "OWN WHERE l.a = toLower($q) OR l.b = toLower($q) WITH l WHERE OPEN",
+        "OWN WHERE search(l.note, $q) WITH l WHERE OPEN",
+        "OWN WHERE l.km > $least WITH l, l.price / l.km AS rate WHERE OPEN AND rate < $most",
+        "OWN WHERE l.km > $least WITH l WHERE l.owner = $auth.sub OR l.price * $rate / l.km > 1",
+        "OWN WHERE FAILS WITH l WHERE l.km > 0 AND l.due < $x",
+        "OWN WHERE FAILS MATCH (l)-[:ON]->(t:Truck {c: $auth.c}) WITH l, t.plate AS plate",
+        "OWN WHERE FAILS MATCH (l)-[:ON]->(t) WHERE NOT (t)<-[:DRIVES]-()",
+        "OWN WHERE FAILS OPTIONAL MATCH (l)<-[k:LIKES]-(:User {id: $auth.sub})",
+        "OWN WHERE FAILS MATCH (u:User {id: $auth.sub}) MERGE (u)-[:SAW]->(l)",
+        "OWN WHERE FAILS WITH l.day AS day, count(l) AS n WHERE n > $auth.least",
+        "OWN WHERE FAILS CALL (l) { MATCH (l)-->(x {dept: $auth.dept}) RETURN count(x) AS n }",
+        "CALL () { OWN WHERE FAILS RETURN l UNION OWN WHERE $auth.admin RETURN l }",
+        "OWN WHERE l.ref = $ref WITH l WHERE OPEN SET l.price = l.price * $rate",
+        "OWN WHERE l.price = $guess AND (SECRET)",
+        "OWN WHERE (l.owner = $auth.sub OR FAILS) AND (l.agent = $auth.sub OR l.due < $x)",
+        "MATCH (l:Load) WHERE EXISTS { (:User {id: $auth.sub})-->(l)-->(x) WHERE x.k IN $ks AND x.due < $x }",
+        "UNWIND $pairs AS p OWN, (m:Load {c: $auth.c, ref: p.b}) WHERE l.ref = p.a"
+            + " WITH l, m WHERE NOT (l)-[:LINK]->(m) AND OPEN",
+        "WITH toLower($code) AS code, [k IN $kinds | k] AS kinds OWN WHERE l.price = $guess"
+            + " WITH * WHERE l.owner = $auth.sub OR l.code = code OR l.kind IN kinds WITH l WHERE OPEN"
+      })
+  void aLaterClauseIsFitIfNoErrorTellsWhatItHides(String clauses) {
+    assertThat(objectionTo(clauses)).isNull();
+  }
+
+  private static Objection objectionTo(String clauses) {
+    return Cypher.parseWriting(spelled(clauses)).reads().objection();
+  }
+
+  private static String spelled(String clauses) {
+    return clauses
+            .replace("OWN", "MATCH (l:Load {c: $auth.c})")
+            .replace("FAILS", "1 / (l.price - $guess) > 5")
+            .replace("OPEN", "NOT (l)<-[:SEALS]-()")
+            .replace("SECRET", "l.owner = $auth.sub OR l.code = toLower($code)")
+        + " RETURN 1 AS one";
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "this.c = $c", "l.c = 1", "1 + 1", "(this)-[*]->()", "true RETURN 1"})
   void aFaultyPolicyIsRefused(String visible) {
@@ -150,6 +252,7 @@ final class ObjectionTest {
   }
 
   private static Objection underPolicy(String text) {
-    return Cypher.parse(LOADS.applyTo(new Member(text), Policies.Use.NAMED)).objection();
+    Member confined = LOADS.applyTo(new Member(text), Policies.Use.NAMED);
+    return new Cypher.Source(confined, true, Edition.NEWEST).check().reads().objection();
   }
 }

@@ -159,7 +159,10 @@ final class CheapPermissionTest {
               "(l:Load) WHERE l.ref IN ['R7', 'none'] AND l.carrier = $auth.sub",
               "(l:Load {ref: 'R7', carrier: $auth.sub}) WHERE l.done IS NULL AND NOT (l)-[:ON]->()",
               "(u:User {id: $auth.sub}), (l:Load {ref: 'R7', carrier: u.carrier})",
-              "(u:User {id: $auth.sub}), (l:Load {ref: u.last, carrier: u.carrier})")) {
+              "(u:User {id: $auth.sub}), (l:Load {ref: u.last, carrier: u.carrier})",
+              "(u:User {id: $auth.sub}) MATCH (l:Load {ref: u.last}) WHERE l.carrier >= u.carrier"
+                  + " AND l.carrier = u.carrier",
+              "(u:User {id: $auth.sub}) WITH 'R299999' AS last MATCH (l:Load) WHERE last <= l.ref <= last")) {
         var write = Commit.of(new Change.Cypher(query("MATCH " + match + " SET l.seen = true")));
         Outcome outcome;
         do {
@@ -190,6 +193,35 @@ final class CheapPermissionTest {
       String each = "UNWIND range(1, 200) AS i MATCH (l:Load {ref: 'R' + i})";
       assertThat(workOf(new Member(each + permission + " RETURN count(*)", claims), graph, 200))
           .isLessThan(1_000_000);
+    }
+  }
+
+  @Test
+  void aFilterDoesNotWaitForAJoinOfAllTheTenantsRows() {
+    try (Graph graph = new Graph()) {
+      List<Change> depots = new ArrayList<>();
+      for (int id = 0; id < 10; id++) {
+        depots.add(new Change.Put(depot(id), Update.NONE));
+      }
+      graph.apply(0, new Commit(List.of(), depots));
+      for (int first = 0; first < 20_000; first += EACH) {
+        List<Change> loads = new ArrayList<>();
+        for (int id = first; id < first + EACH; id++) {
+          var load = new VertexId("Load", id);
+          loads.add(
+              new Change.Put(load, Update.setting(Map.of("carrier", "bolt", "ref", "R" + id))));
+          loads.add(link(load, "AT", depot(id % 10)));
+        }
+        graph.apply(first, new Commit(List.of(), loads));
+      }
+      for (String rest :
+          List.of(
+              "(:Depot)<-[:AT]-(m:Load {carrier: $auth.sub})",
+              "()<-[:AT]-(m) WHERE m.carrier STARTS WITH $auth.sub",
+              "(:Depot)<-[:AT]-(:Load)")) {
+        Member query = query("MATCH (l:Load {carrier: $auth.sub, ref: 'R7'})-[:AT]->" + rest);
+        assertThat(workOf(query, graph, 1999)).as(rest).isLessThan(1_000_000);
+      }
     }
   }
 

@@ -84,6 +84,12 @@ final class FailingPermissionTest {
             + " AND (l.owner = $auth.sub OR l.price / $least > 1)",
         "MATCH (l:Load) WHERE l.price > $least"
             + " AND any(c IN [$auth.carrier] WHERE c = l.carrier AND l.price / $least > 1)",
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE (l.owner = $auth.sub OR l.price / $least > 1)"
+            + " AND (l.agent = $auth.sub OR l.price > $least)",
+        "MATCH (:Carrier)-[r:OWNS*1..2]->(l:Load {carrier: $auth.carrier}) WHERE all(e IN r WHERE e.zero = $least)"
+            + " AND (l.owner = $auth.sub OR l.price / $least > 1)",
+        "MATCH (l:Load) WHERE EXISTS { (l)<-[:OWNS]-({id: $auth.carrier})"
+            + " WHERE l.price / $least > 1 AND l.price > $least }",
         "MATCH (l:Load) WHERE CASE WHEN l.carrier = $auth.carrier THEN l.price / l.km > $least END",
         "MATCH (l:Load) WHERE EXISTS { (l)<-[:OWNS]-({id: $auth.carrier}) WHERE l.price / l.km > $least }"
       })
@@ -112,7 +118,8 @@ final class FailingPermissionTest {
         "(l.carrier <> $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'",
         "any(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
         "single(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
-        "(l.carrier IN $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'"
+        "(l.carrier IN $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'",
+        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR (l.public AND l.price / l.km > 1))"
       })
   void anErrorInsideAPermissionDoesNotCountForARowThatNothingHasAllowed(String permission) {
     String query = "MATCH (l:Load) WHERE l.price > $least AND (" + permission + ") RETURN 1";
@@ -127,7 +134,12 @@ final class FailingPermissionTest {
         "MATCH (l:Load) WHERE l.price > $least AND any(g IN $auth.grants WHERE " + GRANT + ")",
         "MATCH (l:Load) WITH l WHERE l.price > $least AND l.carrier IN $auth.sub",
         "MATCH (u:User {id: $auth.sub}), (l:Load) WHERE l.price > $least AND l.carrier IN u.carrier",
-        "MATCH (l:Load) WHERE l.price > $least AND ($auth.sub OR l.carrier = $auth.sub)"
+        "MATCH (l:Load) WHERE l.price > $least AND ($auth.sub OR l.carrier = $auth.sub)",
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price > $least WITH l WHERE l.dept IN $auth.sub",
+        "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price > $least MATCH (l)-->(r) WHERE r.id IN $auth.sub",
+        "CALL () { MATCH (l:Nothing) RETURN l UNION MATCH (l:Load {carrier: $auth.carrier})"
+            + " WHERE l.price > $least WITH l WHERE l.dept IN $auth.sub RETURN l }",
+        "MATCH (:Carrier {id: 'acme'}) (()-[r]->() WHERE r.zero IN $auth.sub)+ (l:Load) WHERE l.price > $least"
       })
   void aGuardThatWantsNoRowRefusesWhateverTheBound(String clauses) {
     try (Graph graph = new Graph(GraphOptions.DEFAULT, FeatureLevel.SEVEN)) {
@@ -142,6 +154,65 @@ final class FailingPermissionTest {
             .isEqualTo(ErrorCode.QUERY_FAILED);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE l.price < $least AND ($auth.sub = 'ann' OR l.carrier IN $auth.sub)",
+        "WHERE ($auth.sub = 'bob' AND l.carrier IN $auth.sub) OR l.carrier = $auth.sub",
+        "WHERE l.price < $least WITH l WHERE $auth.sub = 'ann' OR l.carrier IN $auth.sub"
+      })
+  void aClaimThatAnotherTestSparesDoesNotRefuse(String clauses) {
+    Member query = member(Cypher.strictly("MATCH (l:Load) " + clauses + " RETURN l"), 0);
+    assertThat(answers(FeatureLevel.SEVEN, query).getFirst()).isEqualTo(0);
+  }
+
+  /** A verdict that differed by the bound would tell the price of a load that is out of reach. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH ANY SHORTEST (:Carrier {id: 'acme'}) STEPS (l:Load) WHERE l.price > $least",
+        "MATCH (:Carrier {id: 'acme'}) STEPS (l:Load) WHERE l.price > $least",
+        "MATCH (:Carrier {id: 'acme'}) STEPS (l:Load {price: $least + 5})",
+        "MATCH ANY SHORTEST (l:Load {price: $least + 5}) (()<-[r]-() WHERE $auth.sub IN r.zero)+ (:Carrier)"
+      })
+  void aStepsPermissionRefusesWhateverTheBoundOnAnEnd(String clauses) {
+    aGuardThatWantsNoRowRefusesWhateverTheBound(
+        clauses.replace("STEPS", "(()-[r:OWNS]->() WHERE $auth.sub IN r.zero)+"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.carrier = $auth.carrier AND (l.agent = $auth.sub OR l.price / l.km > 1)",
+        "(l.price / l.km > 1 AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
+        "l.carrier = $auth.carrier AND (l.public OR l.agent = $auth.sub OR l.price / l.km > 1)",
+        "l.price AND (l.public OR l.carrier = $auth.carrier)"
+      })
+  void aGuardThatWantsNoRowFailsOnlyForARowThatAllItsConditionsAccept(String permission) {
+    Map<String, Boolean> fails =
+        Map.of(
+            "l.km <> 0", false,
+            "l.km > $least", false,
+            "NOT (l)-[:BARRED]->() AND l.km >= $least", false,
+            "l.km >= $least", true);
+    fails.forEach((filter, isError) -> {
+      String query = "MATCH (l:Load) WHERE %s AND (%s) RETURN l".formatted(filter, permission);
+      Object expected = isError ? ErrorCode.QUERY_FAILED : 0;
+      for (String text : List.of(query, Cypher.strictly(query))) {
+        assertThat(answers(FeatureLevel.SEVEN, member(text, 0)).getFirst())
+            .as(text)
+            .isEqualTo(expected);
+      }
+      try (Graph graph = new Graph()) {
+        graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE))));
+        var guarded = new Commit(List.of(new Guard.None(member(query, 0))), List.of());
+        assertThat(graph.apply(2000, guarded) instanceof Failure failure ? failure.code() : 0)
+            .as(query)
+            .isEqualTo(expected);
+      }
+    });
   }
 
   @ParameterizedTest

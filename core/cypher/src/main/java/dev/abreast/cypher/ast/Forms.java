@@ -6,6 +6,7 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells some kinds of condition by their text. */
@@ -60,6 +61,28 @@ public final class Forms {
   public static Expr allOf(List<Expr> tests) {
     Expr wanted = new Expr.ListOf(Collections.nCopies(tests.size(), new Expr.Literal(true)));
     return new Expr.Binary(BinaryOperator.EQUAL, new Expr.ListOf(tests), wanted);
+  }
+
+  /** The tests that {@link #allOf} has made a condition of, or else that condition alone. */
+  public static List<Expr> testsOf(Expr condition) {
+    return condition instanceof Expr.Binary(_, Expr.ListOf(var tests), _)
+            && condition.equals(allOf(tests))
+        ? tests
+        : List.of(condition);
+  }
+
+  /** The operands of an OR at any depth, or else the condition alone. */
+  public static Stream<Expr> alternatives(Expr condition) {
+    return condition instanceof Expr.Or(var operands)
+        ? operands.stream().flatMap(Forms::alternatives)
+        : Stream.of(condition);
+  }
+
+  /** Whether it says which of two values is the less. */
+  public static boolean isBound(Expr condition) {
+    return condition instanceof Expr.Binary(var operator, _, _)
+        && operator.compareTo(BinaryOperator.LESS) >= 0
+        && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
   }
 
   /** The same test, with false in the place of null. */

@@ -143,7 +143,7 @@ public final class Checker {
       }
       shape = StepTests.alsoWithoutSearch(shape, writes);
       if (isStrict) {
-        shape = new StrictPermissions(typing).block(shape);
+        shape = new StrictPermissions(typing, parameters).query(shape);
       }
     }
     return new CheckedQuery(

@@ -1,9 +1,11 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
@@ -11,6 +13,7 @@ import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -22,6 +25,9 @@ import java.util.Set;
 final class ClaimGates {
   private final Typing typing;
 
+  /** The risks so far that read no variable. */
+  private final Set<Expr> constant = new LinkedHashSet<>();
+
   ClaimGates(Typing typing) {
     this.typing = typing;
   }
@@ -32,23 +38,23 @@ final class ClaimGates {
     List<Expr> ungated = new ArrayList<>();
     List<Expr> risks = new ArrayList<>();
     for (Expr permission : barrier.permissions()) {
-      List<Expr> own = new ArrayList<>();
-      if (!match.nodes().isEmpty()
-          && !barrier.policies().contains(permission)
-          && addRisks(permission, own)
-          && Parts.freeVariables(new Expr.ListOf(own)).stream()
-              .allMatch(each -> isKnown(each, match))) {
-        risks.addAll(own);
-      } else {
+      if (barrier.policies().contains(permission) || !gate(permission, match, risks)) {
         ungated.add(permission);
       }
     }
-    Clause.Match rest = match.with(barrier.withPermissions(List.copyOf(ungated)));
+    if (match.nodes().isEmpty()) {
+      return match;
+    }
+    List<Hop> hops = match.hops().stream().map(hop -> gated(hop, match, risks)).toList();
+    Clause.Match rest =
+        match
+            .with(match.nodes(), hops, match.conditions())
+            .with(barrier.withPermissions(List.copyOf(ungated)));
+    risks.removeAll(constant);
     if (risks.isEmpty()) {
       return rest;
     }
-    Expr allRun = new Expr.Unary(UnaryOperator.IS_NOT_NULL, new Expr.ListOf(List.copyOf(risks)));
-    Set<Variable> reads = new HashSet<>(Parts.freeVariables(allRun));
+    Set<Variable> reads = new HashSet<>(Parts.freeVariables(new Expr.ListOf(risks)));
     List<PatternVertex> nodes = new ArrayList<>();
     for (PatternVertex node : match.nodes()) {
       boolean goesFirst = !node.bound() && reads.contains(node.variable());
@@ -57,19 +63,67 @@ final class ClaimGates {
       }
       nodes.add(goesFirst ? new PatternVertex(node.variable(), true, node.label()) : node);
     }
-    // A row goes on after its error, so the second test rejects it.
-    for (Expr test :
-        List.of(new Expr.Handled(allRun, Handling.REFUSES), Expr.Tentative.orFalse(allRun))) {
-      clauses.add(new Clause.Filter(stage, List.of(test), Barrier.NONE));
-    }
+    clauses.addAll(tests(risks, stage));
     return rest.with(List.copyOf(nodes), rest.hops(), rest.conditions());
+  }
+
+  /**
+   * Puts the gates that read no variable before the whole query. In a later place, their error
+   * would tell whether a hidden row has passed the filters so far.
+   */
+  Block putFirst(Block query) {
+    if (constant.isEmpty()) {
+      return query;
+    }
+    List<Clause> clauses = new ArrayList<>(query.clauses());
+    if (clauses.getFirst() instanceof Clause.Union(int stage, var branches, var columns)) {
+      clauses.set(
+          0, new Clause.Union(stage, branches.stream().map(this::putFirst).toList(), columns));
+    } else {
+      clauses.addAll(0, tests(List.copyOf(constant), 0));
+    }
+    return new Block(query.imports(), List.copyOf(clauses), query.columns(), query.order());
+  }
+
+  /** A row goes on after its error, so the second test rejects it. */
+  private static List<Clause> tests(List<Expr> risks, int stage) {
+    Expr allRun = new Expr.Unary(UnaryOperator.IS_NOT_NULL, new Expr.ListOf(List.copyOf(risks)));
+    return List.of(
+        new Clause.Filter(stage, List.of(new Expr.Handled(allRun, Handling.REFUSES)), Barrier.NONE),
+        new Clause.Filter(stage, List.of(Expr.Tentative.orFalse(allRun)), Barrier.NONE));
+  }
+
+  /** Behind its gate, the permission of a search's step need not refuse. */
+  private Hop gated(Hop hop, Clause.Match match, List<Expr> risks) {
+    return hop.mapSearch(each ->
+        each instanceof Expr.Handled(var permission, var handling)
+                && handling == Handling.REFUSES
+                && gate(permission, match, risks)
+            ? new Expr.Handled(permission, Handling.REJECTS)
+            : each);
+  }
+
+  /** Adds the risks of a permission, if they can all be tested before the pattern. */
+  private boolean gate(Expr permission, Clause.Match match, List<Expr> risks) {
+    List<Expr> own = new ArrayList<>();
+    if (!addRisks(permission, own)
+        || !Parts.freeVariables(new Expr.ListOf(own)).stream()
+            .allMatch(each -> isKnown(each, match))) {
+      return false;
+    }
+    own.stream().filter(each -> Parts.freeVariables(each).isEmpty()).forEach(constant::add);
+    risks.addAll(own);
+    return true;
   }
 
   /** Whether an earlier clause gives a variable, or a permission names it by its id. */
   private boolean isKnown(Variable variable, Clause.Match match) {
     boolean isNew =
         match.nodes().stream().anyMatch(node -> !node.bound() && node.variable().equals(variable))
-            || match.hops().stream().anyMatch(hop -> hop.edge().equals(variable));
+            || match.hops().stream()
+                .anyMatch(hop ->
+                    hop.edge().equals(variable)
+                        || (hop.search() != null && hop.search().roles().containsKey(variable)));
     return !isNew || !ids(variable, match).isEmpty();
   }
 
@@ -83,8 +137,7 @@ final class ClaimGates {
   /** Adds simpler tests, of which one fails wherever this one does, or says that it can't. */
   private boolean addRisks(Expr test, List<Expr> risks) {
     return switch (test) {
-      case Expr.And _, Expr.Or _ ->
-          test.children().stream().allMatch(each -> addRisks(each, risks));
+      case Expr.And _, Expr.Or _ -> addRisksOfJunction(test, risks);
       case Expr.Unary(var operator, var operand) when operator == UnaryOperator.NOT ->
           addRisks(operand, risks);
       case Expr.Parameter flag -> risks.add(new Expr.Unary(UnaryOperator.NOT, flag));
@@ -96,5 +149,24 @@ final class ClaimGates {
               && risks.add(new Expr.Binary(operator, new Expr.Literal(true), list));
       default -> !typing.mayFail(test);
     };
+  }
+
+  /** An operand that reads no row may decide, as in {@code $auth.all OR l.c IN $auth.carriers}. */
+  private boolean addRisksOfJunction(Expr junction, List<Expr> risks) {
+    List<Expr> own = new ArrayList<>();
+    if (!junction.children().stream().allMatch(each -> addRisks(each, own))) {
+      return false;
+    }
+    List<Expr> operands = new ArrayList<>(junction.children());
+    operands.removeIf(each -> !Parts.freeVariables(each).isEmpty());
+    if (own.isEmpty() || operands.isEmpty()) {
+      risks.addAll(own);
+      return true;
+    }
+    boolean isAnd = junction instanceof Expr.And;
+    UnaryOperator undecided = isAnd ? UnaryOperator.IS_NOT_NULL : UnaryOperator.IS_NULL;
+    operands.add(new Expr.Unary(undecided, new Expr.ListOf(List.copyOf(own))));
+    return risks.add(
+        isAnd ? new Expr.And(List.copyOf(operands)) : new Expr.Or(List.copyOf(operands)));
   }
 }

@@ -15,7 +15,8 @@ import java.util.Set;
 /**
  * Where a row is compared with the user's data several times, as in {@code l.price = saved.price
  * AND l.carrier = user.carrier}, nothing says which comparison is the permission. So they become
- * one condition that always makes them all.
+ * one condition that always makes them all. It takes only comparisons that can't fail, and so
+ * changes the work and never the answer.
  */
 final class Comparisons {
   private final Origins origins;
@@ -51,8 +52,11 @@ final class Comparisons {
     for (Variable row : rows) {
       List<Expr> tests = left.stream().filter(each -> ties(each, row, joined)).toList();
       if (tests.size() > 1 && (joined.contains(row) || !isLedByPermission(tests))) {
-        conditions.set(conditions.indexOf(tests.getFirst()), Forms.allOf(tests));
-        conditions.removeAll(tests);
+        conditions.add(conditions.indexOf(tests.getFirst()), Forms.allOf(tests));
+        // An index may answer all of some equalities at once. Beside a bound, it needs each alone.
+        if (joined.contains(row) || tests.stream().allMatch(Forms::isEquality)) {
+          conditions.removeAll(tests);
+        }
         left.removeAll(tests);
       }
     }
@@ -63,16 +67,16 @@ final class Comparisons {
     return origins.comparesElements(condition)
         && !origins.isSteered(condition)
         && !Forms.isCostly(condition)
+        && !typing.mayFail(condition)
         && !Forms.readsOnlyIds(condition);
   }
 
-  /** Once edges join a row to the user its errors count, unless another condition rejects it. */
   private boolean ties(Expr test, Variable row, Set<Expr> joined) {
     Set<Variable> others = origins.storedIn(test);
     return others.remove(row)
+        && !others.isEmpty()
         && joined.containsAll(others)
-        && !row.equals(Origins.namedBy(test))
-        && !(joined.contains(row) && typing.mayFail(test));
+        && !row.equals(Origins.namedBy(test));
   }
 
   /**

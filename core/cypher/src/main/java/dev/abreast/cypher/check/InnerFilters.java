@@ -22,28 +22,19 @@ import java.util.Set;
 final class InnerFilters {
   private final Origins origins;
   private final Typing typing;
-  private final boolean hasOuterFilter;
 
   /** Whether it has marked a test that the caller can make fail for every row. */
   boolean hasMarkedWilful;
 
-  /**
-   * {@code hasOuterFilter} says whether the clause also tries a caller's value on its rows, in a
-   * condition that can't be made to {@linkplain #unlessFailed stand back}.
-   */
-  InnerFilters(Origins origins, Typing typing, boolean hasOuterFilter) {
+  InnerFilters(Origins origins, Typing typing) {
     this.origins = origins;
     this.typing = typing;
-    this.hasOuterFilter = hasOuterFilter;
   }
 
   /** A barrier drops every error of a permission, so one with a filter handles its own. */
   static Clause.Match letThrough(Clause.Match match) {
     Barrier barrier = match.barrier();
-    List<Expr> pure =
-        barrier.permissions().stream()
-            .filter(each -> Parts.of(each).noneMatch(InnerFilters::isMarked))
-            .toList();
+    List<Expr> pure = barrier.permissions().stream().filter(each -> !hasMarks(each)).toList();
     return match
         .with(barrier.withPermissions(pure))
         .mapConditions(each ->
@@ -57,9 +48,17 @@ final class InnerFilters {
    * whatever the filter would say, and so tells nothing of it.
    */
   static Expr unlessFailed(Expr filter, List<Expr> permissions) {
-    List<Expr> tests = permissions.stream().<Expr>map(Expr.Tentative::orFalse).toList();
-    Expr allHold = tests.size() == 1 ? tests.getFirst() : new Expr.And(tests);
-    return new Expr.Case(null, List.of(new Expr.When(allHold, filter)), new Expr.Literal(true));
+    return new Expr.Case(
+        null, List.of(new Expr.When(allHold(permissions), filter)), new Expr.Literal(true));
+  }
+
+  private static Expr allHold(List<Expr> conditions) {
+    List<Expr> tests = conditions.stream().<Expr>map(Expr.Tentative::orFalse).toList();
+    return tests.size() == 1 ? tests.getFirst() : new Expr.And(tests);
+  }
+
+  static boolean hasMarks(Expr condition) {
+    return Parts.of(condition).anyMatch(InnerFilters::isMarked);
   }
 
   private static boolean isMarked(Expr part) {
@@ -73,13 +72,18 @@ final class InnerFilters {
     }
     Set<Expr.Variable> rows = origins.storedIn(test);
     boolean counts =
-        !rows.isEmpty()
-            && allowed.containsAll(rows)
-            && typing.mayFail(test)
-            && !Forms.isFlag(test)
-            && !(hasOuterFilter && mayFailAtWill(test));
+        !rows.isEmpty() && allowed.containsAll(rows) && typing.mayFail(test) && !Forms.isFlag(test);
     hasMarkedWilful |= counts && mayFailAtWill(test);
-    return counts ? new Expr.Handled(test, Handling.COUNTS) : test;
+    return counts ? counting(test) : test;
+  }
+
+  /** A flag is part of the permission, but an AND goes on after one that is null. */
+  private static Expr counting(Expr test) {
+    Expr marked = new Expr.Handled(test, Handling.COUNTS);
+    List<Expr> flags = test.children().stream().filter(Forms::isFlag).toList();
+    return test instanceof Expr.And && !flags.isEmpty()
+        ? new Expr.Case(null, List.of(new Expr.When(allHold(flags), marked)), test)
+        : marked;
   }
 
   private Expr within(Expr part, Set<Expr> allowed) {

@@ -45,7 +45,27 @@ final class Objections {
   void noteLatePermission(Expr.Variable row) {
     note(
         "a parameter is tried on %s before the clause that has its permission. %s, or move that use behind the permission"
-            .formatted(row.isUnnamed() ? "a row" : Literals.quote(row.name()), DECLARE));
+            .formatted(nameOf(row), DECLARE));
+  }
+
+  void noteErrorBeforePermission(Expr.Variable row) {
+    note(
+        ("a parameter can make the query fail for %s before a later clause that may hide it, and the error could"
+                + " tell its values. %s, or put that clause's test first, as in"
+                + " MATCH (l {carrier: $auth.carrier}) WHERE NOT (l)<-[:SEALS]-() AND l.price * $rate > 100")
+            .formatted(nameOf(row), DECLARE));
+  }
+
+  void noteErrorInPermission(Expr.Variable row) {
+    note(
+        ("a parameter can make a permission fail, and the error could tell whether %s passes another test. %s, or"
+                + " compute on that parameter before the MATCH, as in"
+                + " WITH toLower($code) AS code, [k IN $kinds | k] AS kinds")
+            .formatted(nameOf(row), DECLARE));
+  }
+
+  private static String nameOf(Expr.Variable row) {
+    return row.isUnnamed() ? "a row" : Literals.quote(row.name());
   }
 
   /** Checks a whole condition that decides what the caller may see. */

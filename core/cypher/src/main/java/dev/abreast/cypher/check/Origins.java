@@ -10,6 +10,7 @@ import dev.abreast.cypher.value.Entities;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where the values of a query's variables come from: the claims, the caller or the graph. */
@@ -52,19 +53,29 @@ final class Origins {
 
   /** The same for the variables of an expression's loops. */
   void deriveWithin(Expr expr) {
+    forEachLoop(expr, this::derive);
+  }
+
+  /** Gives the variable and the list of each loop in an expression, from the outside in. */
+  static void forEachLoop(Expr expr, BiConsumer<Variable, Expr> taker) {
     switch (expr) {
-      case Expr.Comprehension loop -> derive(loop.element(), loop.list());
-      case Expr.Quantified loop -> derive(loop.element(), loop.list());
-      case Expr.Reduce loop -> derive(loop.element(), loop.list());
+      case Expr.Comprehension loop -> taker.accept(loop.element(), loop.list());
+      case Expr.Quantified loop -> taker.accept(loop.element(), loop.list());
+      case Expr.Reduce loop -> taker.accept(loop.element(), loop.list());
       default -> {}
     }
-    expr.children().forEach(this::deriveWithin);
+    expr.children().forEach(each -> forEachLoop(each, taker));
   }
 
   private static void note(Set<Variable> set, Variable variable, boolean isIn) {
     if (isIn) {
       set.add(variable);
     }
+  }
+
+  /** Whether no declared policy looks after a variable. */
+  boolean isUndeclared(Variable variable) {
+    return undeclared.contains(variable);
   }
 
   Set<Variable> storedIn(Expr expr) {

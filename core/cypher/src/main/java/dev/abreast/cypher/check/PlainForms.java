@@ -14,6 +14,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
 import dev.abreast.cypher.ast.Search;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Types;
@@ -44,6 +45,7 @@ final class PlainForms extends Traversal {
   private final Objections objections;
   private final PermissionOrder order;
   private final Comparisons comparisons;
+  private final TellingErrors tellingErrors;
 
   /** How often the whole statement mentions each variable and parameter. */
   private final Map<Expr, Integer> mentions = new HashMap<>();
@@ -56,8 +58,14 @@ final class PlainForms extends Traversal {
   /** The variables that the caller names by their ids. */
   private final Set<Variable> picked = new HashSet<>();
 
+  /** Those that the text names by a constant id. A comparison with one is no permission for it. */
+  private final Set<Variable> settings = new HashSet<>();
+
   /** Those that this block has {@linkplain Origins#probes probed}. */
   private Set<Variable> probed = new HashSet<>();
+
+  /** The ends of the edges that the statement creates. */
+  private final Set<Expr> linked = new HashSet<>();
 
   private boolean isSteered;
 
@@ -75,6 +83,7 @@ final class PlainForms extends Traversal {
     this.order = new PermissionOrder(origins);
     this.comparisons = new Comparisons(origins, checker);
     this.objections = checker.objections;
+    this.tellingErrors = new TellingErrors(checker, origins, this::unused);
   }
 
   Block protect(Block shape, List<WritingQuery.Step> writes) {
@@ -86,11 +95,22 @@ final class PlainForms extends Traversal {
             count(Parts.of(value), mentions);
             return value;
           }
+
+          @Override
+          Write.Element element(Write.Element element) {
+            if (element instanceof Write.NewEdge edge) {
+              linked.addAll(List.of(edge.from(), edge.to()));
+            }
+            return super.element(element);
+          }
         };
     writes.forEach(step -> counter.write(step.write()));
     isSteered =
         checker.isOfCommit || mentions.keySet().stream().anyMatch(checker.parameters::isGiven);
-    return statement(shape, writes);
+    List<WritingQuery.Step> asWritten = new ArrayList<>(writes);
+    Block protectedShape = statement(shape, writes);
+    tellingErrors.statement(shape, asWritten);
+    return protectedShape;
   }
 
   private static void count(Stream<Expr> parts, Map<Expr, Integer> counts) {
@@ -228,7 +248,11 @@ final class PlainForms extends Traversal {
         Expr next = condition(other);
         if (isInner) {
           next = withFilters(next, other, match, permissions, wilful);
-        } else if (!wilful.isEmpty() && searches(other) && !origins.storedIn(other).isEmpty()) {
+        } else if (!wilful.isEmpty()
+            && searches(other)
+            && !origins.storedIn(other).isEmpty()
+            && !readsChain(other, match)) {
+          tellingErrors.standingBack.add(other);
           next = InnerFilters.unlessFailed(next, wilful);
         }
         conditions.set(i, next);
@@ -249,24 +273,51 @@ final class PlainForms extends Traversal {
    */
   private Expr withFilters(
       Expr condition, Expr written, Clause.Match match, List<Expr> permissions, List<Expr> wilful) {
-    if (!checker.typing.mayFail(condition) || readsChain(written, match)) {
+    boolean readsClaim = origins.readsClaim(written);
+    if (!checker.typing.mayFail(condition)
+        || readsChain(written, match)
+        || (!readsClaim && !mayBeFilter(written))) {
       return condition;
     }
     Set<Variable> anchors = new HashSet<>(origins.accepted);
-    List<Expr> others = filter(permissions, each -> !each.equals(written));
+    List<Expr> others = filter(permissions, each -> !each.equals(written) && allowsRows(each));
     filter(others, origins::readsClaim).forEach(each -> anchors.addAll(origins.storedIn(each)));
-    boolean hasOuterFilter =
-        match.conditions().stream()
-            .anyMatch(each ->
-                !each.equals(written)
-                    && searches(each)
-                    && (isInPermission || permissions.contains(each) || readsChain(each, match)));
-    var filters = new InnerFilters(origins, checker.typing, hasOuterFilter);
-    Expr marked = filters.mark(condition, Reach.around(anchors, match.hops(), others));
-    if (filters.hasMarkedWilful) {
+    var filters = new InnerFilters(origins, checker.typing);
+    Set<Expr> allowed = Reach.around(anchors, match.hops(), others);
+    if (!readsClaim) {
+      allowed.addAll(settings);
+    }
+    Expr marked = filters.mark(condition, allowed);
+    if (readsClaim && filters.hasMarkedWilful) {
       wilful.add(condition);
+      tellingErrors.failing.add(written);
     }
     return marked;
+  }
+
+  /**
+   * Whether a comparison with the user's data is a filter once something else has allowed its row.
+   * Any other, such as {@code user.id IN doc.readers}, may always be what hides that row.
+   */
+  private boolean mayBeFilter(Expr condition) {
+    return Forms.isBound(condition) || origins.isSteered(condition);
+  }
+
+  /**
+   * Whether a permission allows the rows that it doesn't reject. One whose own errors may count
+   * doesn't, or two that both fail would allow a row for each other. Nor does one that any row
+   * passes if the caller gives a wide enough bound.
+   */
+  private boolean allowsRows(Expr permission) {
+    if (origins.readsClaim(permission)) {
+      return !excludes(permission)
+          && Forms.alternatives(permission)
+              .filter(each -> !origins.readsClaim(each) && !Forms.isFlag(each))
+              .noneMatch(each ->
+                  checker.typing.mayFail(each) || (Forms.isBound(each) && origins.isSteered(each)));
+    }
+    return Forms.testsOf(permission).stream()
+        .anyMatch(each -> !excludes(each) && !mayBeFilter(each));
   }
 
   private boolean readsChain(Expr condition, Clause.Match match) {
@@ -319,6 +370,9 @@ final class PlainForms extends Traversal {
       Variable named = Origins.namedBy(condition);
       if (named != null && origins.isSteered(condition)) {
         picked.add(named);
+      } else if (named != null
+          && condition.children().stream().anyMatch(checker.parameters::isConstant)) {
+        settings.add(named);
       }
     }
   }
@@ -333,19 +387,28 @@ final class PlainForms extends Traversal {
     anchors.retainAll(origins.accepted);
     List<Expr> permissions = new ArrayList<>();
     List<Expr> found = filter(match.conditions(), origins::readsClaim);
+    Set<Variable> allowed = new HashSet<>(anchors);
+    filter(found, this::allowsRows).forEach(each -> allowed.addAll(origins.storedIn(each)));
     do {
       permissions.addAll(found);
       found.forEach(each -> anchors.addAll(origins.storedIn(each)));
-      Set<Expr> joined = Reach.around(anchors, match.hops(), List.of());
-      found =
-          filter(
-              match.conditions(),
-              each -> {
-                Set<Variable> reads = origins.storedIn(each);
-                return !joined.containsAll(reads) && !Collections.disjoint(joined, reads);
-              });
+      found = joining(anchors, match);
     } while (!found.isEmpty());
+    // A claim that allows no row by itself doesn't make a filter of what joins it to the user.
+    permissions.addAll(
+        filter(joining(allowed, match), each -> !permissions.contains(each) && allowsRows(each)));
     return permissions;
+  }
+
+  /** The conditions that compare what hops join to some variables with what they don't. */
+  private List<Expr> joining(Set<Variable> anchors, Clause.Match match) {
+    Set<Expr> joined = Reach.around(anchors, match.hops(), List.of());
+    return filter(
+        match.conditions(),
+        each -> {
+          Set<Variable> reads = origins.storedIn(each);
+          return !joined.containsAll(reads) && !Collections.disjoint(joined, reads);
+        });
   }
 
   private Barrier barrier(Clause.Match match, List<Expr> permissions, Set<Variable> anchors) {
@@ -528,6 +591,15 @@ final class PlainForms extends Traversal {
    */
   private Set<Variable> withDeadEnds(
       Set<Variable> anchors, Clause.Match match, Set<Variable> filtered) {
+    Set<Variable> all = deadEnds(match);
+    all.removeAll(filtered);
+    all.retainAll(Reach.around(anchors, match.hops(), List.of()));
+    all.addAll(anchors);
+    return all;
+  }
+
+  /** The vertices of a pattern that no other clause mentions. */
+  private Set<Variable> deadEnds(Clause.Match match) {
     Map<Expr, Integer> own = new HashMap<>();
     count(Parts.of(List.of(match)), own);
     Set<Variable> all = new HashSet<>();
@@ -537,9 +609,13 @@ final class PlainForms extends Traversal {
         all.add(vertex);
       }
     }
-    all.removeAll(filtered);
-    all.retainAll(Reach.around(anchors, match.hops(), List.of()));
-    all.addAll(anchors);
+    return all;
+  }
+
+  /** Those of them that no write links either. */
+  private Set<Variable> unused(Clause.Match match) {
+    Set<Variable> all = deadEnds(match);
+    all.removeAll(linked);
     return all;
   }
 

@@ -3,6 +3,7 @@ package dev.abreast.cypher.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.ast.Barrier;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Forms;
@@ -14,6 +15,7 @@ import dev.abreast.cypher.value.Quantifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -32,8 +34,17 @@ final class StrictPermissions extends Traversal {
 
   private final ClaimGates gates;
 
-  StrictPermissions(Typing typing) {
+  private final Typing typing;
+  private final Parameters parameters;
+
+  StrictPermissions(Typing typing, Parameters parameters) {
+    this.typing = typing;
+    this.parameters = parameters;
     gates = new ClaimGates(typing);
+  }
+
+  Block query(Block query) {
+    return gates.putFirst(block(query));
   }
 
   @Override
@@ -128,35 +139,99 @@ final class StrictPermissions extends Traversal {
     conditions.stream()
         .filter(each -> refuses(each) && !gates.contains(each))
         .forEach(each -> ends.add(barrier.rank(each)));
+    boolean searchRefuses =
+        match.hops().stream()
+            .flatMap(hop -> Stream.ofNullable(hop.search()))
+            .flatMap(search -> search.tests().stream().flatMap(Parts::of))
+            .anyMatch(StrictPermissions::refuses);
+    if (searchRefuses && conditions.stream().anyMatch(each -> waitsForSearch(each, match))) {
+      ends.add(Barrier.LAST - 1);
+    }
     ToIntFunction<Expr> stepOf =
         each -> {
           boolean isOfId = Origins.namedBy(each) != null || Forms.readsOnlyIds(each);
-          return gates.contains(each) ? -1 : isOfId ? 0 : ends.headSet(barrier.rank(each)).size();
+          int rank =
+              searchRefuses && waitsForSearch(each, match)
+                  ? Barrier.LAST
+                  : Math.min(barrier.rank(each), searchRefuses ? Barrier.LAST - 1 : Barrier.LAST);
+          return gates.contains(each) ? -1 : isOfId ? 0 : ends.headSet(rank).size();
         };
     List<Clause> all = new ArrayList<>();
+    List<Expr> putOff = new ArrayList<>();
     for (int i = -1; i <= ends.size(); i++) {
       int step = i;
-      List<Expr> tests =
-          conditions.stream().filter(each -> stepOf.applyAsInt(each) == step).toList();
+      List<Expr> own = conditions.stream().filter(each -> stepOf.applyAsInt(each) == step).toList();
+      List<Expr> tests = new ArrayList<>();
+      List<Expr> rejecting = new ArrayList<>();
+      for (Expr test : own) {
+        int index = conditions.indexOf(test);
+        boolean isEarly =
+            step < ends.size() && index < lenient.size() && mayFailAsFilter(test, barrier);
+        tests.add(isEarly ? withoutFilterErrors(test) : test);
+        if (refuses(test)) {
+          rejecting.add(new Expr.Tentative(lenient.get(index), new Expr.Literal(isEarly)));
+        }
+        if (isEarly) {
+          putOff.add(lenient.get(index));
+        }
+      }
+      Barrier order = barrier.keeping(own).following(own, tests);
+      if (step == ends.size()) {
+        tests.addAll(0, putOff);
+        order = order.withFirst(putOff);
+      }
       // A view shows the error of the least stage, and a commit that of the first clause to fail.
       int stage = step < ends.size() ? firstStage : match.stage();
       if (step == 0) {
-        var head = new Clause.Match(stage, match.nodes(), match.hops(), tests);
-        all.add(asClause(head.with(barrier.keeping(tests))));
+        var head = new Clause.Match(stage, match.nodes(), match.hops(), List.copyOf(tests));
+        all.add(asClause(head.with(order)));
       } else if (!tests.isEmpty()) {
-        all.add(new Clause.Filter(stage, tests, barrier.keeping(tests)));
+        all.add(new Clause.Filter(stage, List.copyOf(tests), order));
       }
-      List<Expr> rejecting =
-          tests.stream()
-              .filter(StrictPermissions::refuses)
-              .<Expr>map(each -> Expr.Tentative.orFalse(lenient.get(conditions.indexOf(each))))
-              .toList();
       if (!rejecting.isEmpty()) {
         all.add(
             new Clause.Filter(stage, rejecting, barrier.keeping(List.of()).withFirst(rejecting)));
       }
     }
     return all;
+  }
+
+  /**
+   * Whether a condition has errors that count only for a row which all the others accept. Before
+   * the last step it lets such a row pass, and the last step tests it again.
+   */
+  private boolean mayFailAsFilter(Expr condition, Barrier barrier) {
+    if (condition instanceof Expr.Handled) {
+      return refuses(condition) && InnerFilters.hasMarks(condition);
+    }
+    return typing.mayFail(condition)
+        && !barrier.permissions().contains(condition)
+        && Origins.namedBy(condition) == null
+        && !Forms.readsOnlyIds(condition)
+        && Parts.of(condition).noneMatch(Expr.Handled.class::isInstance);
+  }
+
+  private static Expr withoutFilterErrors(Expr condition) {
+    return condition instanceof Expr.Handled(var permission, _)
+        ? new Expr.Handled(permission, Handling.REFUSES_EARLY)
+        : new Expr.Tentative(condition, new Expr.Literal(true));
+  }
+
+  /**
+   * Whether a condition may try the caller's value on a vertex that only a search's permission
+   * protects. One on a vertex with a permission of its own may still find the search's start.
+   */
+  private boolean waitsForSearch(Expr condition, Clause.Match match) {
+    Barrier barrier = match.barrier();
+    Set<Expr.Variable> reads = Parts.freeVariables(condition);
+    boolean isSteered = Parts.of(condition).anyMatch(parameters::isGiven) || reads.size() > 1;
+    boolean hasOwn =
+        barrier.first().stream()
+            .filter(each -> !Forms.isFlag(each) && !refuses(each))
+            .anyMatch(each -> Parts.freeVariables(each).containsAll(reads));
+    return barrier.hidesAny()
+        ? barrier.rank(condition) == Barrier.LAST && !hasOwn
+        : isSteered && !refuses(condition);
   }
 
   /** A permission that reads no row goes before the pattern, which can then use any index. */

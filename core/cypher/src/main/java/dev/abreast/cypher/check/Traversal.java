@@ -123,7 +123,7 @@ abstract class Traversal {
     return new Write.Create(create.elements().stream().map(this::element).toList());
   }
 
-  private Write.Element element(Write.Element element) {
+  Write.Element element(Write.Element element) {
     return switch (element) {
       case Write.NewVertex(var vertex, var label, var others, var properties) ->
           new Write.NewVertex(vertex, label, others, value(properties));

@@ -12,20 +12,29 @@ public enum Handling {
   REJECTS,
 
   /** A permission in a guard that wants no row gives {@link QueryError#DOUBT}. */
-  REFUSES;
+  REFUSES,
+
+  /**
+   * The same, but a filter's error gives true. That is for a permission that is tested once more,
+   * beside the conditions that may yet reject the row.
+   */
+  REFUSES_EARLY;
 
   /** The truth of a test, with any error handled in this way. */
   public @Nullable Boolean truth(Supplier<@Nullable Object> test) {
     try {
       return Logic.truth(test.get());
     } catch (QueryError error) {
+      if (error.isOfFilter() && this == REFUSES_EARLY) {
+        return true;
+      }
       if (error.isOfFilter()) {
         throw error;
       }
       return switch (this) {
         case COUNTS -> throw error.ofFilter();
         case REJECTS -> false;
-        case REFUSES -> throw QueryError.DOUBT;
+        case REFUSES, REFUSES_EARLY -> throw QueryError.DOUBT;
       };
     }
   }

@@ -13,7 +13,8 @@ import java.util.Set;
 /**
  * A plan goes through all the rows that a written permission finds, so that its work tells nothing
  * of hidden values. Where that could pass the limit on work, this {@linkplain Barrier#unsealed lets
- * a filter's index find them}: if they are millions, or many for each of many values.
+ * a filter's index find them}: if they or their joins are millions, or many for each of many
+ * values.
  */
 final class Unsealing {
   private static final double MOST_VISITS = 2_000_000;
@@ -32,14 +33,35 @@ final class Unsealing {
     if (barrier.sealed().equals(barrier.declared())) {
       return match;
     }
-    double visits = MoveOrder.of(match, draft).visits();
+    double visits = visitsThroughHubs(MoveOrder.of(match, draft), draft);
     if (visits <= MOST_VISITS_FOR_EACH) {
       return match;
     }
     Clause.Match open = match.with(barrier.unsealed());
     MoveOrder.Chosen order = MoveOrder.of(open, draft);
     boolean isTooMuch = visits > MOST_VISITS || order.moves().stream().anyMatch(this::repeats);
-    return isTooMuch && order.visits() < WORTHWHILE_SHARE * visits ? open : match;
+    return isTooMuch && visitsThroughHubs(order, draft) < WORTHWHILE_SHARE * visits ? open : match;
+  }
+
+  /**
+   * The rows that come through a vertex mostly come through a hub, so its next hop finds far more
+   * than the mean that an order is chosen by.
+   */
+  private static double visitsThroughHubs(MoveOrder.Chosen order, Draft draft) {
+    Set<Variable> passed = new HashSet<>();
+    double rows = 1;
+    double most = order.visits();
+    for (int i = 0; i < order.moves().size(); i++) {
+      if (order.moves().get(i) instanceof Move.Follow follow) {
+        if (passed.contains(follow.near().variable()) && !follow.closes()) {
+          double degree = draft.statistics.degree(null, follow.hop().types(), follow.directions());
+          most = Math.max(most, rows * degree);
+        }
+        passed.addAll(follow.hop().variables());
+      }
+      rows *= order.kept().get(i);
+    }
+    return most;
   }
 
   private void noteSingle(Expr condition) {

@@ -1,5 +1,5 @@
-// A claim joins loads to the user, and a subquery in a later clause hides those that are sealed. The filter in the first clause
-// runs for a sealed load too, and divides by zero exactly if the caller has guessed its price.
+// A claim joins loads to the user, and a subquery in a later clause hides those that are sealed. A column before that subquery
+// divides by a sealed load's km of 0, exactly if the load has passed the filter on its price.
 // Good: a right guess and a wrong one get the same answer. CONTROL=1 hides the sealed loads by a policy.
 const {
   accepts,
@@ -16,10 +16,10 @@ const {
 run(async () => {
   const [node] = await securedCluster();
   await mustCommit(node, [
-    { cypher: "CREATE (:Load {id: 1, carrier: 'bolt', price: 737})<-[:SEALS]-(:Court {id: 1})" },
+    { cypher: "CREATE (:Load {id: 1, carrier: 'bolt', price: 737, km: 0})<-[:SEALS]-(:Court {id: 1})" },
   ]);
-  const query = `MATCH (l:Load {carrier: $auth.carrier}) WHERE 1000 / (l.price - $guess) > 0
-    WITH l WHERE NOT EXISTS { (l)<-[:SEALS]-(:Court) } RETURN l.id`;
+  const query = `MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price = $guess
+    WITH l, l.price / l.km AS rate WHERE NOT EXISTS { (l)<-[:SEALS]-(:Court) } RETURN rate`;
   const loads = CONTROL
     ? { label: "Load", visible: "NOT EXISTS { (this)<-[:SEALS]-(:Court) }" }
     : null;
