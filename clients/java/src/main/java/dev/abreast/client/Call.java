@@ -162,17 +162,8 @@ final class Call<T extends Response> extends Operation {
     noteAnswer(false);
     wasRefusedForGood = true;
     lastRefusal = failure;
-    // These come from the log, which looks up the retry key first, so they settle every attempt.
-    // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
-    isSettled =
-        switch (failure.code()) {
-          case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE -> true;
-          case EXPIRED -> !wasGivenDeadline;
-          // With no revision, a node had no room to read it, or the log none to remember its
-          // writer.
-          case TOO_LARGE, GRAPH_FULL -> failure.revision() != Failure.NONE;
-          default -> false;
-        };
+    boolean isTooLate = wasGivenDeadline && failure.code() == ErrorCode.EXPIRED;
+    isSettled = failure.settlesEveryAttempt() && !isTooLate;
   }
 
   @Override

@@ -19,4 +19,18 @@ public record Failure(
   public Failure retryAfter(long millis) {
     return new Failure(code, message, index, revision, millis);
   }
+
+  /**
+   * Whether this refusal of a commit with a retry key shows that no other attempt has applied, or
+   * ever will. Only the log can say so, since it looks up the key first and remembers its verdict.
+   */
+  public boolean settlesEveryAttempt() {
+    // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
+    return switch (code) {
+      case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> true;
+      // With no revision, a node had no room to read it, or the log none to remember its writer.
+      case TOO_LARGE, GRAPH_FULL -> revision != NONE;
+      default -> false;
+    };
+  }
 }

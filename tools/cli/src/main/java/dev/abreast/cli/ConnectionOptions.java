@@ -293,7 +293,12 @@ final class ConnectionOptions implements Http {
               return exchange(withoutKey(request.build()), List.of(url), path);
             }
           } else if (nodes.size() == 1 || Exit.codeFor(e.code()) != Exit.UNAVAILABLE) {
-            throw e;
+            if (!mayHaveArrived || !isWrite(request) || isLastWord(e.failure())) {
+              throw e;
+            }
+            // This node speaks only for its own copy. Another release may take the earlier one.
+            problems.add(url + ": " + e.code().wireName() + ": " + e.getMessage());
+            break;
           }
           mayHaveArrived |= e.code() == ErrorCode.UNKNOWN_OUTCOME;
           problems.add(url + ": " + e.getMessage());
@@ -302,12 +307,20 @@ final class ConnectionOptions implements Http {
     } finally {
       http.shutdown(); // A body that is being read goes on.
     }
-    if (mayHaveArrived && request.build().method().equals("POST")) {
+    if (mayHaveArrived && isWrite(request)) {
       throw new AbreastException(
           ErrorCode.UNKNOWN_OUTCOME,
           "the request may still take effect; " + String.join("; ", problems));
     }
     throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+  }
+
+  private static boolean isWrite(HttpRequest.Builder request) {
+    return request.build().method().equals("POST");
+  }
+
+  private static boolean isLastWord(Failure refusal) {
+    return refusal.settlesEveryAttempt() || refusal.code() == ErrorCode.OUTCOME_FORGOTTEN;
   }
 
   /** A retry key takes a new writer name, and those may be used up. */

@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -42,6 +43,48 @@ class ConnectionOptionsTest {
       assertThat(arrivals).hasValue(expected);
     } finally {
       mute.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, bad_request, -1, UNKNOWN_OUTCOME",
+    "1, forbidden, -1, UNKNOWN_OUTCOME",
+    "1, too_large, -1, UNKNOWN_OUTCOME",
+    "1, too_large, 7, TOO_LARGE",
+    "1, bad_value, 7, BAD_VALUE",
+    "1, outcome_forgotten, -1, OUTCOME_FORGOTTEN",
+    "0, bad_request, -1, BAD_REQUEST"
+  })
+  void onlyTheLogsRefusalEndsTheDoubtAboutAnUnansweredWrite(
+      int unanswered, String refusal, long revision, ErrorCode expected) throws Exception {
+    byte[] answer =
+        "{\"code\":\"%s\",\"message\":\"the reason\"%s}"
+            .formatted(refusal, revision < 0 ? "" : ",\"revision\":" + revision)
+            .getBytes(UTF_8);
+    var arrivals = new AtomicInteger();
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        DefineCommand.PATH,
+        exchange -> {
+          if (arrivals.incrementAndGet() > unanswered) {
+            exchange.sendResponseHeaders(400, answer.length);
+            exchange.getResponseBody().write(answer);
+          }
+          exchange.close();
+        });
+    node.start();
+    try {
+      String url = "--url=127.0.0.1:" + node.getAddress().getPort();
+      var options = CommandLine.populateCommand(new ConnectionOptions(), url, url);
+
+      assertThatExceptionOfType(AbreastException.class)
+          .isThrownBy(() -> options.post(DefineCommand.PATH, new byte[0]))
+          .withMessageContaining("the reason")
+          .returns(expected, AbreastException::code);
+    } finally {
+      node.stop(0);
     }
   }
 }
