@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ final class Forwarder {
   private static final Failure NO_LEADER =
       new Failure(ErrorCode.UNAVAILABLE, "this node cannot reach a leader; nothing was applied")
           .retryAfter(100);
+  private static final Failure JUST_WOKEN =
+      new Failure(
+              ErrorCode.UNAVAILABLE,
+              "this node has been paused for over an hour, and takes no commits for a few seconds")
+          .retryAfter(500);
   private static final Failure UNKNOWN =
       new Failure(
           ErrorCode.UNKNOWN_OUTCOME,
@@ -82,6 +88,8 @@ final class Forwarder {
   private final Environment environment;
   private final long maxPendingBytes;
   private final RateLimitedAction pacer;
+  private final LongPause pause;
+  private final BooleanSupplier isOnlyVoter;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
   private final Map<Child, Long> arriving = new LinkedHashMap<>();
@@ -99,7 +107,9 @@ final class Forwarder {
   private long refused;
   private long unknown;
 
-  Forwarder(Environment environment, long maxPendingBytes) {
+  Forwarder(Environment environment, long maxPendingBytes, BooleanSupplier isOnlyVoter) {
+    this.isOnlyVoter = isOnlyVoter;
+    pause = new LongPause(environment);
     this.maxPendingBytes = maxPendingBytes;
     this.environment = environment;
     pacer = new RateLimitedAction(environment, this::flush);
@@ -201,18 +211,19 @@ final class Forwarder {
   }
 
   void onTick(boolean leaderBusy) {
+    pause.onTick();
     boolean stranded = upstream == null && environment.nanoTime() - routeChangedNanos >= STRANDED;
     // While the route itself is alive, the leader may only be busy, such as with these commits.
     long timeout = leaderBusy ? BUSY_FLIGHT_TIMEOUT : FLIGHT_TIMEOUT;
     giveUpFlights(stranded ? 0 : timeout);
-    refuseQueued(stranded ? STRANDED_TIMEOUT : QUEUE_TIMEOUT);
+    refuseQueued(stranded ? STRANDED_TIMEOUT : QUEUE_TIMEOUT, NO_LEADER);
   }
 
   /** Answers everything, for good. */
   void stop() {
     upstream = null;
     giveUpFlights(0);
-    refuseQueued(0);
+    refuseQueued(0, NO_LEADER);
   }
 
   long pendingCommits() {
@@ -232,6 +243,10 @@ final class Forwarder {
   }
 
   private void flush() {
+    // While an only voter stands still, no other attempt can apply and no writer is forgotten.
+    if (pause.hasJustEnded() && !isOnlyVoter.getAsBoolean()) {
+      refuseQueued(0, JUST_WOKEN);
+    }
     while (upstream != null
         && !queue.isEmpty()
         && (flights.isEmpty() || upstream.equals(routeOfFlights))) {
@@ -275,12 +290,12 @@ final class Forwarder {
     flush();
   }
 
-  private void refuseQueued(long ageNanos) {
+  private void refuseQueued(long ageNanos, Failure refusal) {
     long now = environment.nanoTime();
     while (!queue.isEmpty() && now - queue.getFirst().arrivedNanos() >= ageNanos) {
       Batch batch = queue.remove();
       refused += batch.commits().size();
-      finish(batch, unavailable(batch.commits().size()));
+      finish(batch, Collections.nCopies(batch.commits().size(), refusal));
     }
   }
 

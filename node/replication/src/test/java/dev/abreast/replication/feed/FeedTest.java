@@ -57,6 +57,49 @@ class FeedTest {
     cluster.settleAndCheck();
   }
 
+  /** Its writer may have sent it elsewhere, and been forgotten since. */
+  @Test
+  void aCommitThatANodeHasHeldForOverAnHourNeverApplies() {
+    SimNode replica = settle(1).getFirst();
+    cluster.network.partition(Set.of(replica.address()), false);
+    cluster.network.run(1_000);
+    List<SimClients.Attempt> held = new ArrayList<>(List.of(cluster.clients.commit(replica)));
+    replica.process.pause();
+    cluster.network.heal();
+    cluster.network.run(3_700_000);
+    replica.process.resume();
+    // These stand for commits that have waited in its sockets.
+    for (int i = 0; i < 50; i++) {
+      held.add(cluster.clients.commit(replica));
+      cluster.network.run(100);
+    }
+
+    cluster.network.run(10_000);
+    SimClients.Attempt later = cluster.clients.commit(replica);
+    cluster.network.run(1_000);
+
+    assertThat(held)
+        .allMatch(each -> each.applied == null && each.failedWith(ErrorCode.UNAVAILABLE));
+    assertThat(later.answer).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void anOnlyVoterTurnsNoCommitAwayAfterAnHourOfPause() {
+    try (SimCluster alone = new SimCluster(7, 1)) {
+      alone.add(1).network.run(8_000);
+      SimNode voter = alone.leader();
+      voter.process.pause();
+      alone.network.run(3_700_000);
+      voter.process.resume();
+      alone.network.run(3_000);
+
+      SimClients.Attempt first = alone.clients.commit(voter);
+      alone.network.run(1_000);
+
+      assertThat(first.answer).isInstanceOf(Committed.class);
+    }
+  }
+
   /** The times are simulated ones. */
   @Test
   void aCutOffNodeTurnsItsWritersAwayBeforeItEndsItsGroups() {
