@@ -20,4 +20,4 @@ With that, the script still failed: the library of metrics starts a thread for e
 Idle threads keep their stacks. Threads that libraries start by themselves were not gone through: JRaft's, and those of the HTTP client that fetches a provider's keys. A node that can't start its threads at first still exits.
 
 A tester of the fix, a model, found that a voter at the limit still exited at its first candidacy, when JRaft's timer started its thread. Timers now start theirs at once, as `TimerPluginTest` shows.
-The voters then stay up, but still elect no leader at the limit, since JRaft's scheduler starts its threads late too. That is a known issue.
+The voters then stayed up, but [still elected no leader](thread-limit-stops-elections.md).

@@ -9,6 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Predicate;
 
 /** Makes this package's threads, none of which keeps the process alive. */
 final class DaemonThreads {
@@ -35,6 +36,15 @@ final class DaemonThreads {
    * thread that collects {@link Errands} runs its tasks itself.
    */
   static ThreadPoolExecutor onDemand(String job) {
+    return onDemand(job, Errands::putOff);
+  }
+
+  /** The same for tasks that must never run on the thread that gives them. */
+  static ThreadPoolExecutor aside(String job) {
+    return onDemand(job, _ -> false);
+  }
+
+  private static ThreadPoolExecutor onDemand(String job, Predicate<Runnable> putOff) {
     Backlog backlog = new Backlog();
     ThreadPoolExecutor threads =
         new ThreadPoolExecutor(
@@ -57,7 +67,7 @@ final class DaemonThreads {
           @Override
           public void execute(Runnable task) {
             try {
-              if (!Errands.putOff(task)) {
+              if (!putOff.test(task)) {
                 super.execute(task);
               }
             } catch (OutOfMemoryError noThread) {

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcUtils;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.google.protobuf.ZeroByteStringHelper;
@@ -24,6 +25,8 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 
@@ -91,6 +94,21 @@ final class JraftOverrides {
   JraftOverrides(Address self, NodeImpl node) {
     this.self = self;
     this.node = node;
+  }
+
+  /**
+   * Gives another pool the tasks that JRaft keeps for its replicators, heartbeats among them. Its
+   * own loses a task if the system allows no new thread, and that replicator then never beats
+   * again.
+   *
+   * <p>Test: {@code ThreadLimitTest.aLeadersHeartbeatStillRuns}.
+   */
+  static void runReplicatorsTasksOn(Executor pool) {
+    var own =
+        (ThreadPoolExecutor) reach(() -> field(RpcUtils.class, "RPC_CLOSURE_EXECUTOR").get(null));
+    // With no thread and no room in its queue, it rejects every task.
+    own.setThreadFactory(_ -> null);
+    own.setRejectedExecutionHandler((task, _) -> pool.execute(task));
   }
 
   /**

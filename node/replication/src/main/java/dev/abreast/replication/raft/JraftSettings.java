@@ -14,6 +14,7 @@ final class JraftSettings {
   static {
     // JRaft's own pool times every task, and each entry is one.
     ThreadPoolsFactory.registerThreadPool(Exchange.GROUP, DaemonThreads.onDemand("closures"));
+    JraftOverrides.runReplicatorsTasksOn(DaemonThreads.aside("replicators"));
     // Each of a leader's threads would keep up to 256 buffers for appends, which only ever grow.
     System.setProperty("jraft.recyclers.maxCapacityPerThread", "0");
   }

@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.DefaultTimer;
@@ -42,6 +43,16 @@ public final class TimerPlugin extends DefaultRaftTimerFactory {
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
     return new VoteTimer(name);
+  }
+
+  /** Only a leader uses it, but by then the process may be at its limit on threads. */
+  @Override
+  public Scheduler createScheduler(int threads, String name) {
+    Scheduler scheduler = super.createScheduler(threads, name);
+    for (int i = 0; i < threads; i++) {
+      var _ = scheduler.schedule(() -> {}, 0, MILLISECONDS);
+    }
+    return scheduler;
   }
 
   /** Starts its thread at once, since by its first use the process may be at its limit. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcUtils;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ class ThreadLimitTest extends PlayedVotersTestBase {
             leader.transport, leader.appending(1, LogPosition.NONE, 1, List.of(Entry.of(1, 10))));
 
     assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS)).isSameAs(fault);
+  }
+
+  /** Each heartbeat sets the timer of the next, so a lost one would be the last. */
+  @Test
+  void aLeadersHeartbeatStillRuns() throws Exception {
+    play(2);
+    startInANewCluster();
+    var beat = new CompletableFuture<Boolean>();
+
+    AT_THE_LIMIT.set(true);
+    try {
+      assertThatNoException().isThrownBy(() -> RpcUtils.runInThread(() -> beat.complete(true)));
+    } finally {
+      AT_THE_LIMIT.remove();
+    }
+
+    assertThat(beat.get(TIMEOUT_SECONDS, SECONDS)).isTrue();
   }
 
   @Test

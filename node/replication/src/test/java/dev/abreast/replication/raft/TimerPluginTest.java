@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,17 @@ final class TimerPluginTest {
           .hasSameSizeAs(timers);
     } finally {
       timers.forEach(Timer::stop);
+    }
+  }
+
+  @Test
+  void soHasTheSchedulerOfALeadersHeartbeats() {
+    Scheduler scheduler = new TimerPlugin().getRaftScheduler(false, 1, "idle-scheduler");
+    try {
+      assertThat(Thread.getAllStackTraces().keySet())
+          .anyMatch(thread -> thread.getName().startsWith("idle-scheduler"));
+    } finally {
+      scheduler.shutdown();
     }
   }
 }
