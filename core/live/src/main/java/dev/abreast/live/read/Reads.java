@@ -132,7 +132,7 @@ public final class Reads {
           }
         };
     Consumer<Roster> next = roster -> describe(roster, call, send);
-    Runnable describe = () -> resolve(explain.members(), caller, call, next, call::fail);
+    Runnable describe = () -> resolveOrCatchUp(explain.members(), caller, client, call, next);
     call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
     return call;
   }
@@ -206,7 +206,7 @@ public final class Reads {
         .start(() -> indexes.ensure(List.copyOf(wanted), call, () -> next.accept(roster)));
   }
 
-  /** A name is refused only by a node that has seen every definition acknowledged so far. */
+  /** What rests on names or policies is refused only by a node that has seen the latest of them. */
   private void resolveOrCatchUp(
       Map<String, Member> members,
       Caller caller,
@@ -216,7 +216,7 @@ public final class Reads {
     Runnable again =
         () -> onSlowLane(client, call, () -> resolve(members, caller, call, next, call::fail));
     Consumer<Failure> refuse =
-        usesDefinitions(members)
+        usesDefinitions(members) || caller.isConsoleWithOwnQueries()
             ? _ -> awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again)
             : call::fail;
     resolve(members, caller, call, next, refuse);

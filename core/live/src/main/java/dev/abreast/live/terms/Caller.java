@@ -51,6 +51,11 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return resolve(query, definitions, Cypher::parse);
   }
 
+  /** Whether it may send query text, which then sees only what the policies show. */
+  public boolean isConsoleWithOwnQueries() {
+    return isConfined && Objects.equals(claims.get(OWN_QUERIES), true);
+  }
+
   /** The last revision that may have changed what a member stands for, or 0. */
   static long definedAt(Member asked, Definitions definitions) {
     return ConstraintListing.isAskedBy(asked.query())
@@ -60,7 +65,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
 
   public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
     String name = asked.name();
-    if (name == null && !(isConfined && Objects.equals(claims.get(OWN_QUERIES), true))) {
+    if (name == null && !isConsoleWithOwnQueries()) {
       return bindText(asked, parser);
     }
     if (name == null && definitions.policies().isEmpty()) {
