@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Gets this checkout ready for the scripts. `run`, here and in ../old-disks, reads this file in its own folder.
+# Gets this checkout ready for the scripts. `run`, here, in ../old-disks and in ../odd-nodes, reads this file in its own folder.
 . ../../tools/cli/src/dist/bin/find-jdk
 export JAVA_HOME
 ../../abreast --version >/dev/null

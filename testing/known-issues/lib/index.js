@@ -1,4 +1,4 @@
-// All helpers of the scripts here and in ../../old-disks.
+// All helpers of the scripts here, in ../../old-disks and in ../../odd-nodes.
 module.exports = {
   ...require("./clients"),
   ...require("./disks"),
