@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -96,6 +97,14 @@ public final class Graph implements AutoCloseable {
   /** Applies later entries at this level, unless the graph is past it. It makes no revision. */
   public void raiseLevel(FeatureLevel level) {
     lock.run(() -> openWriter().raiseLevel(level));
+  }
+
+  /**
+   * From now on, history's time counts from when this graph gets a revision, if that is later than
+   * the revision's own time. Its limit on bytes still holds.
+   */
+  public void countAgeFromArrival(LongSupplier steadyMillis) {
+    lock.run(() -> store.history.countAgeFromArrival(steadyMillis));
   }
 
   /**

@@ -3,7 +3,8 @@ package dev.abreast.graph;
 /**
  * How much a node can hold. None of these affects an outcome, so nodes may differ.
  *
- * @param historyMillis how long a revision stays readable after the next one, in revision time
+ * @param historyMillis how long a revision stays readable after the next one, in revision time.
+ *     {@link Graph#countAgeFromArrival} can make that longer
  * @param historyBytes how much memory old revisions may hold
  * @param capacityBytes the size of the largest graph that this node has room for, from which the
  *     voters set the graph's limit

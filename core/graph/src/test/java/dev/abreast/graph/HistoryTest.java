@@ -17,6 +17,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -42,6 +43,34 @@ class HistoryTest {
     assertCompacted(() -> Graphs.property(first, DEPOT, "open"));
     assertCompacted(() -> graph.pin(1));
     assertCompacted(() -> graph.pinNewest().changes(1, new TouchCheck.Masks()));
+  }
+
+  @Test
+  void aRevisionThatWaitedOutAnOutageGetsItsMinuteToo() {
+    var clock = new AtomicLong(-7_000);
+    Graph graph = new Graph();
+    graph.countAgeFromArrival(clock::get);
+    graph.apply(1000, Commit.of(put(DEPOT, "open", true)));
+    clock.addAndGet(90_000);
+    graph.apply(1001, Commit.of(put(DEPOT, "open", false)));
+    graph.apply(91_000, Commit.of());
+    clock.addAndGet(59_000);
+    graph.apply(150_000, Commit.of());
+    assertThat(graph.oldestRevision()).isEqualTo(1);
+
+    clock.addAndGet(2_000);
+    graph.apply(152_000, Commit.of());
+    assertThat(graph.oldestRevision()).isEqualTo(3);
+  }
+
+  @Test
+  void theLimitOnBytesHoldsForRevisionsThatHaveJustArrived() {
+    Graph graph = new Graph(new GraphOptions(60_000, 1 << 16));
+    graph.countAgeFromArrival(() -> 0);
+    for (int i = 0; i < 10_000; i++) {
+      graph.apply(0, Commit.of(Graphs.add(DEPOT, "count", 1L)));
+    }
+    assertThat(graph.stats().historyBytes()).isLessThanOrEqualTo(1 << 16);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ final class GraphHost implements FeedHost {
    * @param announce told where its history ends, on the feed's thread
    */
   void replace(Graph next, Consumer<Head> announce) {
+    next.countAgeFromArrival(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     unannounced.incrementAndGet();
     graph = next;
     listener.onGraph(next);

@@ -6,6 +6,8 @@ import dev.abreast.graph.memory.PagedLog;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The revisions that can be read: for each, its time, its digest, and where it ends in the {@link
@@ -41,6 +43,7 @@ public final class History {
 
   private final long maxBytesInBlock;
   private long bytes;
+  private @Nullable Arrivals arrivals;
 
   /** The last revision that was added, published or not. */
   private long lastRevision;
@@ -55,6 +58,11 @@ public final class History {
     addRevision(head.timeMillis(), head.digest());
     store.horizon.moveTo(firstRevision, store.undo.head());
     newest = newest(head);
+  }
+
+  /** For the writer: a revision from now on must also be old by this clock before it is dropped. */
+  public void countAgeFromArrival(LongSupplier steadyMillis) {
+    arrivals = new Arrivals(steadyMillis, options.historyMillis(), head().revision());
   }
 
   public Head head() {
@@ -114,7 +122,8 @@ public final class History {
       newest = newest(head);
     }
     forgetBefore(firstUnmerged);
-    trim(options.historyBytes(), head.timeMillis() - options.historyMillis());
+    long lastOldRevision = arrivals == null ? head.revision() : arrivals.note(head.revision());
+    trim(options.historyBytes(), head.timeMillis() - options.historyMillis(), lastOldRevision);
     if (bytes > maxBytesInBlock) {
       // All that is left is what refused commits wrote and took back.
       newest = newest(head);
@@ -130,7 +139,7 @@ public final class History {
     Horizon horizon = store.horizon;
     if (bytesSince(horizon.revision(), horizon.position()) - SLACK_BYTES > maxBytesInBlock
         && !store.undo.isMerging()) {
-      trim(maxBytesInBlock, Long.MIN_VALUE);
+      trimToBytes(maxBytesInBlock);
       if (bytes > maxBytesInBlock) {
         store.undo.beginMerging();
       }
@@ -140,7 +149,7 @@ public final class History {
   /** Forgets now the revisions that the open step has left no room for. */
   public void trimWithinStep() {
     long uncounted = bytesSince(store.horizon.revision(), store.horizon.position()) - bytes;
-    trim(maxBytesInBlock, Long.MIN_VALUE);
+    trimToBytes(maxBytesInBlock);
     bytes -= uncounted;
   }
 
@@ -157,11 +166,16 @@ public final class History {
     }
   }
 
-  private void trim(long maxBytes, long keepFromMillis) {
+  private void trimToBytes(long maxBytes) {
+    trim(maxBytes, Long.MIN_VALUE, 0);
+  }
+
+  private void trim(long maxBytes, long keepFromMillis, long lastOldRevision) {
     long oldest = store.horizon.revision();
     long position = store.horizon.position();
     while (oldest < head().revision()
-        && (get(oldest + 1, TIME_AT) < keepFromMillis || bytesSince(oldest, position) > maxBytes)) {
+        && ((oldest < lastOldRevision && get(oldest + 1, TIME_AT) < keepFromMillis)
+            || bytesSince(oldest, position) > maxBytes)) {
       position = get(++oldest, UNDO_AT);
     }
     if (oldest != store.horizon.revision()) {
