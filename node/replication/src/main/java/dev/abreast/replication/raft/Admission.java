@@ -51,6 +51,7 @@ final class Admission {
   private final Set<Address> askedForBarrier = new HashSet<>();
   private final Map<Address, String> silences = new HashMap<>();
   private final Set<Address> loneLeaders = new HashSet<>();
+  private Supplier<List<Address>> heardOf = List::of;
   private Map<Address, VoterStatus> previous = Map.of();
   private volatile @Nullable LogPosition floor;
   private volatile List<Address> loggedVoters = List.of();
@@ -73,9 +74,11 @@ final class Admission {
     this.own = own;
   }
 
-  /** Starts asking, these voters too. The future completes on the transport's thread. */
-  CompletableFuture<Admit> start(List<Address> heardOf) {
-    acquaintances.addAll(heardOf);
+  /**
+   * Starts asking, whoever else is heard of too. The future completes on the transport's thread.
+   */
+  CompletableFuture<Admit> start(Supplier<List<Address>> othersHeardOf) {
+    heardOf = othersHeardOf;
     transport.after(0, () -> new Round().ask());
     return admitted;
   }
@@ -182,6 +185,7 @@ final class Admission {
       answers.put(config.self(), status);
       config.lists().forEach(acquaintances::addAll);
       acquaintances.addAll(status.voters());
+      acquaintances.addAll(heardOf.get());
       acquaintances.remove(config.self());
       unanswered = acquaintances.size();
       for (Address voter : acquaintances) {

@@ -34,8 +34,11 @@ final class EarlyFolderCheck {
   private final Transport transport;
   private final Path answer;
   private final Set<Address> callers = ConcurrentHashMap.newKeySet();
-  private List<Address> laterVoters = List.of();
+  private volatile List<Address> laterVoters = List.of();
   private volatile int doubtedVoters;
+
+  /** Whether an earlier run may have heard of later voters. It kept only that it is not whole. */
+  private volatile boolean mayHaveForgottenVoters;
 
   EarlyFolderCheck(RaftConfig config, Transport transport) {
     this.config = config;
@@ -45,7 +48,7 @@ final class EarlyFolderCheck {
 
   /** To be called before any other voter hears of the disk. The machine holds its checkpoint. */
   void start(RaftDisk disk, StateMachine machine) throws IOException {
-    if (!disk.isWhole() || Files.exists(answer)) {
+    if (disk.damage() != null || Files.exists(answer)) {
       return;
     }
     int level = disk.lastLevel(machine);
@@ -57,7 +60,10 @@ final class EarlyFolderCheck {
     if (voters > MOST_VOTERS) {
       return;
     }
-    if (disk.position().equals(LogPosition.FOUNDING) || disk.appliedMark().wasSealedSinceBoot()) {
+    if (!disk.isWhole()) {
+      mayHaveForgottenVoters = voters > 1;
+    } else if (disk.position().equals(LogPosition.FOUNDING)
+        || disk.appliedMark().wasSealedSinceBoot()) {
       noteAnswer();
     } else {
       doubtedVoters = voters;
@@ -80,14 +86,16 @@ final class EarlyFolderCheck {
     return doubtedVoters > 1;
   }
 
-  /** Any thread says whom it has refused, so that this voter asks that one too. */
+  /** Any thread says who has spoken to this voter, which may have to ask that one too. */
   void noteCaller(Address caller) {
-    callers.add(caller);
+    if (keepsSilent() || mayHaveForgottenVoters) {
+      callers.add(caller);
+    }
   }
 
-  /** Those who have turned out to vote since the folder was written, if any have. */
+  /** Those who may have become voters since the folder was written. */
   List<Address> laterVoters() {
-    return laterVoters;
+    return mayHaveForgottenVoters ? List.copyOf(callers) : laterVoters;
   }
 
   /** What the voter waits for, or null. */

@@ -293,7 +293,7 @@ public final class RaftNode implements AutoCloseable {
               lonePeers,
               StopToken.read(opened));
       admission = asking;
-      CompletableFuture<RestartRules.Admit> admitted = asking.start(earlyFolder.laterVoters());
+      CompletableFuture<RestartRules.Admit> admitted = asking.start(earlyFolder::laterVoters);
       while (!admitted.isDone()) {
         if (stopped.await(TICK_MILLIS / 10, MILLISECONDS)) {
           return;
@@ -420,8 +420,8 @@ public final class RaftNode implements AutoCloseable {
     @Override
     public void onRequest(Address from, Object request, Consumer<Object> reply) {
       RaftDisk opened = disk;
+      earlyFolder.noteCaller(from);
       if (earlyFolder.keepsSilent()) {
-        earlyFolder.noteCaller(from);
         reply.accept(RaftMessages.refusal("it waits to be told that its folder is current"));
         return;
       }

@@ -117,6 +117,31 @@ class EarlyFolderTest extends PlayedVotersTestBase {
   }
 
   @Test
+  void itLearnsOfThemAgainIfItIsRestartedBeforeItHasCaughtUp() throws Exception {
+    crashAtLevel(6, 1);
+    List<Address> pair = everyone();
+    Played other = others.getFirst();
+    other.position = new LogPosition(99, 99);
+    Played later = new Played();
+    others.add(later);
+    later.up = false;
+    start(pair);
+    await(() -> String.valueOf(node.waitingFor()).contains("to hear from"));
+    node.close();
+    other.up = false;
+    start(pair);
+    later.up = true;
+    later.clusterId = folder.clusterId();
+    later.position = other.position;
+    later.barrier = later.position;
+
+    await(() -> {
+      var _ = later.send(later.transport, RaftMessages.Ask.STATUS);
+      return String.valueOf(node.waitingFor()).startsWith("catching up");
+    });
+  }
+
+  @Test
   void aCopyFromBeforeThePairProvesNothing() throws Exception {
     crashAtLevel(6, 1);
     Played other = others.getFirst();
