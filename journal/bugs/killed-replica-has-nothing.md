@@ -26,3 +26,10 @@ always loses served commits.
 
 A write and a thread wake-up for each batch, and up to three more flushes a second. The speed was not measured. Blocks that are on their way
 to the writer are still lost at a kill, since a slow disk must not delay consoles.
+
+## What a replica has only in memory
+
+If a majority of the voters is lost, those commits end with the replica's process. No rule of the replica's can prevent that. A commit is acknowledged before any replica has it, so the voters can be lost while it is still on its way.
+To serve only what is on its disk would hide the loss from consoles, but would keep no commit more. And a process that is killed, or whose disk refuses every write until it is, has nowhere to put them.
+To refuse `SIGTERM` would only have a supervisor kill it later. The cure is to acknowledge a commit only once that node has flushed it, which makes it a voter.
+`testing/known-issues/recovery/replica-loses-what-is-in-memory.js` shows the case.

@@ -27,3 +27,13 @@ While the old cluster still has a leader, the request is the same as one from it
 ## Cost
 
 Availability: without a leader, such reads get `unavailable` unless they name the cluster. `min: 0` still works.
+
+## Why an old cluster with a leader can't refuse
+
+Take two runs. In one, a client commits at revision R of the old cluster, and reads there with `min: R`. In the other it commits at R of a restored cluster, and the old one reaches R by other clients' commits.
+A backup can be restored at any time and place, with no word to the old cluster. So that cluster has the same history and gets the same request in both runs. It must answer in the first, and so it does in the second.
+The same goes for a new client's first connection, since both clusters greet it soundly.
+
+So the request has to differ, and it has only its `cluster` and its number. A restore could leap to a far higher revision, which the old cluster would answer with `behind`.
+But revisions would no longer be dense, feeds could not go on from the backup's revision, and two restores of one backup would still share their numbers. That was not built.
+`testing/known-issues/recovery/old-cluster-answers-min.js` shows the case.
