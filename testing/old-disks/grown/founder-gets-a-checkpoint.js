@@ -15,7 +15,7 @@ const {
   sleep,
   until,
 } = require("../../known-issues/lib");
-const { callCurrent } = require("../lib/steps");
+const { callCurrent, REJOIN_MS } = require("../lib/steps");
 
 run(async () => {
   const { net, a, b, c, last, putBack } = await grownFromOne();
@@ -43,12 +43,11 @@ run(async () => {
   if (wrote.code) throw Error(`it did not lead alone: ${wrote.code}`);
   net.reset(links);
   net.heal();
-  await until(
+  const hasRejoined = !!(await until(
     async () => (await read(a, "RETURN 1")).revision >= last.revision,
-    60000,
-    "it to rejoin",
-  );
+    REJOIN_MS,
+  ));
   const isSetAside = fs.existsSync(`${a.data}/set-aside-1`);
-  log({ isSetAside });
-  return isSetAside;
+  log({ hasRejoined, isSetAside });
+  return hasRejoined && isSetAside;
 });

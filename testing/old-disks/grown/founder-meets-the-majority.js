@@ -13,8 +13,9 @@ const {
   run,
   setting,
   sleep,
+  until,
 } = require("../../known-issues/lib");
-const { callCurrent } = require("../lib/steps");
+const { callCurrent, REJOIN_MS } = require("../lib/steps");
 
 run(async () => {
   const { a, b, c, voters, last, putBack } = await grownFromOne();
@@ -30,18 +31,18 @@ run(async () => {
     await mustBeReady([a.start([0])]);
   }
   for (const n of [b, c]) n.start();
-  const areReady = await allReady(voters);
-  if (voters.some((n) => !n.up)) return false;
-  if (!areReady) throw Error("the voters are not ready");
+  if (!(await allReady(voters, REJOIN_MS))) return false;
   await sleep(3000);
-  await allReady(voters);
+  // A busy machine may get a request refused for the moment, but not for all this time.
+  const served = (ask) =>
+    until(async () => {
+      const answer = await ask();
+      return !answer.code && answer;
+    }, REJOIN_MS);
   const seen = await Promise.all(
-    voters.map((n) => read(n, "MATCH (p:Payment {by: 'three'}) RETURN count(p)")),
+    voters.map((n) => served(() => read(n, "MATCH (p:Payment {by: 'three'}) RETURN count(p)"))),
   );
-  const next = await commit(a, [{ put: ["Payment", "later"] }]);
+  const next = await served(() => commit(a, [{ put: ["Payment", "later"] }]));
   log({ seen, next });
-  if (seen.some((answer) => !answer.code && answer.rows?.[0]?.[0] !== 20)) return false;
-  if (next.revision <= last.revision) return false;
-  if ([...seen, next].some((answer) => answer.code)) throw Error("a voter did not answer");
-  return next.revision > last.revision;
+  return seen.every((answer) => answer?.rows[0][0] === 20) && next?.revision > last.revision;
 });

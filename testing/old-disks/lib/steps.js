@@ -85,15 +85,21 @@ async function tryToCommit(n) {
   return given;
 }
 
-/** Whether each node stays up, and has so many payments and no commit of tryToCommit's. */
+/** A voter that is not back after this long counts as a bug, however busy the machine is. */
+const REJOIN_MS = 180_000;
+
+/** Whether each node rejoins, and has so many payments and no commit of tryToCommit's. */
 async function allAgree(ns, count) {
   const query = "MATCH (v) RETURN labels(v)[0] AS label, count(*) ORDER BY label";
   const answers = new Set();
   for (const n of ns) {
     const ask = async () => (await connect(n.port)).read(query);
-    const rows = await until(async () => (await ready(n, 1000)) && ask().catch(() => null));
-    if (n.up && !Array.isArray(rows)) throw Error(`no answer:\n${n.tail()}`);
-    const answer = JSON.stringify(rows ?? "exited");
+    const rowsOnceReady = async () => {
+      const rows = (await ready(n, 1000)) && (await ask().catch(() => null));
+      return Array.isArray(rows) && rows;
+    };
+    const rows = await until(() => (n.up ? rowsOnceReady() : "exited"), REJOIN_MS);
+    const answer = JSON.stringify(rows ?? `no answer: ${n.tail()}`);
     log(`voter ${n.i} holds`, answer);
     answers.add(answer);
     if (answers.size > 1 || !answer.includes(`["Payment",${count}]`) || /Phantom/.test(answer))
@@ -103,6 +109,7 @@ async function allAgree(ns, count) {
 }
 
 module.exports = {
+  REJOIN_MS,
   shortDisk,
   clockBehind,
   callCurrent,

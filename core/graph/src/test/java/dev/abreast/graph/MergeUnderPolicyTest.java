@@ -89,13 +89,30 @@ final class MergeUnderPolicyTest {
     assertThat(runAsAnn(make.formatted("SAW"))).hasSize(2).allMatch(MergeUnderPolicyTest::hasNoKey);
   }
 
+  /** Up to level 6 the log holds statements, which must replay as they first ran. */
+  @ParameterizedTest
+  @CsvSource({"SIX, true", "SEVEN, false"})
+  void onlyALevelThatLogsItsEffectsGivesSuchAnEdgeAKey(FeatureLevel level, boolean hasNoKey) {
+    String make = "CREATE (:User {id: 'ann'})-[e:VOTED {owner: $auth.sub}]->(:Poll) RETURN e";
+    try (Graph graph = new Graph(GraphOptions.DEFAULT, level)) {
+      Applied applied = graph.apply(1000, List.of(CommitCodec.encode(asAnn(make))));
+
+      assertThat(Statements.column(applied.outcomes().getFirst()))
+          .map(MergeUnderPolicyTest::hasNoKey)
+          .containsExactly(hasNoKey);
+    }
+  }
+
   private static boolean hasNoKey(Object edge) {
     return ((Edge) edge).id().key().isEmpty();
   }
 
   private List<Object> runAsAnn(String statement) {
+    return Statements.column(store.commit(asAnn(statement)));
+  }
+
+  private static Commit asAnn(String statement) {
     Member member = new Member(statement, Map.of("auth.sub", "ann"));
-    return Statements.column(
-        store.commit(Commit.of(new Change.Cypher(POLICIES.applyTo(member, Policies.Use.NAMED)))));
+    return Commit.of(new Change.Cypher(POLICIES.applyTo(member, Policies.Use.NAMED)));
   }
 }

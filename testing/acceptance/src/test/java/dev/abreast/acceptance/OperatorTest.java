@@ -32,8 +32,13 @@ class OperatorTest extends InShell {
     shell.start("sh", "-c", "rm -r 0 && mv alone 0").result();
     Program founder = grownNode(0, 1);
     founder.awaitOutput("is-current");
+    String early = "{\"do\":[{\"put\":[\"Early\",1]}]}";
+    assertThat(Wire.http(GROWN.getFirst(), "/v1/commit", early).body()).contains("\"unavailable\"");
     shell.start("touch", "0/is-current").result();
     put(first, "Phantom");
+    assertThat(shell.abreast("query", first, "MATCH (v) RETURN labels(v)").result())
+        .contains("Phantom")
+        .doesNotContain("Early");
     grownNode(1, 3);
     grownNode(2, 3);
 

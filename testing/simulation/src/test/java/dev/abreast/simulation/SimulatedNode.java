@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.LiveEngine;
@@ -223,10 +224,11 @@ final class SimulatedNode implements SimulatedSocket.Hooks {
     Request taken = bug == null ? sent : bug.distort(sent, toString());
     if (taken instanceof Request.Commit it) {
       byte[] encoded = CommitCodec.encode(it.commit());
-      // A replica with no data yet sends it on with the level that it needs.
-      for (byte[] form : List.of(encoded, Envelope.raisedTo(FeatureLevel.EIGHT, encoded))) {
-        cluster.onProposed(form, ((Request.Commit) sent).commit());
-      }
+      // A node with no data can't know the cluster's level, so it names the one that queries need.
+      boolean isRaised = engine.context.graph.revision() == 0 && CommitFormat.hasQueries(encoded);
+      cluster.onProposed(
+          isRaised ? Envelope.raisedTo(FeatureLevel.EIGHT, encoded) : encoded,
+          ((Request.Commit) sent).commit());
     }
     return bug == null ? json : RequestJson.encode(taken);
   }
