@@ -14,16 +14,15 @@ A forerunner went only to another address.
 
 ## Fix
 
-If the address is shared, the forerunner dials it until another node greets, and the client then dials until that same node does. Each gives up after eight more tries.
+If the address is shared, the forerunner dials it until another node greets, up to eight more times. The client then takes over that very connection, presents its current token there, and resumes its groups. It ends the forerunner's a second later.
+
+At first the client dialled until it met the same node. Among twelve nodes it often missed, and a third node evaluated its groups. More dials would have multiplied the connections while a node stops.
+Ending the forerunner's groups first was turned down, since a view does not always outlast its last group.
 
 ## Test
 
-The protocol case "behind a load balancer, the forerunner and then the client dial until they meet at another node".
+The protocol case "behind a load balancer, the forerunner dials until it meets another node, and the client takes its connection", which was seen to fail in JavaScript, and the two after it.
 
 ## Cost
 
-A few more connections in a handover. Among many nodes the client may still miss its forerunner, and is then stale as before.
-
-## A later fault
-
-Another model saw that a client dialled again only once. Leaving the wrong node closed the forerunner, which now stays until its overlap ends. The protocol case has a second wrong node, and was seen to fail in JavaScript without that fix.
+For a second, that connection carries each group twice. If the node has no room for both, the client dials again and may reach another node.

@@ -11,6 +11,14 @@ const BUSY_MS = 100;
 /** The close code of a node that is shutting down. */
 const GOING_AWAY = 1001;
 
+/**
+ * @typedef {object} ConnectionListener
+ * @property {() => void} onOpen
+ * @property {(waitedMs: number) => void} onSlow
+ * @property {(text: string) => void} onText
+ * @property {(reason: string, wasSilent: boolean) => void} onEnd
+ */
+
 /** One socket, from dialling to closing, which ends itself when the node falls silent. */
 export class Connection {
   /** @type {Hello | undefined} */
@@ -27,7 +35,6 @@ export class Connection {
   isStopping = false;
   isDraining = false;
   #socket;
-  #onEnd;
   /** @type {{ text: string, firstAt: number } | undefined} */
   #parts;
   #isOpen = false;
@@ -38,42 +45,37 @@ export class Connection {
   /**
    * @param {string} node
    * @param {(url: string) => Socket} openSocket
-   * @param {{
-   *   onOpen(): void,
-   *   onSlow(waitedMs: number): void,
-   *   onText(text: string): void,
-   *   onEnd(reason: string, wasSilent: boolean): void,
-   * }} listener
+   * @param {ConnectionListener} listener
    * @param {string} [near] the key by which the node should place this client
    */
-  constructor(node, openSocket, { onOpen, onSlow, onText, onEnd }, near) {
+  constructor(node, openSocket, listener, near) {
     this.node = node;
-    this.#onEnd = onEnd;
+    this.listener = listener;
     const query = new URLSearchParams({ parts: "1", handover: "1" });
     if (near !== undefined) query.set("near", near);
     this.#socket = openSocket(`${node.replace(/^http/, "ws")}/v1/ws?${query}`);
     this.#socket.addEventListener("open", () => {
       this.#isOpen = true;
-      if (!this.#ended) onOpen();
+      if (!this.#ended) this.listener.onOpen();
     });
     this.#socket.addEventListener("message", ({ data }) => {
       const silentMs = performance.now() - this.heardAt;
       this.heardAt += silentMs;
       if (this.#ended) return;
       // Only a program that stood still outlasts a silence, and what it then reads may be as old.
-      if (silentMs > SILENCE_MS) onSlow(silentMs);
+      if (silentMs > SILENCE_MS) this.listener.onSlow(silentMs);
       // A browser shows nothing of a message until it is whole, so a long one comes in parts.
       const text = String(data);
       if (text[0] === "+" || text[0] === ".") {
         this.#parts ??= { text: "", firstAt: this.heardAt };
         this.#parts.text += text.slice(1);
-        onSlow(this.heardAt - this.#parts.firstAt);
+        this.listener.onSlow(this.heardAt - this.#parts.firstAt);
       }
       if (text[0] === "+") return;
       const whole = this.#parts?.text ?? text;
       this.#parts = undefined;
       try {
-        onText(whole);
+        this.listener.onText(whole);
       } catch (error) {
         if (error instanceof ProtocolViolation || error instanceof SyntaxError) {
           return this.end(`broke the protocol: ${error.message}`);
@@ -125,7 +127,7 @@ export class Connection {
   end(reason, wasSilent = false) {
     if (this.#ended) return;
     this.close();
-    this.#onEnd(reason, wasSilent);
+    this.listener.onEnd(reason, wasSilent);
   }
 
   close() {

@@ -8,12 +8,13 @@ const OVERLAP_MS = 1000;
 /** How long the first node has to greet, if there is another to try. Each later one has longer. */
 const GREETING_MS = 1000;
 
-/** How often a dial is repeated that has reached no node, or the wrong one of several. */
+/** How often a dial is repeated that has reached no node, or the one that is stopping. */
 const MOST_REDIALS = 8;
 
 /**
  * Takes a client from a node that is stopping to another. A forerunner first opens the same groups
  * there, while the old node still keeps them live. The client then finds their views ready.
+ * Behind a load balancer no dial is sure to reach that node, so the client takes that very connection.
  */
 export class Handover {
   #link;
@@ -24,9 +25,18 @@ export class Handover {
    * @type {string | undefined}
    */
   #destination;
-  /** That node's own name. */
-  #name = "";
-  #redials = 0;
+  /**
+   * Its greeting, if it shares its address.
+   * @type {{ hello: Hello, at: number } | undefined}
+   */
+  #shared;
+  /**
+   * The ids of the forerunner's groups.
+   * @type {number[]}
+   */
+  #ids = [];
+  /** Whether those are on the client's own connection. */
+  #isTaken = false;
   #isWaiting = false;
   /** @type {Timer} */
   #overlap;
@@ -60,8 +70,8 @@ export class Handover {
       if (message.op === "hello" && message.shared_by && message.node === stopping) {
         dialAgain();
       } else if (message.op === "hello") {
-        this.#name = message.node;
-        this.#redials = 0;
+        if (message.shared_by) this.#shared = { hello: message, at: performance.now() };
+        this.#ids = [...groups.keys()];
         this.#destination = this.#forerunner?.node;
         for (const request of groups.values()) this.#forerunner?.send(request);
       } else if (message.op === "snapshot" && groups.delete(message.id) && groups.size === 0) {
@@ -91,24 +101,31 @@ export class Handover {
     this.#destination = undefined;
     this.#isWaiting = false;
     if (to === undefined) this.close();
-    else this.#overlap = setTimeout(() => this.close(), OVERLAP_MS);
+    else this.#overlap = setTimeout(() => this.#release(), OVERLAP_MS);
     return to;
   }
 
-  /**
-   * Whether the client should dial again, since a load balancer has led it past its forerunner.
-   * @param {Hello} hello
-   */
-  misses({ node, shared_by }) {
-    const isElsewhere = this.#isOverlapping && shared_by !== undefined && node !== this.#name;
-    return isElsewhere && this.#redials++ < MOST_REDIALS;
+  /** Gives the client the forerunner's connection, if it has left for an address that is shared. */
+  take() {
+    const connection = this.#forerunner;
+    if (!connection || !this.#isOverlapping || !this.#shared) return undefined;
+    this.#forerunner = undefined;
+    this.#isTaken = true;
+    return { connection, hello: this.#shared.hello, ageMs: performance.now() - this.#shared.at };
   }
 
-  /** The client has found no room. Says whether a forerunner held some, which is now free. */
+  /** The client has found no room. Says whether a forerunner held some, which its move will free. */
   giveWay() {
-    if (!this.#isOverlapping) return false;
+    if (!this.#isOverlapping && !this.#isTaken) return false;
     this.close();
     return true;
+  }
+
+  #release() {
+    for (const id of this.#isTaken ? this.#ids : []) {
+      this.#link.send(encode({ op: "unsubscribe", id }));
+    }
+    this.close();
   }
 
   get #isOverlapping() {
@@ -119,7 +136,8 @@ export class Handover {
     clearTimeout(this.#overlap);
     clearTimeout(this.#greeting);
     this.#forerunner?.close();
-    this.#forerunner = this.#destination = this.#overlap = undefined;
+    this.#forerunner = this.#destination = this.#overlap = this.#shared = undefined;
+    this.#isTaken = false;
   }
 
   #endWait() {

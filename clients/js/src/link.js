@@ -1,3 +1,4 @@
+/** @import { ConnectionListener } from "./connection.js" */
 /** @import { Failure, Hello, Loss, Message, Timer } from "./messages.js" */
 /** @import { ClientOptions, ConnectionState } from "./types.js" */
 import { backoffMs } from "./backoff.js";
@@ -252,34 +253,55 @@ export class Link {
    * @param {number} helloMs
    */
   #dial(node, helloMs) {
-    const connection = new Connection(
-      node,
-      this.#openSocket,
-      {
-        onOpen: () => this.#present(),
-        onSlow: (ms) => {
-          if (this.node && connection === this.#current) this.#listener.onSlowMessage(ms);
-        },
-        onText: (text) => {
-          if (connection !== this.#current) return;
-          this.messageLength = text.length;
-          this.#receive(connection, decode(text));
-        },
-        onEnd: (reason, wasSilent) => {
-          if (wasSilent) this.#silences++;
-          const to = connection.hello ? undefined : this.#noteUnreached(node);
-          const { heardAt, isDraining } = connection;
-          const loss = { name: this.nodeName, heardAt, isDraining };
-          // A late node makes every query wait, and a stopping one has its own reason to go.
-          const blame = this.#lookout.isLate || connection.isStopping ? {} : { loss };
-          if (connection === this.#current) this.#move(reason, { to, ...blame });
-          else if (connection === this.#spare) this.#spare = undefined;
-        },
-      },
-      this.#near,
-    );
+    const listener = this.#listenerOf(() => connection);
+    /** @type {Connection} */
+    const connection = new Connection(node, this.#openSocket, listener, this.#near);
     this.#current = connection;
     connection.watchSilence(helloMs);
+  }
+
+  /** Goes on with the forerunner's connection if it should, and says whether it does. */
+  #followForerunner() {
+    const taken = this.#handover.take();
+    if (!taken) return false;
+    const { connection, hello, ageMs } = taken;
+    connection.listener = this.#listenerOf(() => connection);
+    connection.heardAt = performance.now();
+    this.#current = connection;
+    // The token may have changed since.
+    this.#present();
+    this.#greet(connection, hello, ageMs);
+    return true;
+  }
+
+  /**
+   * @param {() => Connection} getConnection
+   * @returns {ConnectionListener}
+   */
+  #listenerOf(getConnection) {
+    return {
+      onOpen: () => this.#present(),
+      onSlow: (ms) => {
+        if (this.node && getConnection() === this.#current) this.#listener.onSlowMessage(ms);
+      },
+      onText: (text) => {
+        const connection = getConnection();
+        if (connection !== this.#current) return;
+        this.messageLength = text.length;
+        this.#receive(connection, decode(text));
+      },
+      onEnd: (reason, wasSilent) => {
+        const connection = getConnection();
+        if (wasSilent) this.#silences++;
+        const to = connection.hello ? undefined : this.#noteUnreached(connection.node);
+        const { heardAt, isDraining } = connection;
+        const loss = { name: this.nodeName, heardAt, isDraining };
+        // A late node makes every query wait, and a stopping one has its own reason to go.
+        const blame = this.#lookout.isLate || connection.isStopping ? {} : { loss };
+        if (connection === this.#current) this.#move(reason, { to, ...blame });
+        else if (connection === this.#spare) this.#spare = undefined;
+      },
+    };
   }
 
   #scout() {
@@ -367,10 +389,9 @@ export class Link {
     }
     // A move to a chosen address is no failure, and whoever chose it limits how often.
     const waitMs = leastWaitMs + backoffMs(50, 2000, chosen ? 0 : this.#failures++);
-    this.#redial = setTimeout(
-      () => this.#dial(chosen ?? this.#nodes.next(), this.#helloTimeoutMs),
-      waitMs,
-    );
+    this.#redial = setTimeout(() => {
+      if (!this.#followForerunner()) this.#dial(chosen ?? this.#nodes.next(), this.#helloTimeoutMs);
+    }, waitMs);
     const cause = `${left.node} ${reason}`;
     if (left.hello) this.#listener.onDisconnected(cause, loss);
     const status = this.#hasBeenGreeted ? "reconnecting" : "connecting";
@@ -385,10 +406,6 @@ export class Link {
     if (message.op === "error" || message.op === "alive") this.#nodes.learn(message.nodes);
     if (message.op === "error" && message.code === "overloaded" && this.#handover.giveWay()) {
       this.leaveFor(connection.node, message);
-    } else if (message.op === "hello" && this.#handover.misses(message)) {
-      this.#move("led to another node than the one that has the groups ready", {
-        to: connection.node,
-      });
     } else if (
       message.op === "error" &&
       (message.id === undefined || message.code === "unauthorized")
@@ -481,8 +498,9 @@ export class Link {
   /**
    * @param {Connection} connection
    * @param {Hello} hello
+   * @param {number} ageMs how long ago that came
    */
-  #greet(connection, hello) {
+  #greet(connection, hello, ageMs = 0) {
     const objection = this.#objection(hello);
     if (objection) {
       this.#refuse(objection);
@@ -493,11 +511,11 @@ export class Link {
     this.#tokenRefusals = 0;
     this.#refusers.clear();
     connection.hello = hello;
-    connection.clockLeadMs = (hello.cluster_time ?? hello.time ?? NaN) - performance.now();
+    connection.clockLeadMs = (hello.cluster_time ?? hello.time ?? NaN) + ageMs - performance.now();
     connection.watchSilence(SILENCE_MS);
     this.#nodes.reached(connection.node);
     this.#nodes.learn(hello.nodes);
-    if (hello.time !== undefined) this.#tokens?.setClock(hello.time);
+    if (hello.time !== undefined) this.#tokens?.setClock(hello.time + ageMs);
     const home =
       this.#hasBeenGreeted || hello.stay
         ? connection.node

@@ -4,7 +4,7 @@ const { PORT } = require("./harness");
 
 /**
  * Passes connections on to the port `to`, or refuses them while there is none. `mute` drops what the server sends, and `cut` ends all connections.
- * `onDial` and `onAnswer` are told of each connection and of its first answer. What a client sends waits for `beforeSending`.
+ * `onAnswer` is told of each connection's first answer. What a client sends waits for `beforeSending`.
  */
 function proxy(to, hooks) {
   const port = PORT + 40;
@@ -41,7 +41,6 @@ function proxy(to, hooks) {
     });
     server.on("data", (bytes) => front.mute || client.write(bytes));
     server.once("data", () => front.onAnswer?.());
-    front.onDial?.();
   }
   net.createServer(pass).listen(port, "127.0.0.1");
   return front;

@@ -3,6 +3,7 @@ package dev.abreast.client;
 import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Response;
 import java.net.URI;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One socket of a link, from dialling to closing, which notices when the node falls silent. */
@@ -36,11 +37,31 @@ final class Connection implements Environment.SocketListener {
   private boolean isWithinMessage;
 
   Connection(Environment environment, Link link, URI node, long helloMillis) {
+    this(
+        environment,
+        link,
+        node,
+        helloMillis,
+        listener -> environment.open(NodeDirectory.withKey(node, link.near), listener));
+  }
+
+  /** Goes on with the socket of a side connection that has been greeted. */
+  Connection(Environment environment, Link link, SideConnection side) {
+    this(environment, link, side.node, Link.SILENCE_MILLIS, side::passTo);
+    isOpen = true;
+  }
+
+  private Connection(
+      Environment environment,
+      Link link,
+      URI node,
+      long helloMillis,
+      Function<Environment.SocketListener, Environment.Socket> opener) {
     this.environment = environment;
     this.link = link;
     this.node = node;
     heardAtMillis = environment.monotonicMillis();
-    socket = environment.open(NodeDirectory.withKey(node, link.near), this);
+    socket = opener.apply(this);
     watchSilence(helloMillis);
   }
 

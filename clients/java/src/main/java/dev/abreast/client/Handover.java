@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a link from a node that is stopping to another. A <b>forerunner</b> first opens the same
  * groups there, while the old node still keeps them live. The link then finds their views ready.
- * Owned by the client's thread.
+ * Behind a load balancer no dial is sure to reach that node, so the link takes that very
+ * connection. Owned by the client's thread.
  */
 final class Handover {
   /** After the link has left, the forerunner keeps the views in use for this long. */
@@ -25,8 +26,11 @@ final class Handover {
    */
   private static final long GREETING_MILLIS = 1000;
 
-  /** How often a dial is repeated that has reached no node, or the wrong one of several. */
+  /** How often a dial is repeated that has reached no node, or the one that is stopping. */
   private static final int MOST_REDIALS = 8;
+
+  /** A forerunner, with its node's greeting and the time at which that came. */
+  record Greeted(SideConnection side, Response.Hello hello, long atMillis) {}
 
   private final Environment environment;
   private final NodeDirectory nodes;
@@ -35,6 +39,9 @@ final class Handover {
 
   /** The node that has greeted the forerunner, until the link leaves for it. */
   private @Nullable URI destination;
+
+  /** The forerunner's groups, once they are on the link's own connection. */
+  private List<Request> taken = List.of();
 
   private Environment.Timer overlap = Environment.Timer.NONE;
   private Environment.Timer greeting = Environment.Timer.NONE;
@@ -87,27 +94,34 @@ final class Handover {
     } else {
       forerunner.isAwaited = false;
       forerunner.isOverlapping = true;
-      overlap = environment.schedule(OVERLAP_MILLIS, this::close);
+      overlap = environment.schedule(OVERLAP_MILLIS, this::release);
     }
     return to;
   }
 
-  /** Whether the link should dial again, since a load balancer has led it past its forerunner. */
-  boolean misses(Response.Hello hello) {
-    return forerunner != null
-        && forerunner.isOverlapping
-        && hello.sharedBy() > 1
-        && !hello.node().equals(forerunner.name)
-        && forerunner.misses++ < MOST_REDIALS;
+  /** Gives the link the forerunner's connection, if it has left for an address that is shared. */
+  @Nullable Greeted take() {
+    if (forerunner == null || !forerunner.isOverlapping || forerunner.shared == null) {
+      return null;
+    }
+    Greeted greeted = forerunner.shared;
+    taken = forerunner.groups;
+    forerunner = null;
+    return greeted;
   }
 
-  /** The link has found no room. Says whether a forerunner held some, which is now free. */
+  /** The link has found no room. Says whether a forerunner held some, which its move will free. */
   boolean giveWay() {
-    if (forerunner == null || !forerunner.isOverlapping) {
+    if (taken.isEmpty() && (forerunner == null || !forerunner.isOverlapping)) {
       return false;
     }
     close();
     return true;
+  }
+
+  private void release() {
+    taken.forEach(group -> link.send(RequestJson.encode(new Request.Unsubscribe(group.id()))));
+    close();
   }
 
   void close() {
@@ -117,6 +131,7 @@ final class Handover {
       forerunner.close();
     }
     forerunner = null;
+    taken = List.of();
     destination = null;
   }
 
@@ -132,10 +147,8 @@ final class Handover {
     private boolean isAwaited = true;
     private boolean isOverlapping;
 
-    /** That of the node which has greeted it. */
-    private String name = "";
-
-    private int misses;
+    /** Set once a node that shares its address has greeted it. */
+    private @Nullable Greeted shared;
 
     Forerunner(URI node, List<Request> groups, String stopping, Runnable dialAgain) {
       super(environment, link, node);
@@ -152,7 +165,9 @@ final class Handover {
         return;
       }
       nodes.reached(node);
-      name = hello.node();
+      if (hello.sharedBy() > 1) {
+        shared = new Greeted(this, hello, environment.monotonicMillis());
+      }
       destination = node;
       for (Request group : groups) {
         unready.add(group.id());

@@ -243,7 +243,11 @@ final class Link {
     redial =
         environment.schedule(
             Math.max(0, leastWaitMillis) + backoffMillis,
-            () -> dial(chosen == null ? nodes.next() : chosen));
+            () -> {
+              if (!followForerunner()) {
+                dial(chosen == null ? nodes.next() : chosen);
+              }
+            });
     Status trying = hasBeenGreeted ? Status.RECONNECTING : Status.CONNECTING;
     enter(new ConnectionState(isRejection ? Status.REFUSED : trying, null, cause));
     if (left.hello != null) {
@@ -272,6 +276,20 @@ final class Link {
     }
     current = null;
     enter(new ConnectionState(Status.CLOSED, null, state.cause()));
+  }
+
+  /** Goes on with the forerunner's connection if it should, and says whether it does. */
+  private boolean followForerunner() {
+    Handover.Greeted taken = handover.take();
+    if (taken == null) {
+      return false;
+    }
+    Connection connection = new Connection(environment, this, taken.side());
+    current = connection;
+    // The token may have changed since.
+    present();
+    greet(connection, taken.hello(), taken.atMillis());
+    return true;
   }
 
   private void dial(URI node) {
@@ -343,10 +361,8 @@ final class Link {
         handover.begin(connection.node, connection.hello, listener.servedGroups());
       }
       listener.onResponse(response);
-    } else if (response instanceof Response.Hello hello && handover.misses(hello)) {
-      moveTo(connection.node, "led to another node than the one that has the groups ready");
     } else if (response instanceof Response.Hello hello) {
-      greet(connection, hello);
+      greet(connection, hello, environment.monotonicMillis());
     }
   }
 
@@ -422,7 +438,7 @@ final class Link {
     return null;
   }
 
-  private void greet(Connection connection, Response.Hello hello) {
+  private void greet(Connection connection, Response.Hello hello, long atMillis) {
     Failure objection = objection(hello);
     if (objection != null) {
       refuse(connection, objection);
@@ -433,12 +449,12 @@ final class Link {
     tokenRefusals = 0;
     refusers.clear();
     connection.hello = hello;
-    connection.greetedAtMillis = environment.monotonicMillis();
+    connection.greetedAtMillis = atMillis;
     connection.watchSilence(SILENCE_MILLIS);
     nodes.reached(connection.node);
     nodes.learn(hello.nodes());
     if (tokens != null && hello.timeMillis() != Protocol.NONE) {
-      tokens.setClock(hello.timeMillis());
+      tokens.setClock(hello.timeMillis() + environment.monotonicMillis() - atMillis);
     }
     URI home = hasBeenGreeted ? connection.node : nodes.spreadFrom(connection.node, hello);
     hasBeenGreeted = true;

@@ -6,6 +6,7 @@ import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a link to a node that it does not use. Owned by the client's thread. */
 abstract class SideConnection implements Environment.SocketListener {
@@ -13,6 +14,9 @@ abstract class SideConnection implements Environment.SocketListener {
   private final Link link;
   private final Environment.Socket socket;
   private boolean closed;
+
+  /** Who gets the socket's events, once it has been passed on. */
+  private Environment.@Nullable SocketListener heir;
 
   SideConnection(Environment environment, Link link, URI node) {
     this.node = node;
@@ -32,6 +36,12 @@ abstract class SideConnection implements Environment.SocketListener {
     socket.send(RequestJson.encode(request));
   }
 
+  /** Gives up the socket, which stays open. */
+  Environment.Socket passTo(Environment.SocketListener listener) {
+    heir = listener;
+    return socket;
+  }
+
   public void close() {
     closed = true;
     socket.close();
@@ -45,10 +55,34 @@ abstract class SideConnection implements Environment.SocketListener {
   }
 
   @Override
-  public final void onProgress() {}
+  public final void onProgress() {
+    if (heir != null) {
+      heir.onProgress();
+    }
+  }
+
+  @Override
+  public final void onBacklog(long millis) {
+    if (heir != null) {
+      heir.onBacklog(millis);
+    }
+  }
+
+  @Override
+  public final void onDrain() {
+    if (heir != null) {
+      heir.onDrain();
+    } else {
+      Environment.SocketListener.super.onDrain();
+    }
+  }
 
   @Override
   public final void onMessage(byte[] message) {
+    if (heir != null) {
+      heir.onMessage(message);
+      return;
+    }
     try {
       if (!closed) {
         receive(ResponseJson.decode(message, 0, message.length));
@@ -70,7 +104,9 @@ abstract class SideConnection implements Environment.SocketListener {
 
   @Override
   public final void onClose(String reason) {
-    if (!closed) {
+    if (heir != null) {
+      heir.onClose(reason);
+    } else if (!closed) {
       onLost();
     }
   }
