@@ -179,6 +179,8 @@ final class ObjectionTest {
         "CALL (d) { MATCH (d)<--(l:Load) RETURN count(l) AS n UNION RETURN 7 AS n } WITH n WHERE n < 3",
         "CALL (d) { CALL (d) { MATCH (d)<--(l:Load) RETURN sum(l.kg) AS n } RETURN n } WITH n WHERE n < 3",
         "MATCH (d)<--(l:Load) WITH l.day AS day, count(*) AS n WITH DISTINCT n SKIP 1",
+        "MATCH (n:Load {c: $auth.c}) WHERE NOT (n)<--(:User {id: $auth.sub}) OR 'open' IN n.tags",
+        "MATCH (n:Load) WHERE CASE WHEN (n)<--(:User {id: $auth.sub}) THEN false ELSE true END",
         "MATCH (d)<--(l:Load) WITH count(l) AS loads WITH 1 / (3 - loads) AS n"
       })
   void aGuardThatTestsATotalOfHiddenRowsHasToSeeAll(String total) {
@@ -191,6 +193,10 @@ final class ObjectionTest {
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l AS n LIMIT 1 }",
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l.kg AS n } WITH n WHERE n < 3",
         "MATCH (d)<--(l:Load) WITH count(l) AS n",
+        "MATCH (n:Load {c: $auth.c}) WHERE (n)<--(:User {id: $auth.sub}) OR 'open' IN n.tags",
+        "MATCH (n:Load) WHERE $auth.admin OR (((n)<--(:User {id: $auth.sub}) OR n.by = $auth.sub) AND n.k = 1)",
+        "MATCH (n:Load {c: $auth.c}) WHERE n.due < $x AND ((n)<--(:User {id: $auth.sub}) OR n.kg / $x > 1)",
+        "MATCH (n:Load {c: $auth.c}) WHERE n.by = $auth.sub OR (n.open AND n.kg / n.km > 1 AND (n)-->(:Load))",
         "MATCH (d)<--(l:Load) CALL (l, d) { MATCH (l)-[e]->(d) RETURN count(e) AS n } WITH n WHERE n < 3"
       })
   void aGuardThatHidingCanOnlyFailNeedNot(String test) {

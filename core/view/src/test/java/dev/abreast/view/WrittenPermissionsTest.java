@@ -63,6 +63,7 @@ final class WrittenPermissionsTest {
           "l.km <> least",
           "l.km <> u.least",
           "l.km <> 0",
+          "l.price > 3",
           "l.km >= $least",
           "NOT (u)-[:MUTED]->(l)",
           "NOT (l)-[:ON]->()",

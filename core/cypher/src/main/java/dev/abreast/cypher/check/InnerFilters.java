@@ -57,6 +57,12 @@ final class InnerFilters {
     return tests.size() == 1 ? tests.getFirst() : new Expr.And(tests);
   }
 
+  /** Whether this class has made a CASE, which then accepts no other rows than its clause did. */
+  static boolean onlySteersErrors(Expr.Case choice) {
+    Expr test = choice.branches().getFirst().test();
+    return (test instanceof Expr.And(var all) ? all.getFirst() : test) instanceof Expr.Tentative;
+  }
+
   static boolean hasMarks(Expr condition) {
     return Parts.of(condition).anyMatch(InnerFilters::isMarked);
   }

@@ -127,7 +127,12 @@ final class Sealing extends Traversal {
   Expr condition(Expr condition) {
     return switch (condition) {
       case Expr.Exists(Block body) -> new Expr.Exists(block(body));
-      case Expr.And _, Expr.Or _ -> condition.mapOperands(this::condition);
+      case Expr.And _, Expr.Or _, Expr.Handled _, Expr.Tentative _ ->
+          condition.mapOperands(this::condition);
+      case Expr.Coalesce(var operands) when condition.equals(Forms.orFalse(operands.getFirst())) ->
+          condition.mapOperands(this::condition);
+      case Expr.Case choice when InnerFilters.onlySteersErrors(choice) ->
+          condition.mapOperands(this::condition);
       default -> value(condition);
     };
   }
