@@ -124,6 +124,17 @@ final class RivalPlansTest {
   }
 
   @Test
+  void aCostlyRivalStillWinsIfTheWrittenPlanDoesNotFit() {
+    // From the job, each of 2,000 forms leads to all the others. The person has 2,000 too.
+    String count =
+        "MATCH (:Job {id: 0})<-[:FOR]-()-[:COPY]->()<-[:COPY]-(f)<-[:SENT]-(:Person {id: 0}) RETURN count(f)";
+    store.run("CREATE (:Shelf {id: 0})");
+    store.run("MATCH (:Job {id: 0})<-[:FOR]-(f), (s:Shelf {id: 0}) CREATE (f)-[:COPY]->(s)");
+
+    assertThat(store.run(count)).containsExactly(0L);
+  }
+
+  @Test
   void aGuardThatFitsAsWrittenNeedsNoViews() {
     assertThat(store.hasRows(BOTH_BUSY + " RETURN 1 UNION " + BOTH_BUSY + " RETURN 1")).isFalse();
   }

@@ -45,7 +45,7 @@ final class PlanRace implements Pattern.Step {
 
   @Override
   public void take(Matcher matcher) {
-    List<Row> rows = matcher.run.transaction.racesPlans ? race(matcher) : null;
+    List<Row> rows = matcher.run.transaction.racing == Racing.NONE ? null : race(matcher);
     if (rows == null) {
       rows = new ArrayList<>();
       (matcher.keepsAll() ? matcher.into(rows) : matcher).goOn(runners.getFirst().steps);
@@ -56,27 +56,33 @@ final class PlanRace implements Pattern.Step {
 
   private @Nullable List<Row> race(Matcher matcher) {
     int first = favourite;
-    for (int steps = allowance; ; steps = Math.min(steps * GROWTH, MOST_STEPS)) {
+    for (int steps = allowance; ; steps = after(steps)) {
       for (int turn = 0; turn < runners.size(); turn++) {
         int number = (first + turn) % runners.size();
         Runner runner = runners.get(number);
         matcher.run.transaction.hasTriedRival |= number > 0;
         List<Row> rows =
             hasIndexes(runner, matcher.reader, turn > 0 && steps >= STEPS_WORTH_AN_INDEX)
-                ? attempt(runner, matcher, turn == 0 ? steps : steps / GROWTH)
+                ? attempt(runner, matcher, turn == 0 || steps > MOST_STEPS ? steps : steps / GROWTH)
                 : null;
         if (rows != null) {
           // A rival's allowance sinks until it loses, or it could keep a far cheaper plan out.
-          int less = steps - Math.ceilDiv(steps, LEAST_STEPS);
+          int less = Math.min(steps - Math.ceilDiv(steps, LEAST_STEPS), MOST_STEPS);
           remember(number, Math.max(number == 0 ? LEAST_STEPS : GROWTH, less));
           return rows;
         }
       }
-      if (steps == MOST_STEPS) {
+      if (steps == MOST_STEPS && matcher.run.transaction.racing != Racing.PATIENT) {
+        matcher.run.transaction.hasGivenUpRace = true;
         remember(first, steps);
         return null;
       }
     }
+  }
+
+  /** A patient race wastes less of the budget by smaller rises. */
+  private static int after(int steps) {
+    return steps < MOST_STEPS ? Math.min(steps * GROWTH, MOST_STEPS) : 2 * steps;
   }
 
   private void remember(int winner, int steps) {

@@ -53,8 +53,9 @@ public final class Transaction {
   final LongSupplier clockMillis;
   final Supplier<UUID> newUuid;
 
-  boolean racesPlans = true;
+  Racing racing = Racing.BRIEF;
   boolean hasTriedRival;
+  boolean hasGivenUpRace;
 
   private final LongSupplier newStem;
   private long stem;
@@ -80,12 +81,16 @@ public final class Transaction {
     this.clockMillis = clockMillis;
   }
 
-  /** Has each pattern run only by the plan that follows its text. */
-  public void forgoRivals() {
-    racesPlans = false;
+  public void race(Racing how) {
+    racing = how;
   }
 
-  /** Whether it might have taken fewer steps after {@link #forgoRivals}. */
+  /** Whether it might have taken fewer steps with {@link Racing#PATIENT}. */
+  public boolean hasGivenUpRace() {
+    return hasGivenUpRace;
+  }
+
+  /** Whether it might have taken fewer steps with {@link Racing#NONE}. */
   public boolean hasTriedRival() {
     return hasTriedRival;
   }

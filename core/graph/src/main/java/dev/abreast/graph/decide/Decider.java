@@ -22,6 +22,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
 import dev.abreast.transaction.Budget;
+import dev.abreast.transaction.Racing;
 import dev.abreast.transaction.Transaction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -66,10 +67,12 @@ public final class Decider {
   private final Shared shared;
   private boolean readClock;
 
-  /** Whether the commit ran out of steps after trying rival plans. It then runs without them. */
-  private boolean blamesRivals;
+  private Racing racing = Racing.BRIEF;
 
-  /** The steps of that first run. */
+  /** Whether the commit's first run gave up a race between plans. */
+  private boolean hasGivenUpRace;
+
+  /** The steps of its earlier runs, which ran out of them. */
   private long unpaidSteps;
 
   Decider(Shared shared) {
@@ -111,10 +114,26 @@ public final class Decider {
    * @return null if the data have left history, or if it {@code isShort} and needs more
    */
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
-    blamesRivals = false;
+    racing = Racing.BRIEF;
+    hasGivenUpRace = false;
     unpaidSteps = 0;
-    Ruling ruling = decideOnce(sent, footing, timeMillis, isShort);
-    return blamesRivals ? decideOnce(sent, footing, timeMillis, isShort) : ruling;
+    while (true) {
+      Racing tried = racing;
+      Ruling ruling = decideOnce(sent, footing, timeMillis, isShort);
+      if (racing == tried) {
+        return ruling;
+      }
+    }
+  }
+
+  /** How to run a commit that has run out of steps. It is as before if nothing else could help. */
+  private Racing nextRacing(Transaction transaction, boolean mayBePatient) {
+    hasGivenUpRace |= transaction.hasGivenUpRace();
+    return switch (racing) {
+      case BRIEF -> transaction.hasTriedRival() ? Racing.NONE : racing;
+      case NONE -> hasGivenUpRace && mayBePatient ? Racing.PATIENT : racing;
+      case PATIENT -> racing;
+    };
   }
 
   private @Nullable Ruling decideOnce(
@@ -137,9 +156,7 @@ public final class Decider {
     Draft draft = new Draft(footing.data(), own, run.budget, plain);
     Verdicts verdicts = takeVerdicts(run, footing, timeMillis);
     Transaction transaction = start(own, run, draft, timeMillis);
-    if (blamesRivals) {
-      transaction.forgoRivals();
-    }
+    transaction.race(racing);
 
     Failure refusal = null;
     byte[] results = Decision.NO_RESULTS;
@@ -184,10 +201,13 @@ public final class Decider {
       }
       return null;
     }
-    blamesRivals = run.budget.isExhausted() && transaction.hasTriedRival();
-    if (blamesRivals) {
-      // Paying now could hold back the second run.
-      unpaidSteps = spent;
+    // A guard that needs more is decided from views.
+    boolean mayBePatient = !isShort && !run.isAtGuards();
+    Racing next = run.budget.isExhausted() ? nextRacing(transaction, mayBePatient) : racing;
+    if (next != racing) {
+      racing = next;
+      // Paying now could hold back the next run.
+      unpaidSteps += spent;
       return null;
     }
     shared.share().spend(own.parts.subject(), spent + unpaidSteps);
