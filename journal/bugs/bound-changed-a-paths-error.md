@@ -23,6 +23,7 @@ A tester, a model, found that a watched `NOT EXISTS` over `*1..3` took 22 times 
 
 What is left to try is to list the paths as now, and to turn to the searched form only once the listing has failed. The search has no error that the listing lacks, so a query that doesn't fail would cost nothing.
 Views, statements and guards would each need that second plan.
+It might need no second plan: a listed path that fails could ask an `EXISTS` with the searched form between its two ends. That is cheap only if a view keeps nothing for the subquery until a path fails. Nobody has built either.
 
 ## Test
 `ListedPathsTest.aBoundThatNoPathReachesChangesNoError`.

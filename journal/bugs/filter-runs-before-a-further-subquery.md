@@ -20,6 +20,8 @@ A filter or a column still runs before a permission in a later clause, since cla
 - A parameter can cause an error that depends on a row's values, or that comes only if the row has passed another test with a parameter.
 - A later clause may hide that row. It tests a claim or the user on it, has a subquery with no parameter on it alone, or only asks about the user.
 
+No clause after a write counts, since the write has already taken its rows. Our first rule lacked that, and refused a statement that takes an item out of a cart and then deletes the empty cart.
+
 The same goes for an alternative of a permission that a parameter can make fail, such as `l.code = toLower($code)`, behind or beside a filter that can't stand back.
 A bound that the caller gives, such as `l.price * $rate > 1`, lets any row pass, so an `OR` with one hides nothing.
 

@@ -98,6 +98,14 @@ final class Origins {
     return !readsClaim(condition) && Parts.of(condition).anyMatch(Forms::comparesVariables);
   }
 
+  /**
+   * Whether a comparison with the user's data is a filter once something else has allowed its row.
+   * Any other, such as {@code user.id IN doc.readers}, may always be what hides that row.
+   */
+  boolean mayBeFilter(Expr condition) {
+    return Forms.isBound(condition) || isSteered(condition);
+  }
+
   /** Such a condition may be a permission though it reads no claim, as a test for a seal is. */
   boolean isFixedSubquery(Expr condition) {
     return !isSteered(condition) && Parts.of(condition).anyMatch(Expr.Subquery.class::isInstance);

@@ -276,7 +276,7 @@ final class PlainForms extends Traversal {
     boolean readsClaim = origins.readsClaim(written);
     if (!checker.typing.mayFail(condition)
         || readsChain(written, match)
-        || (!readsClaim && !mayBeFilter(written))) {
+        || (!readsClaim && !origins.mayBeFilter(written))) {
       return condition;
     }
     Set<Variable> anchors = new HashSet<>(origins.accepted);
@@ -296,14 +296,6 @@ final class PlainForms extends Traversal {
   }
 
   /**
-   * Whether a comparison with the user's data is a filter once something else has allowed its row.
-   * Any other, such as {@code user.id IN doc.readers}, may always be what hides that row.
-   */
-  private boolean mayBeFilter(Expr condition) {
-    return Forms.isBound(condition) || origins.isSteered(condition);
-  }
-
-  /**
    * Whether a permission allows the rows that it doesn't reject. One whose own errors may count
    * doesn't, or two that both fail would allow a row for each other. Nor does one that any row
    * passes if the caller gives a wide enough bound.
@@ -317,7 +309,7 @@ final class PlainForms extends Traversal {
                   checker.typing.mayFail(each) || (Forms.isBound(each) && origins.isSteered(each)));
     }
     return Forms.testsOf(permission).stream()
-        .anyMatch(each -> !excludes(each) && !mayBeFilter(each));
+        .anyMatch(each -> !excludes(each) && !origins.mayBeFilter(each));
   }
 
   private boolean readsChain(Expr condition, Clause.Match match) {

@@ -10,6 +10,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.Reach;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
@@ -117,6 +118,15 @@ final class TellingErrors extends Traversal {
     block(body);
     exposed.addAll(outer);
     return body;
+  }
+
+  /** A write takes effect for all rows so far, so no later clause is a permission for them. */
+  @Override
+  Write write(Write write) {
+    super.write(write);
+    trials.clear();
+    exposed.clear();
+    return write;
   }
 
   @Override
@@ -263,9 +273,8 @@ final class TellingErrors extends Traversal {
 
   /** Whether a clause is about the user, adds nothing to the rows, and reads no others. */
   private boolean onlyAsksForUser(Clause.Match match, List<Expr> permissions, Set<Variable> rows) {
-    Set<Variable> others = new HashSet<>();
     List<Variable> vertices = match.nodes().stream().map(PatternVertex::variable).toList();
-    others.addAll(vertices);
+    Set<Variable> others = new HashSet<>(vertices);
     permissions.forEach(each -> others.addAll(rowsIn(each)));
     others.removeAll(rows);
     others.removeAll(deadEnds.apply(match));
@@ -273,11 +282,15 @@ final class TellingErrors extends Traversal {
     match.nodes().stream()
         .filter(node -> node.bound() && users.contains(node.variable()))
         .forEach(node -> others.remove(node.variable()));
-    return others.isEmpty() && !(permissions.isEmpty() && Collections.disjoint(vertices, users));
+    return others.isEmpty()
+        && (!Collections.disjoint(vertices, users)
+            || permissions.stream()
+                .anyMatch(each -> match.hops().isEmpty() || readsNewClaim(each)));
   }
 
   private boolean testsUser(Expr condition) {
-    return origins.readsClaim(condition) || (readsUser(condition) && !origins.isSteered(condition));
+    return origins.readsClaim(condition)
+        || (readsUser(condition) && !origins.mayBeFilter(condition));
   }
 
   private boolean readsUser(Expr expr) {
