@@ -19,6 +19,7 @@ A first fix did this only near the end of a list of under 10,000 rows. A row tha
 Making the head grow instead was tried, but the head is also the first page of a list that starts again, which then went stale.
 
 If a node refuses the uncut rows, the client turns `($after IS NULL OR test)` into a search for a row whose test is null for some end. Only such rows pay for costly columns. The client checks the key of what it finds, so a wrong rewrite can't fail a good list.
+Testing 110,000 rows against 100 ends proved too expensive in turn, so the list then tests them against one. That finds every fault in the first column.
 
 That leaves a list that is refused uncut and can't be rewritten, above all a named one. No choice of parameters helps there. A null first column compares with no end, so only a member with no ends shows that row, and it sorts last, so that member has all rows.
 Refusing such a list at its end would break good ones that 0.9.0 read. The node could do the rewrite, but that needs a new kind of member in the protocol.

@@ -8,8 +8,9 @@ import { strayQuery } from "./stray-query.js";
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
 /**
- * How a list finds rows that are in no page: by so many uncut rows, by a query for those, or not.
- * @typedef {number | "strays" | "none"} Check
+ * How a list finds rows that are in no page: by so many uncut rows, or else by a query for those
+ * that don't compare with all ends. One end is cheaper, and still shows a fault in the first column.
+ * @typedef {number | "all ends" | "one end" | "none"} Check
  */
 
 const LARGEST_SIZE = 1000;
@@ -84,8 +85,9 @@ export class PageLayout {
     if (ends.length > 0) {
       want.set("head", this.#memberKey(null, null, size + 1));
       if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
-      const query = check === "strays" && strayQuery(member.query ?? "");
-      if (query) want.set("strays", this.#memberKey(ends, null, 1, { query }));
+      const query = (check === "all ends" || check === "one end") && strayQuery(member.query ?? "");
+      const tested = check === "one end" ? ends.slice(0, 1) : ends;
+      if (query) want.set("strays", this.#memberKey(tested, null, 1, { query }));
     }
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
@@ -146,7 +148,8 @@ export class PageLayout {
   without(refused) {
     const isUncut = refused === this.want.get("uncut");
     if (!isUncut && refused !== this.want.get("strays")) return undefined;
-    return this.#with(this.#ends, this.#isOpen, this.#asked, isUncut ? "strays" : "none");
+    const fewer = this.#check === "all ends" ? "one end" : "none";
+    return this.#with(this.#ends, this.#isOpen, this.#asked, isUncut ? "all ends" : fewer);
   }
 
   /**
@@ -231,7 +234,7 @@ export class PageLayout {
   #checkFor(rows) {
     const check = this.#check;
     if (typeof check !== "number" || (rows <= check && check < 4 * rows)) return check;
-    if (rows > MOST_UNCUT) return "strays";
+    if (rows > MOST_UNCUT) return "all ends";
     const least = this.#size + 1;
     return Math.min(MOST_UNCUT, least * 2 ** Math.ceil(Math.log2(rows / least)));
   }

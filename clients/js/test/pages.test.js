@@ -44,7 +44,8 @@ async function serve(ids) {
   const results = Object.entries(set ?? {}).map(([name, { params }]) => {
     const { after, until, limit } = params;
     const fits = (one) => (!after || one > after[0]) && (!until || one <= until[0]);
-    const between = ids.filter((one) => fits(one ?? NaN));
+    const asksForStrays = Array.isArray(after?.[0]);
+    const between = ids.filter((one) => (asksForStrays ? one === null : fits(one ?? NaN)));
     const rows = between.slice(0, Number(limit.$int)).map((one) => [one]);
     return [name, { columns: ["id"], rows }];
   });
@@ -166,6 +167,27 @@ test.for(["modify", "subscribe"])(
     expect(socket.sent).toEqual([]);
   },
 );
+
+test("a list that is too costly to check against all ends still finds a null first column", async () => {
+  const codes = [];
+  const list = client.watchPages(
+    { query: "($after IS NULL OR [id] > $after) $until $limit" },
+    options,
+    () => list.loadMore(),
+    ({ code }) => codes.push(code),
+  );
+  const isSearch = ({ query }) => query.includes("any(");
+  const isCostly = (member) =>
+    isSearch(member) ? member.params.after.length > 1 : member.params.limit.$int === "12";
+  const ids = [1, 2, 3, 4, 5, 6, 7, 8, 9, null];
+
+  do {
+    const members = Object.values(socket.sent[0]?.set ?? {});
+    await (members.some(isCostly) ? refuse("too_expensive") : serve(ids));
+  } while (socket.sent[0]?.op === "modify");
+
+  expect(codes).toEqual(["bad_request"]);
+});
 
 test("a list that is emptied shows that at the group's revision", async () => {
   const states = [];
