@@ -1,5 +1,5 @@
 // 800 clients on poor links each upload a commit of 100 KB over 25 s, to a node with 256 MiB of heap. Once what has been read of them fills a sixth
-// of that, they must wait for the node's two shares. Some get "overloaded", and some are closed while they are still sending.
+// of that, they must wait for the node's two shares. They then end together, and some get "overloaded" because too many commits wait.
 // Good: every upload is committed. CONTROL=1 has 300 uploads.
 // Depends on timing.
 const net = require("node:net");

@@ -36,6 +36,9 @@ final class PlannedView implements View {
   /** One that has taken them, and turns out this dear, gives them up. */
   private static final long MOST_UNBOUNDED_COARSE_WORK = 4 * MOST_UNBOUNDED_WORK;
 
+  /** An advance that has taken this much may let indexes find the rows of a written permission. */
+  static final long MOST_SEALED_WORK = 4_000_000;
+
   private final ShapeKey key;
 
   /** What each advance needs of the key, which would cost it a cache miss. */
@@ -219,6 +222,9 @@ final class PlannedView implements View {
       boolean shares = !plan().equals(planning.alone.plan());
       if (!pipeline.proceed(budget)) {
         Surprise surprise = pipeline.takeSurprise();
+        if (pipeline.workOfAdvance() > MOST_SEALED_WORK && unseal(requireNonNull(target))) {
+          return false;
+        }
         if (hasCoarseKeys()
             && !plan().hasScreen()
             && pipeline.fullWork() > MOST_UNBOUNDED_COARSE_WORK) {
@@ -234,6 +240,9 @@ final class PlannedView implements View {
         return false;
       }
     } catch (AbreastException failure) {
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && unseal(target)) {
+        return false;
+      }
       if ((hasSecondTry || pipeline.hasLeapt())
           && failure.failure().code() == ErrorCode.TOO_EXPENSIVE) {
         tryAfresh(requireNonNull(pipeline.target()));
@@ -365,6 +374,21 @@ final class PlannedView implements View {
         startOver(better, target);
       }
     }
+  }
+
+  /** Starts over if indexes could join the rows of its written permissions, and says so. */
+  private boolean unseal(Pipeline.Target target) {
+    if (!planning.hasWrittenPermission || fanOuts.containsKey(Statistics.MANY_SEALED)) {
+      return false;
+    }
+    fanOuts = fanOutsWith(Statistics.MANY_SEALED, 1);
+    Planning unsealed = planner.planUnsealed(planning, fanOuts, target.graph());
+    if (unsealed != null) {
+      // Its parts would be others than those that the advance was given.
+      stopSharing();
+      startOver(unsealed, target);
+    }
+    return unsealed != null;
   }
 
   /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */

@@ -1,5 +1,7 @@
 package dev.abreast.view;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.IndexDefinition;
@@ -168,21 +170,28 @@ public final class Planner {
    */
   @Nullable Planning planFor(Planning current, Map<Object, Long> fanOuts, Snapshot graph) {
     Planning other =
-        current.variants.of(
-            fanOuts,
-            graph,
-            () ->
-                current.shape.planVariant(
-                    rewriter,
-                    statisticsOf(graph).with(fanOuts),
-                    limits.rows(),
-                    shapes::intern,
-                    current.variants));
+        current.variants.of(fanOuts, graph, () -> planVariant(current, fanOuts, graph));
     boolean isBetter =
         other != null
             && !other.alone.explanation().equals(current.alone.explanation())
             && current.alone.plan().indexes().containsAll(other.alone.plan().indexes());
     return isBetter ? other : null;
+  }
+
+  /** The plan for fan-outs that include {@link Statistics#MANY_SEALED}, if that is another one. */
+  @Nullable Planning planUnsealed(Planning current, Map<Object, Long> fanOuts, Snapshot graph) {
+    Supplier<Planning> planner = () -> planVariant(current, fanOuts, graph);
+    Planning other = requireNonNullElseGet(current.variants.of(fanOuts, graph, planner), planner);
+    return other.alone.explanation().equals(current.alone.explanation()) ? null : other;
+  }
+
+  private Planning planVariant(Planning current, Map<Object, Long> fanOuts, Snapshot graph) {
+    return current.shape.planVariant(
+        rewriter,
+        statisticsOf(graph).with(fanOuts),
+        limits.rows(),
+        shapes::intern,
+        current.variants);
   }
 
   /** Counts one view more or less that runs a planning. */

@@ -35,6 +35,8 @@ final class Planning {
   /** The same for a plan and all that were made from it. */
   final PlanVariants variants;
 
+  final boolean hasWrittenPermission;
+
   volatile Statistics.Basis basis;
 
   private final SchemaBasis labels;
@@ -66,6 +68,7 @@ final class Planning {
     this.alone = alone;
     this.sharing = sharing;
     this.cut = cut;
+    this.hasWrittenPermission = statistics.hasMetWrittenPermission();
     this.basis = statistics.basis();
     this.labels = statistics.labels();
   }

@@ -232,7 +232,7 @@ final class CheapPermissionTest {
     return watched.view.memoryBytes();
   }
 
-  private static Planner planner() {
+  static Planner planner() {
     return new Planner(LIMITS, Tuning.DEFAULT, new Interest());
   }
 

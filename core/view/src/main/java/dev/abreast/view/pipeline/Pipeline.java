@@ -292,7 +292,12 @@ public final class Pipeline extends ViewState {
   }
 
   public long work() {
-    return work + (run == null ? 0 : run.work());
+    return work + workOfAdvance();
+  }
+
+  /** That of the advance in progress, or 0. */
+  public long workOfAdvance() {
+    return run == null ? 0 : run.work();
   }
 
   @Override

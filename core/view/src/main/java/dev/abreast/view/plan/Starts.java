@@ -57,6 +57,7 @@ final class Starts {
 
   /** A condition that limits a property from below, from above or both. */
   record Bound(
+      Expr condition,
       Expr.Property side,
       PatternVertex node,
       boolean isLower,
@@ -97,7 +98,7 @@ final class Starts {
       addSharedElement(loop);
     }
     for (TieBreak tie : TieBreak.in(condition)) {
-      addBound(tie.key(), tie.limits(), !tie.isUpper(), tie.isUpper());
+      addBound(condition, tie.key(), tie.limits(), !tie.isUpper(), tie.isUpper());
     }
     if (condition instanceof Expr.Or(var operands)) {
       addAlternatives(condition, operands);
@@ -116,16 +117,16 @@ final class Starts {
       if (isLess
           || operator == BinaryOperator.GREATER
           || operator == BinaryOperator.GREATER_OR_EQUAL) {
-        addBound(left, List.of(right), !isLess, isLess);
-        addBound(right, List.of(left), isLess, !isLess);
+        addBound(condition, left, List.of(right), !isLess, isLess);
+        addBound(condition, right, List.of(left), isLess, !isLess);
         if ((isLess ? left : right) instanceof Expr.Call(var function, var ends)
             && function == ScalarFunction.DISTANCE) {
-          addArea(ends.getFirst(), List.of(ends.getLast(), isLess ? right : left));
-          addArea(ends.getLast(), List.of(ends.getFirst(), isLess ? right : left));
+          addArea(condition, ends.getFirst(), List.of(ends.getLast(), isLess ? right : left));
+          addArea(condition, ends.getLast(), List.of(ends.getFirst(), isLess ? right : left));
         }
       }
       if (operator == BinaryOperator.STARTS_WITH) {
-        addBound(left, List.of(right), true, true);
+        addBound(condition, left, List.of(right), true, true);
         addSeek(
             condition, argumentOf(ScalarFunction.TO_LOWER, left), Terms.LOWER_STARTS, right, false);
         addSeek(
@@ -138,7 +139,7 @@ final class Starts {
     }
     if (condition instanceof Expr.Call(var function, var arguments)
         && function == ScalarFunction.WITHIN_BOX) {
-      addArea(arguments.getFirst(), arguments.subList(1, arguments.size()));
+      addArea(condition, arguments.getFirst(), arguments.subList(1, arguments.size()));
     }
   }
 
@@ -299,7 +300,7 @@ final class Starts {
   }
 
   /** A point that is made of two properties goes by the first. */
-  private void addArea(Expr point, List<Expr> limits) {
+  private void addArea(Expr condition, Expr point, List<Expr> limits) {
     Expr property =
         point instanceof Expr.Call(var function, var arguments)
                 && function == ScalarFunction.POINT
@@ -307,16 +308,19 @@ final class Starts {
                 && values.size() == 2
             ? values.getFirst()
             : point;
-    addBound(property, limits, true, true);
+    addBound(condition, property, limits, true, true);
   }
 
-  private void addBound(Expr side, List<Expr> limits, boolean isLower, boolean isUpper) {
+  private void addBound(
+      Expr condition, Expr side, List<Expr> limits, boolean isLower, boolean isUpper) {
     Expr all = new Expr.ListOf(limits);
     if (side instanceof Expr.Property(Variable owner, _)
         && nodes.containsKey(owner)
         && node(owner).label() != null
         && Syntax.within(all).noneMatch(Expr.Subquery.class::isInstance)) {
-      bounds.add(new Bound((Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
+      bounds.add(
+          new Bound(
+              condition, (Expr.Property) side, node(owner), isLower, isUpper, variablesOf(all)));
     }
   }
 

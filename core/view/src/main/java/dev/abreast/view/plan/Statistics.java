@@ -26,6 +26,9 @@ public final class Statistics {
   /** In place of a site: a view has met sort keys that change far more often than their order. */
   public static final Object BUSY_KEYS = "busy keys";
 
+  /** In place of a site: a view has found the rows of its written permissions too many. */
+  public static final Object MANY_SEALED = "many sealed rows";
+
   private static final double FEW = 100;
   private static final double LEAST_PER_VALUE = 4;
   private static final double RARE_SHARE = 0.01;
@@ -49,6 +52,7 @@ public final class Statistics {
   private final Set<Relay> relays = new HashSet<>();
   private final SchemaBasis labels;
   private Map<Object, Long> fanOuts = Map.of();
+  private boolean hasMetWrittenPermission;
 
   private record Counted(@Nullable Name name, boolean isLabel) {
     long in(Snapshot graph) {
@@ -99,7 +103,16 @@ public final class Statistics {
 
   /** Whether the plan is for views that have met an unusual fan-out. */
   public boolean hasMetFanOuts() {
-    return fanOuts.size() > (hasBusyKeys() ? 1 : 0);
+    return fanOuts.size() > (hasBusyKeys() ? 1 : 0) + (hasSurprised(MANY_SEALED) ? 1 : 0);
+  }
+
+  /** Whether a plan that was made with these has a clause under a written permission. */
+  public boolean hasMetWrittenPermission() {
+    return hasMetWrittenPermission;
+  }
+
+  void noteWrittenPermission() {
+    hasMetWrittenPermission = true;
   }
 
   /** A guess at a move's fan-out, or what the view has met there if that is more. */

@@ -7,8 +7,11 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Entities;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan goes through all the rows that a written permission finds, so that its work tells nothing
@@ -32,6 +35,13 @@ final class Unsealing {
     Barrier barrier = match.barrier();
     if (barrier.sealed().equals(barrier.declared())) {
       return match;
+    }
+    draft.statistics.noteWrittenPermission();
+    if (draft.statistics.hasSurprised(Statistics.MANY_SEALED) && draft.hasWorkToSpare()) {
+      Clause.Match joined = joinedByIndex(match, draft);
+      if (joined != null) {
+        return joined;
+      }
     }
     double visits = visitsThroughHubs(MoveOrder.of(match, draft), draft);
     if (visits <= MOST_VISITS_FOR_EACH) {
@@ -81,5 +91,36 @@ final class Unsealing {
           default -> null;
         };
     return value != null && !singles.containsAll(Parts.freeVariables(value));
+  }
+
+  /**
+   * The match in which an index finds the rows for each of many values or ranges, if there is one.
+   * Estimates can't tell how many rows come to a clause, or how large one tenant is. A view's work
+   * can, but its caller may add to that. So a lookup of a single value stays sealed whatever it is.
+   */
+  private Clause.@Nullable Match joinedByIndex(Clause.Match match, Draft draft) {
+    Clause.Match open = match.with(match.barrier().unsealed());
+    List<Move> moves = new ArrayList<>(MoveOrder.of(open, draft).moves());
+    moves.removeAll(MoveOrder.of(match, draft).moves());
+    List<Expr> bounds =
+        new Starts(open, draft)
+            .bounds.stream()
+                .filter(bound -> moves.stream().anyMatch(move -> goesBy(move, bound)))
+                .filter(bound -> !bound.needs().contains(bound.node().variable()))
+                .filter(bound -> !singles.containsAll(bound.needs()))
+                .map(Starts.Bound::condition)
+                .filter(condition -> !Forms.isCostly(condition))
+                .distinct()
+                .toList();
+    if (!bounds.isEmpty() && match.barrier().declared().isEmpty()) {
+      // A range is narrowed only by the tests that need not wait.
+      return match.with(open.barrier().withFirst(bounds));
+    }
+    return moves.stream().anyMatch(this::repeats) ? open : null;
+  }
+
+  private static boolean goesBy(Move move, Starts.Bound bound) {
+    return move instanceof Move.Range range
+        && bound.side().equals(new Expr.Property(range.node().variable(), range.property()));
   }
 }

@@ -1,0 +1,24 @@
+# Joins of one tenant's rows were too expensive
+
+## Who found it
+The tester of the core, a model. No release had it.
+
+## How it showed
+Under a written permission, 1,000 trucks joined by a range with 50,000 loads got `too_expensive`, as a read and as a group. So did 15,000 lines joined with 1,800 parts, and 1,000 refs of a tenant that is much larger than the others. Release 0.9.1 answered all three.
+
+## Cause
+`Unsealing` [lets an index find the rows](sealing-refuses-ordinary-writes.md) only if its estimate for one input row is large. No estimate knows how many rows come in, or how large this tenant is. It also knew no ranges.
+
+## Fix
+A view whose advance has taken 4 million steps, or has passed a limit, is planned again. In that plan an index may find the rows for each of many values or ranges. A lookup of a single value stays sealed, since a caller can add work of its own.
+
+We rejected unsealing every repeated lookup from the start, which would tell of hidden rows in joins that are cheap as they are. A range first stayed as dear as before, because its bounds waited for the permission. They now go first.
+
+We also ran 300 consoles with four groups each on 600,000 loads of three tenants, on a busy machine, once for each build. All were served, and followed writes as fast as on 0.9.1. Under a policy, both builds go through the tenant, and took 34 and 43 s to open 300 groups by `ref`. Under a written permission that went from 5 to 42 s, and 300 such reads from 0.2 to 21 s. To try: let a view seek an index on the claim and the value together, as a commit does.
+
+## Test
+`TenantJoinsTest`. Its three joins failed before.
+
+## Cost
+Such a view first wastes 4 million steps, and then shares no part. **Its work then tells how many hidden rows have the values or lie in the ranges**, as in 0.9.1. A console that can make the list long or the query costly can bring that about. A policy has no such leak, and such joins under it stay too expensive.
+A join by a range within one `MATCH` can still be refused.
