@@ -14,12 +14,13 @@ Without room, `Overlap` lets one advance of a large result run at a time, howeve
 
 ## Fix
 
-**None was tried; it is a known issue.** To try: let an advance begin if its view's last one was cheap. That also lets every view begin at a commit that rewrites all rows, so it needs the tests of the heap on a full node. A delay is better than that crash.
+`Overlap` has a second line, for views whose last advance took at most 100 slices and whose result is at most a thirty-second of the limit. It too has one advance at a time.
+Letting every view begin whose last advance was cheap was rejected, since all would begin at a commit that rewrites all rows.
 
 ## Test
 
-`testing/known-issues/staying-up/costly-members-hold-up-cheap-group.js` shows it.
+`FullNodeDelayTest` failed before. `HeapAccountTest` guards the other side.
 
 ## Cost
 
-None.
+A full node may keep another thirty-second of its limit in old rows. A cheap view with a larger result still waits. So does one behind a view that was cheap until this very commit, and one at its first change.

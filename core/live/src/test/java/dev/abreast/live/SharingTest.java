@@ -188,6 +188,26 @@ final class SharingTest {
   }
 
   @Test
+  void aViewThatEndsUntriedIsNotCalledTooExpensive() {
+    try (var node = smallNode()) {
+      writeNotes(node, 1);
+      watchNotes(node, "l.kg >= $kg");
+      Screen cheap = watchNote(node, "l.kg >= $kg", 999);
+      node.settle();
+
+      writeNotes(node, 2000);
+
+      assertThat(cheap.read().getLast())
+          .isInstanceOfSatisfying(
+              Response.Refused.class,
+              refused -> assertThat(refused.failure().code().isTransient()).isTrue());
+      Screen again = watchNote(node, "l.kg >= $kg", 999);
+      node.settle();
+      assertThat(again.rows(1, "m")).hasSize(1);
+    }
+  }
+
+  @Test
   void othersWhoseValuesAreTooLargeDoNotEndAViewUntried() {
     String query = WEIGHT.replace("l.kg", "size(range(1, l.kg / 1000))");
     try (var node = twoTrucks()) {

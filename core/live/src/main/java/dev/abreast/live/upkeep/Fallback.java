@@ -1,6 +1,7 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.cypher.value.Bounds;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,7 +14,8 @@ import java.util.function.Consumer;
 /**
  * The views whose shared part was too expensive, each of which may yet be cheap by itself. Most
  * likely they have all run away, so one at a time tries until one has a result, and then a few at a
- * time. If too many fail, the rest end untried. Coordinator only.
+ * time. If too many fail, the rest end untried, with a refusal that may be retried. Coordinator
+ * only.
  */
 final class Fallback {
   private static final int MOST_SCOUTS = 4;
@@ -21,6 +23,9 @@ final class Fallback {
 
   /** So many results allow one more failure. */
   private static final int RESULTS_A_FAILURE = 16;
+
+  private static final Failure UNTRIED =
+      Refusals.overloaded("a part that it shares with other queries has become too expensive");
 
   private final SequencedSet<SharedView> waiting;
   private final List<SharedView> scouts = new ArrayList<>();
@@ -61,7 +66,7 @@ final class Fallback {
       waiting.clear();
       for (SharedView view : untried) {
         if (!view.dropped && !view.equals(failed)) {
-          fail.accept(view, failure);
+          fail.accept(view, UNTRIED);
         }
       }
     }

@@ -2,27 +2,39 @@ package dev.abreast.live.upkeep;
 
 import dev.abreast.live.context.Context;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the old rows that views keep beside their new ones until their advances end. Long advances
  * take turns, so after a commit that rewrites every row all would be half done at once, and the
- * node would hold its results twice. Past the room for that, they run one after the other. Any
- * thread may call it.
+ * node would hold its results twice. Past the room for that, they run one after the other. Those
+ * that should be brief, and keep few old rows, have a line of their own. Any thread may call it.
  */
 final class Overlap {
   /** An advance of a result under this share of the limit never waits for its first slice. */
   private static final int SMALL_SHARE = 1024;
 
+  /** The line of brief advances takes results of up to this share of the limit. */
+  private static final int BRIEF_SHARE = 32;
+
+  /** And views whose last advance took up to this many slices. */
+  private static final int BRIEF_SLICES = 100;
+
   private record Waiter(Advance advance, Runnable resume) {}
 
-  private final Context context;
-  private final Queue<Waiter> waiting = new ArrayDeque<>();
-  private volatile long totalBytes;
+  private static final class Line {
+    final Queue<Waiter> waiting = new ArrayDeque<>();
 
-  /** The advance that goes on though there is no room. While any waits, there is one. */
-  private @Nullable Advance leader;
+    /** The advance that goes on though there is no room. While any waits, there is one. */
+    @Nullable Advance leader;
+  }
+
+  private final Context context;
+  private final Line brief = new Line();
+  private final Line others = new Line();
+  private volatile long totalBytes;
 
   Overlap(Context context) {
     this.context = context;
@@ -40,12 +52,20 @@ final class Overlap {
     if (hasRoom() || advance.overlapBytes >= advance.oldBytes()) {
       return true;
     }
-    leader = leader == null ? advance : leader;
-    boolean leads = advance.equals(leader);
+    Line line = isBrief(advance) ? brief : others;
+    line.leader = line.leader == null ? advance : line.leader;
+    boolean leads = advance.equals(line.leader);
     if (!leads) {
-      waiting.add(new Waiter(advance, resume));
+      line.waiting.add(new Waiter(advance, resume));
     }
     return leads;
+  }
+
+  /** The answer must stay the same throughout an advance. */
+  private boolean isBrief(Advance advance) {
+    return advance.oldBytes() <= context.options.memoryBytes() / BRIEF_SHARE
+        && advance.previousWork > 0
+        && advance.previousWork <= BRIEF_SLICES * context.options.pacing().sliceWork();
   }
 
   /** The advance has had a slice, and needs more. */
@@ -60,13 +80,15 @@ final class Overlap {
     Queue<Waiter> woken = new ArrayDeque<>(0);
     synchronized (this) {
       totalBytes -= advance.overlapBytes;
-      leader = advance.equals(leader) ? null : leader;
-      if (hasRoom()) {
-        woken.addAll(waiting);
-        waiting.clear();
-      } else if (leader == null && !waiting.isEmpty()) {
-        leader = waiting.element().advance;
-        woken.add(waiting.remove());
+      for (Line line : List.of(brief, others)) {
+        line.leader = advance.equals(line.leader) ? null : line.leader;
+        if (hasRoom()) {
+          woken.addAll(line.waiting);
+          line.waiting.clear();
+        } else if (line.leader == null && !line.waiting.isEmpty()) {
+          line.leader = line.waiting.element().advance;
+          woken.add(line.waiting.remove());
+        }
       }
     }
     woken.forEach(waiter -> waiter.resume.run());
