@@ -12,12 +12,12 @@ Under a written permission, 1,000 trucks joined by a range with 50,000 loads got
 ## Fix
 A view whose advance has taken 4 million steps, or has passed a limit, is planned again. In that plan an index may find the rows for each of many values or ranges. A lookup of a single value stays sealed, since a caller can add work of its own.
 
-We rejected unsealing every repeated lookup from the start, which would tell of hidden rows in joins that are cheap as they are. A range first stayed as dear as before, because its bounds waited for the permission. They now go first.
+We rejected unsealing every repeated lookup from the start, which would tell of hidden rows in joins that are cheap as they are. A range first stayed as dear as before, because its bounds waited for the permission. They now go first. A group then still failed: the scans before its new index was built looked like a large range, so it went back to a dear plan.
 
 We also ran 300 consoles with four groups each on 600,000 loads of three tenants, on a busy machine, once for each build. All were served, and followed writes as fast as on 0.9.1. Under a policy, both builds go through the tenant, and took 34 and 43 s to open 300 groups by `ref`. Under a written permission that went from 5 to 42 s, and 300 such reads from 0.2 to 21 s. To try: let a view seek an index on the claim and the value together, as a commit does.
 
 ## Test
-`TenantJoinsTest`. Its three joins failed before.
+`TenantJoinsTest`. Its joins failed before.
 
 ## Cost
 Such a view first wastes 4 million steps, and then shares no part. **Its work then tells how many hidden rows have the values or lie in the ranges**, as in 0.9.1. A console that can make the list long or the query costly can bring that about. A policy has no such leak, and such joins under it stay too expensive.

@@ -229,7 +229,7 @@ final class PlannedView implements View {
             && !plan().hasScreen()
             && pipeline.fullWork() > MOST_UNBOUNDED_COARSE_WORK) {
           tryAfresh(requireNonNull(target));
-        } else if (surprise != null && !shares) {
+        } else if (surprise != null && !shares && !awaitsIndexToUnseal()) {
           reconsider(surprise, requireNonNull(pipeline.target()));
         }
         return false;
@@ -389,6 +389,11 @@ final class PlannedView implements View {
       startOver(unsealed, target);
     }
     return unsealed != null;
+  }
+
+  /** Its scans then tell nothing of what its lookups find. */
+  private boolean awaitsIndexToUnseal() {
+    return fanOuts.containsKey(Statistics.MANY_SEALED) && !pipeline.missedIndexes().isEmpty();
   }
 
   /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */

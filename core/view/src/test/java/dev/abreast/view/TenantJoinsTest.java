@@ -58,6 +58,17 @@ final class TenantJoinsTest {
   }
 
   @Test
+  void theScansThatStandInForTheIndexDoNotMakeItsPlanLookDear() {
+    put("Load", LOADS, i -> Map.of("carrier", i % 2 == 0 ? "bolt" : "c" + i % 100));
+    var watched =
+        new Watched(planner, planner.key(member(JOIN + "t.from <= l.due < t.from + 4")), graph);
+    watched.budget = 5000;
+    watched.buildIndexes();
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(2L * TRUCKS));
+  }
+
+  @Test
   void otherWorkLetsNoIndexFindTheRowsOfOneValue() {
     String filler =
         "UNWIND range(1, 500 * size($auth.carrier)) AS i UNWIND range(i, 3000) AS j WITH max(i * j) AS n ";
