@@ -11,9 +11,10 @@ Blank fields after the last column were forgiven row by row.
 
 ## Fix
 A row is refused if it has more fields than both the header's line and another row of its file. If every row has the same stray separator and an empty last column, the file can't be told from one that ends each row with a separator, and still loads.
+At first that also refused rows whose quotes show that nothing has shifted. A separator splits a value into two unquoted fields, so only a row with two such fields side by side counts now.
 
 ## Test
-`MisreadsTest.aStraySeparatorIsRefusedThoughTheLastColumnIsEmpty`.
+`MisreadsTest.aStraySeparatorIsRefusedThoughTheLastColumnIsEmpty` and `aNeedlessSeparatorIsFineWhereQuotesShowThatNoValueHasShifted`.
 
 ## Cost
-A file in which only some rows end in a needless separator is now refused.
+A file in which only some rows end in a needless separator is now refused, unless their quotes settle it.

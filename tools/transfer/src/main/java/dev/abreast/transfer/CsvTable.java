@@ -117,10 +117,12 @@ final class CsvTable {
     /** How many fields the header's line has, with any blank ones at its end. */
     private int headerWidth;
 
-    /** The fewest and the most fields of a row in the file that is being read. */
+    /** The fewest fields of a row in the file that is being read. */
     private int leastWidth;
 
+    /** The most, of the rows whose values may have shifted. */
     private int mostWidth;
+
     private long widestLine;
 
     Reading(Syntax syntax, Consumer<List<String>> onHeader, Consumer<Row> onRow) {
@@ -251,13 +253,18 @@ final class CsvTable {
           throw misfit(fields, used);
         }
         leastWidth = Math.min(leastWidth, fields.size());
-        if (fields.size() > mostWidth) {
+        if (fields.size() > mostWidth && mayHaveShifted()) {
           mostWidth = fields.size();
           widestLine = line;
         }
         onRow.accept(row(file, line, fields));
       }
       isAtTopOfPart = false;
+    }
+
+    /** A stray separator splits a value into two fields, of which neither has quotes. */
+    private boolean mayHaveShifted() {
+      return IntStream.range(0, header.size()).anyMatch(i -> !quoted.get(i) && !quoted.get(i + 1));
     }
 
     private boolean takeLaterHeader(List<String> fields) {

@@ -416,6 +416,20 @@ class MisreadsTest extends WithFiles {
     assertRefused("line 3", "put quotes around");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"2\",\"y\",", "2,\"y\",", "\"2\",\"y\",,", "\"2\",\"y\",\"\""})
+  void aNeedlessSeparatorIsFineWhereQuotesShowThatNoValueHasShifted(String row) throws IOException {
+    addVertices("A", "id,name\n1,x\n" + row + "\n3,z\n");
+    assertThat(loaded()).contains("{'put':['A',2],'set':{'name':'y'}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2,y,\"z\",", "\"2\",\"y\",z,"})
+  void butNotIfTwoOfItsFieldsMayBeOneValue(String row) throws IOException {
+    addVertices("A", "id,name,note\n\"1\",\"x\",\"x\"\n" + row + "\n");
+    assertRefused("line 3", "put quotes around");
+  }
+
   private void headerless(String header, String rows) throws IOException {
     vertices.clear();
     vertices.add(new Import.Csv("A", List.of(write(rows)), List.of(header.split(","))));
