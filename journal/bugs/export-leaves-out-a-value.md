@@ -14,7 +14,7 @@ The export spelt `1` as `1.0`, so the value no longer fitted a request. Only sta
 
 ## Fix
 
-A line that is too long now has whole coordinates without a fraction, which rescues such stored values. Other short spellings exist, such as `x`, `y` and `srid` for a place on the earth, so a node also refuses a plain change whose value would not fit again. An export that still leaves a value out gets a further mark, and its import exits with 1.
+A line that is too long now has whole coordinates without a fraction, which rescues such stored values. Such a line also has `x`, `y` and `srid` for a place on the earth, which is its shortest spelling. Others exist, such as weeks in a duration, so a node also refuses a plain change whose value would not fit again. An export that still leaves a value out gets a further mark, and its import exits with 1.
 
 ## Test
 
@@ -22,4 +22,4 @@ A line that is too long now has whole coordinates without a fraction, which resc
 
 ## Cost
 
-A node estimates the size of each value that it is sent, and writes out one that may be near the limit. That was not measured. A value that an earlier release stored under another short spelling is still left out.
+A node estimates the size of each value that it is sent, and writes out one that may be near the limit. That was not measured. A value that an earlier release stored under another short spelling, or built in a statement, is still left out. No lines could carry it, since this release refuses every commit that would leave such a value, also one that appends to it. A backup holds it.

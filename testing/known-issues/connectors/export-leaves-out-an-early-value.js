@@ -1,6 +1,6 @@
-// Release 0.8.0 stores 440,000 places on the earth, which a client has spelt with `x`, `y` and `srid`. An export spells them with `longitude` and
-// `latitude`, which passes 16 MiB. So it leaves the value out, and exits with 1.
-// Good: the export is whole. CONTROL=1 stores 100,000 places.
+// Release 0.8.0 stores 780,000 durations, which a client has spelt in weeks. An export spells them in days, which passes 16 MiB.
+// So it leaves the value out, and exits with 1.
+// Good: the export is whole. CONTROL=1 stores 100,000 durations.
 // Not in CI: it needs a heap of 2 GiB.
 const {
   CONTROL,
@@ -15,8 +15,8 @@ const {
 
 run(async () => {
   const node = await loneVoter("2g", { launcher: release("0.8.0") });
-  const places = Array(CONTROL ? 100000 : 440000).fill({ $point: { x: 1, y: 2, srid: 4326 } });
-  await mustCommit(node, [{ put: ["Track", 1], set: { places } }]);
+  const leases = Array(CONTROL ? 100000 : 780000).fill({ $duration: "P99W" });
+  await mustCommit(node, [{ put: ["Fleet", 1], set: { leases } }]);
   await mustBeReady(await upgrade(node));
   const { rc, text } = await runAgainst(node, "export", "graph.jsonl");
   if (rc && !text.includes("Left out")) throw Error("the export failed for another reason");

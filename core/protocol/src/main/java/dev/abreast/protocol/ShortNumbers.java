@@ -32,16 +32,22 @@ final class ShortNumbers extends JsonGeneratorDelegate {
             <= Limits.REQUEST_BYTES;
   }
 
-  /** A coordinate is read as a double in any case, so a whole one needs no fraction. */
+  /**
+   * A coordinate is read as a double in any case, so a whole one needs no fraction. For a place on
+   * the earth, {@code x}, {@code y} and an {@code srid} are shorter than the usual names.
+   */
   void writeCoordinates(Point point) {
     writeStartObject();
-    point
+    new Point(false, point.x(), point.y(), point.z())
         .coordinates()
         .forEach((axis, number) -> {
           String plain = BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
           writeName(axis);
           writeNumber(shorter(plain, number));
         });
+    if (point.isGeographic()) {
+      writeNumberProperty("srid", point.srid());
+    }
     writeEndObject();
   }
 

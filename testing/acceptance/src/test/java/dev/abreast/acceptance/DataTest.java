@@ -233,9 +233,7 @@ class DataTest extends InShell {
     shell
         .start("env", "ABREAST_JAVA_OPTS=-Xmx2g", Shell.LAUNCHER, "sandbox", "--port", port)
         .awaitOutput("http://");
-    String commit =
-        quoted(
-            "{'do':[{'put':['Log',1],'set':{'all':['%s',{'$point':{'x':1,'y':2,'srid':4326}}]}}]}");
+    String commit = quoted("{'do':[{'put':['Log',1],'set':{'all':['%s',{'$duration':'P99W'}]}}]}");
     String full =
         commit.formatted("x".repeat(Limits.REQUEST_BYTES - commit.formatted("").length()));
     assertThat(Wire.http(port, "/v1/commit", full).body())

@@ -16,6 +16,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,18 @@ class OmissionsTest extends WithFiles {
 
     assertThat(exportAndImport().split("'x':1,'y':0}", -1).length).isEqualTo(1 + points.size());
     assertThat(said).isEmpty();
+  }
+
+  @Test
+  void placesOnTheEarthAreSpeltBrieflyWhereTheyMustBe() throws IOException {
+    var places = new ArrayList<>(Collections.nCopies(440_000, Point.geographic(2, 1)));
+    places.add(new Point(true, -1.5, 2, 3.0));
+    apply(new Change.Put(new VertexId("A", 1), Update.setting(Map.of("places", places))));
+
+    String loaded = exportAndImport();
+    assertThat(said).isEmpty();
+    assertThat(loaded.split("'x':1,'y':2,'srid':4326}", -1).length).isEqualTo(places.size());
+    assertThat(loaded.endsWith("{'x':-1.5,'y':2,'z':3,'srid':4979}}]}}]}\n")).isTrue();
   }
 
   @Test
