@@ -11,6 +11,7 @@ All accesses to a new element but its creation were dropped, since another row m
 
 ## Fix
 Those accesses count whenever any row may find a new element.
+The tester of the tools, a model, then reached a new vertex over a merged edge, which is not always new and so didn't count. Finding any edge that the statement may create at a new vertex now counts too, except by that edge's own `MERGE`.
 
 ## Test
 `BulkStatementTest.aNewElementThatAnotherRowCanFindMayNotChangeLater`.

@@ -11,10 +11,10 @@ The check let such merges change places, since it took any function of a key to 
 
 ## Fix
 There, `ON CREATE` may only copy a key, or pass it to a function that takes only texts. The first try trusted a vertex's `id`, but a merge takes 71.0 for the id 71 too.
-The key itself, or a copy of it, can still get the other type. That is a known issue, since refusing it would refuse every two merges by one property.
+The key itself, or a copy of it, could still get the other type, so the command asks the graph whether the keys mix integers with floats. It left out `id`, until the tester of the tools, a model, had `ON CREATE` copy one. An `id` that is copied now counts.
 
 ## Test
-`BulkStatementTest.mergesThatBatchesWouldChangeAreRefused`.
+`BulkStatementTest.mergesThatBatchesWouldChangeAreRefused` and `anIdThatIsCopiedNeedsNumbersOfOneTypeToo`.
 
 ## Cost
 Two merges of one label that compute anything else from a key, such as `'City ' + key`, are refused even if all its values have one type.

@@ -199,15 +199,23 @@ final class BatchOverlap {
     return access.action() != Action.CREATE && footprint.facts.isAlwaysNew(access.element());
   }
 
-  /** Another row must find a new element before anything else that is done to it can matter. */
+  /**
+   * Another row must find a new element, or an edge that leads to it, before anything else that is
+   * done to it can matter. A MERGE of such an edge finds only those at its own row's ends.
+   */
   private boolean mayFindNew(Sharing sharing) {
+    ElementFacts facts = footprint.facts;
     return footprint.accesses.stream()
-        .filter(
-            each -> each.action() == Action.CREATE && footprint.facts.isAlwaysNew(each.element()))
-        .anyMatch(create ->
+        .filter(each -> each.action() == Action.CREATE)
+        .map(Access::element)
+        .filter(created ->
+            facts.isAlwaysNew(created)
+                || facts.ends(Set.of(created)).stream().anyMatch(facts::isAlwaysNew))
+        .anyMatch(created ->
             footprint.accesses.stream()
                 .filter(each -> each.action() == Action.FIND && !usesOwnNew(each))
-                .anyMatch(find -> sharing.mayFind(find.element(), create.element())));
+                .filter(find -> !find.element().equals(created))
+                .anyMatch(find -> sharing.mayFind(find.element(), created)));
   }
 
   /** No row has a merged element until ON CREATE is done with it. */

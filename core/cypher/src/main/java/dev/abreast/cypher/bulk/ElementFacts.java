@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +53,9 @@ final class ElementFacts {
   /** A vertex has a label from each of its lists. */
   private final Map<Variable, List<List<String>>> labels = new HashMap<>();
 
-  private final Map<Variable, List<Tie>> ties = new HashMap<>();
+  /** A pattern in a loop comes several times, and only the last has all that its ends may be. */
+  private final Map<Variable, Map<Hop, Tie>> ties = new HashMap<>();
+
   private final Map<Variable, Variable> idSources = new HashMap<>();
   private final Map<Variable, Edge> edges = new HashMap<>();
   private final Map<Variable, List<String>> newVertices = new HashMap<>();
@@ -86,8 +89,8 @@ final class ElementFacts {
       if (hop.length() == null && hop.variables().contains(vertex)) {
         boolean isLeft = hop.left().equals(vertex);
         Set<Variable> far = elements.apply(isLeft ? hop.right() : hop.left());
-        ties.computeIfAbsent(vertex, _ -> new ArrayList<>())
-            .add(new Tie(hop.types(), directionOf(hop, isLeft), far));
+        ties.computeIfAbsent(vertex, _ -> new LinkedHashMap<>())
+            .put(hop, new Tie(hop.types(), directionOf(hop, isLeft), far));
       }
     }
   }
@@ -165,7 +168,7 @@ final class ElementFacts {
 
   /** The edges that a vertex must have, and that the statement can't have given it. */
   List<Tie> oldTies(Variable vertex) {
-    return ties.getOrDefault(vertex, List.of()).stream()
+    return ties.getOrDefault(vertex, Map.of()).values().stream()
         .filter(tie -> newEdgesLike(tie).isEmpty())
         .toList();
   }
@@ -175,7 +178,9 @@ final class ElementFacts {
    * new vertex at most one.
    */
   List<Tie> unrepeatedTies(Variable vertex) {
-    return ties.getOrDefault(vertex, List.of()).stream().filter(this::isUnrepeated).toList();
+    return ties.getOrDefault(vertex, Map.of()).values().stream()
+        .filter(this::isUnrepeated)
+        .toList();
   }
 
   private boolean isUnrepeated(Tie tie) {

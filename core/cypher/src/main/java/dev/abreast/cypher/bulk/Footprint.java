@@ -124,7 +124,7 @@ final class Footprint {
   /** What each variable is given, or is given an element of. */
   final Map<Variable, Expr> sources = new HashMap<>();
 
-  /** For the MERGEs of each routine, what they seek under each name but the id. */
+  /** For the MERGEs of each routine, what they seek under each name, if its type matters. */
   final Map<Routine, Map<String, List<SoughtKey>>> sought = new HashMap<>();
 
   private final Map<Variable, Held> held = new HashMap<>();
@@ -382,7 +382,10 @@ final class Footprint {
     Expr.MapOf given = (Expr.MapOf) element.properties();
     for (int i = 0; i < given.keys().size(); i++) {
       String name = given.keys().get(i);
-      if (element instanceof Write.NewEdge || !name.equals(Entities.ID)) {
+      // A vertex's id is made an integer in any case, but a copy of that key is not.
+      if (element instanceof Write.NewEdge
+          || !name.equals(Entities.ID)
+          || merging.formulas().containsValue(name)) {
         byName
             .computeIfAbsent(name, _ -> new ArrayList<>())
             .add(new SoughtKey(given.values().get(i), phase));

@@ -252,6 +252,18 @@ final class BulkStatementTest {
     whatBatchesWouldChangeIsRefused(twoMerges(key), "such as 71 and 71.0");
   }
 
+  @Test
+  void anIdThatIsCopiedNeedsNumbersOfOneTypeToo() {
+    String text =
+        "MATCH (t:Trip) MERGE (a:S {id: t.a}) ON CREATE SET a.code = %s MERGE (b:S {id: t.b}) ON CREATE SET b.code = %s";
+    Predicate<Question> mixes = question -> !question.value().contains("`b`");
+    List<BulkPlan> constant = BulkStatement.parse(text.formatted(0, 0)).plans();
+    assertThat(BulkStatement.firstRight(constant, mixes)).isIn(constant);
+    List<BulkPlan> copying = BulkStatement.parse(text.formatted("t.a", "t.b")).plans();
+    assertThatThrownBy(() -> BulkStatement.firstRight(copying, mixes))
+        .hasMessageContaining("such as 71 and 71.0");
+  }
+
   private static String twoMerges(String key) {
     return "MATCH (t:Trip)-[r:ON]->() UNWIND t.sizes AS size MERGE (:S {cm: t.a}) MERGE (:S {cm: %s})"
         .formatted(key);
@@ -279,6 +291,7 @@ final class BulkStatementTest {
       strings = {
         "CREATE (i:Invoice {n: COUNT { (:Invoice {depot: d.id}) }}) SET i.depot = d.id",
         "CREATE (i:Invoice {n: COUNT { (:Invoice:Open) }}) SET i:Open",
+        "CREATE (i:Invoice {id: a.id}) MERGE (i)-[r:FOR]->(d) ON CREATE SET r.n = COUNT { (d)<-[:FOR]-(j) WHERE j.sent } SET i.sent = true",
         "CREATE (a)-[r:Q {n: COUNT { (d)<-[:Q {ok: true}]-() }}]->(d) SET r.ok = true",
         "CREATE (a)-[r:Q]->(d), (:N {id: a.id, n: COUNT { (d)<-[:Q]-() }}) DELETE r"
       })
@@ -294,6 +307,15 @@ final class BulkStatementTest {
   void oneThatNoRowCanFindMay() {
     mergesThatGiveOneGraphInAnyBatchesAreTaken(
         "MATCH (t)-[:HAS]->(i:Item) WITH t, i.size AS size CREATE (j:Item) SET j.size = size");
+    mergesThatGiveOneGraphInAnyBatchesAreTaken(
+        "MATCH (t)-[:HAS]->(i:Item) WITH t, i.size AS size CREATE (j:Item) MERGE (j)-[:OF]->(t) SET j.size = size");
+  }
+
+  @Test
+  void whatHoldsForTheFirstStepOfAReduceNeedNotForTheNext() {
+    whatBatchesWouldChangeIsRefused(
+        "MATCH (o:Order) WITH o, reduce(at = o, step IN [1, 2] | head([(at)-[:IN]->(up:Box) | up])) AS top SET top.n = top.n + 1 SET o.together = top.n",
+        "another batch");
   }
 
   private static boolean asksAboutNoEdge(Question question) {
