@@ -11,10 +11,12 @@ The copy checked that its labels were unused, made the slot, and then deleted al
 
 ## Fix
 Without `--recopy` it deletes only under the labels that an earlier copy may have written.
-A second refusal was rejected: a copy in steps has claimed its labels by then, so its next start would delete the vertices anyway. That stays so for any copy in steps that starts again, since nothing tells its leftovers from a client's vertices.
+A copy in steps has claimed its labels by then, so its next start still deleted the vertices. Each step now also counts in the bookmark what it has written or deleted under each label.
+The next attempt keeps the vertices of a label that no step has written. For any other it compares the count with the graph's before each page of deletes, and stops at a surplus. Its claim is guarded on those counts, since a dead process may have a step on its way.
+A client's vertex that the copy has overwritten is counted as the copy's. An interrupted copy of an earlier release has no counts, and is deleted whole.
 
 ## Test
-`FollowEdgesTest.aFirstCopyKeepsTheVerticesThatCameWhileItWaited`.
+`FollowEdgesTest`: `aFirstCopyKeepsTheVerticesThatCameWhileItWaited`, `aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep` and `aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten`.
 
 ## Cost
-None.
+A copy that starts again counts a label once for each 50,000 vertices that it deletes. That was not measured.

@@ -18,13 +18,20 @@ Every read of edges passes over those with a key, which also mends the audit's c
 
 Leaving only keyed edges alone was not enough, since `CREATE` gives an edge no key.
 
-One case stays. A client's only keyless edge on a `NULL` foreign key whose columns are not stored is still removed. There the graph and the stream are exactly what they would be had PostgreSQL held that reference. A mark on every copied edge could tell them apart, but would change what queries return from every copy.
-So could a count of the follower's edges in its bookmark, compared with the graph before each removal. That read took 4.5, 3.0 and 2.6 s for a million edges on a busy machine. Every batch that changes such a key would pay it, so it was not built.
+One case stayed at first: a client's only keyless edge on a `NULL` foreign key whose columns are not stored. There the graph and the stream are exactly what they would be had PostgreSQL held that reference, so the follower has to store something. It now gives such a row the property `_null_COLUMN`, and stops before it would remove an edge there. It doesn't just go on, since a follower of an earlier release may have set the key and left the mark.
+
+| Other ways | Why not |
+| --- | --- |
+| A property or a key on each copied edge | It changes every edge, and an earlier copy's edges would all pass for a client's |
+| A count of the follower's edges in its bookmark | The read took 4.5, 3.0 and 2.6 s for a million edges, and a surplus doesn't say which edge is the client's |
+| A vertex of its own for each such row | It can double a copy's changes and vertices |
+
+**A row of an earlier release's copy has no mark until its next update**, which can still remove such an edge. Marking them all at the upgrade would need room that a full graph lacks, and wouldn't find an edge that is there already.
 
 ## Test
 
-`FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge` and `anEdgeThatNothingTellsFromItsOwnStopsIt`.
+`FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge`, `anEdgeThatNothingTellsFromItsOwnStopsIt` and `theUsersOnlyEdgeIsNotTakenForThatOfAKeyThatIsNull`.
 
 ## Cost
 
-A batch that changes a foreign key makes one more read for each 2,000 such rows. It was not measured.
+A batch that changes a foreign key makes one more read for each 2,000 such rows. It was not measured. With a mapping that stores a foreign key only as an edge, queries see the mark among a row's properties. The default mapping has no such key.

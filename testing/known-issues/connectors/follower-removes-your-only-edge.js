@@ -1,8 +1,8 @@
-// A bike's foreign key to its station is NULL, and the mapping stores that column only as an edge. A client gives the bike an edge of that type,
-// with no key. The follower can't tell it from one of its own, so an update of the bike's battery removes it.
+// A bike's foreign key to its station is NULL, and the mapping stores that column only as an edge. Release 0.9.1 makes the copy, and doesn't mark
+// that row. A client gives the bike an edge of that type, with no key, and after the follower's upgrade an update of the bike's battery removes it.
 // Good: the client's edge stays, or the follower stops. CONTROL=1 stores the column too.
-// Its scene depends on timing.
-const { CONTROL, follow, log, nodeAndPostgres, run, writeFile } = require("../lib");
+// Not in CI: it needs release 0.9.1.
+const { CONTROL, follow, log, nodeAndPostgres, release, run, writeFile } = require("../lib");
 
 run(async () => {
   const { pg, c, drain } = await nodeAndPostgres(`CREATE TABLE stations (id int PRIMARY KEY);
@@ -14,10 +14,9 @@ run(async () => {
     "public.stations": { label: "Station", properties: {} },
     "public.bikes": { label: "Bike", properties, edges: { station_id: "AT" } },
   };
-  const follower = await follow(pg.url, [
-    "--mapping",
-    writeFile("mapping.json", { tables }),
-  ]).ready();
+  const options = ["--mapping", writeFile("mapping.json", { tables })];
+  await (await follow(pg.url, options, release("0.9.1")).ready()).stop();
+  const follower = await follow(pg.url, options).ready();
   await c.must([{ link: [["Bike", 1], "AT", ["Station", 1]] }]);
   await pg.sql("UPDATE bikes SET battery = 5");
   await drain(follower);

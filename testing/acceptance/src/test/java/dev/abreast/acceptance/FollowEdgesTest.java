@@ -151,6 +151,36 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void theUsersOnlyEdgeIsNotTakenForThatOfAKeyThatIsNull() throws Exception {
+    database.execute(FLEET);
+    Path mapping =
+        Files.writeString(
+            shell.folder.resolve("bare.json"),
+            """
+            {"tables": {"public.depots": {"label": "depots"},
+              "public.trucks": {"label": "trucks", "properties": {"km": "km"}, "edges": {"depot_id": "DEPOT"}}}}
+            """);
+    Program follower = follow("--mapping", mapping).awaitOutput("Following");
+    // The key is NULL since the copy, and then since an update.
+    for (int km = 1; km <= 2; km++) {
+      write("MATCH (t:trucks {id: 8}), (d:depots {id: 2}) CREATE (t)-[:DEPOT]->(d)");
+      database.execute("UPDATE trucks SET km = " + km);
+      expectStop(follower, "link it with a key");
+      assertThat(rows(EDGES)).hasToString("[[7, DEPOT, 1], [8, DEPOT, 2]]");
+
+      write("MATCH (:trucks {id: 8})-[e]->() DELETE e");
+      follower = follow();
+      for (String depot : List.of("1", "2", "NULL")) {
+        database.execute("UPDATE trucks SET depot_id = %s WHERE id = 8".formatted(depot));
+        awaitRows(
+            follower,
+            "MATCH (:trucks {id: 8})-->(d) RETURN d.id",
+            depot.equals("NULL") ? "[]" : "[[" + depot + "]]");
+      }
+    }
+  }
+
+  @Test
   void aKeyInAnotherCaseStopsItAndANewCopyLeavesThatEdgeOut() throws Exception {
     database.execute(
         """
@@ -181,7 +211,8 @@ class FollowEdgesTest extends WithDatabase {
       interruptAfterClaim();
       expectStop(follow("--mapping", depotsAs("Own")), "already has vertices labelled Own");
       interruptAfterClaim("--in-steps", "--mapping", depotsAs("Mistake"));
-      write("CREATE (:Mistake {id: 1})");
+      // What a copy by an earlier release leaves, which kept no count.
+      write("MATCH (b:AbreastFollower) REMOVE b.rows CREATE (:Mistake {id: 1})");
     }
     Program follower = follow("--mapping", depotsAs("Depot")).awaitOutput("Following");
     awaitRows(follower, "MATCH (v:Depot|Mistake|Own) RETURN v.id ORDER BY v.id", "[[1], [2], [9]]");
@@ -451,6 +482,42 @@ class FollowEdgesTest extends WithDatabase {
     }
     follower.awaitOutput("Following");
     assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[1], [2], [9]]");
+  }
+
+  @Test
+  void aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep() throws Exception {
+    database.execute(FLEET);
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      interruptAfterClaim("--in-steps");
+      write("CREATE (:depots {id: 9})");
+      interruptAfterClaim("--in-steps");
+    }
+    follow("--in-steps").awaitOutput("Following");
+    assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[1], [2], [9]]");
+  }
+
+  @Test
+  void aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten() throws Exception {
+    // The last row stops the copy, after some steps.
+    database.execute(
+        """
+        CREATE TABLE scans (id int PRIMARY KEY, note text);
+        INSERT INTO scans SELECT g, repeat('x', 10) FROM generate_series(1, 120000) g;
+        INSERT INTO scans VALUES (0, repeat('x', 17000000))\
+        """);
+    expectStop(follow("--in-steps"), "a value takes over");
+    expectStop(follow("--in-steps"), "a value takes over");
+    write("CREATE (:scans {id: -1})");
+    database.execute("DELETE FROM scans WHERE id <> 5");
+    expectStop(follow("--in-steps"), "1 more vertices labelled scans");
+    expectStop(follow(), "1 more vertices labelled scans");
+    assertThat(rows("MATCH (s:scans {id: -1}) RETURN s.id")).hasSize(1);
+
+    write("MATCH (s:scans {id: -1}) DELETE s");
+    awaitRows(
+        follow("--in-steps").awaitOutput("Following"), "MATCH (s:scans) RETURN s.id", "[[5]]");
   }
 
   @Test

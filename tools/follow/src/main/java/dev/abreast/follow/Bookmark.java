@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
  * @param rows the {@link RowCounts}, or none if a release before 0.9.1 has moved the bookmark. That
- *     may also have left another follower's rows, cut values or older stand-ins for infinity
+ *     may also have left another follower's rows, cut values or older stand-ins for infinity. While
+ *     no copy is whole, it has the {@link Leftovers} of each label
  * @param hasUsersVertices whether the user has said that vertices without a row are their own
  * @param mayTruncate the tables, by their places in the order, of which the user has said that a
  *     truncate may remove all that the graph has at this position
@@ -92,6 +93,22 @@ record Bookmark(
 
   boolean hasCopy() {
     return place.lsn() >= 0;
+  }
+
+  /** The counts of an unfinished copy by label, unless its release kept none. */
+  Map<String, Long> leftovers() {
+    Map<String, Long> counts = new HashMap<>();
+    if (!hasCopy() && rows.size() == labels.size()) {
+      labels.forEach(label -> counts.put(label, rows.get(counts.size())));
+    }
+    return counts;
+  }
+
+  /** Holds while no further step of its copy has applied. */
+  Guard hasSameLeftovers(String name) {
+    return new Guard.Exists(
+        new VertexId(LABEL, name),
+        leftovers().isEmpty() ? Map.of() : Map.of("rows", numbersProperty(place, rows)));
   }
 
   /** Holds while the bookmark is at {@code place}, or for null while there is none. */

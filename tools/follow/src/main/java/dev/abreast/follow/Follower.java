@@ -2,7 +2,6 @@ package dev.abreast.follow;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -12,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -160,7 +160,7 @@ public final class Follower {
           "an earlier run stopped, and the graph was too full to keep the cause");
     }
     requireOwnRows(bookmark.labels());
-    Sender sender = new Sender(client, slot.name, bookmark.place(), false);
+    Sender sender = new Sender(client, slot.name, bookmark.place(), null);
     Streams streams = new Streams(sessions, slot, sender, graph, notes);
     try (Repeater _ = new Repeater(DRAFT_RETRY_MILLIS, slot::tryDropDraft)) {
       Runnable onReady = () -> lastTrouble = "";
@@ -240,14 +240,26 @@ public final class Follower {
     Place attempt = Place.ofCopy(ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0));
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
+    // Any other label was unused as this began, so what it has by now is a client's.
+    Leftovers leftovers =
+        new Leftovers(
+            graph, replaced, owned, old == null ? Map.of() : old.leftovers(), options.recopy());
     Bookmark claim =
         new Bookmark(
-            attempt, mapping, isEdited, List.of(), List.of(), written, List.of(), 0, null,
-            List.of(), false, List.of());
-    Sender sender =
-        new Sender(client, slot.name, old == null ? null : old.place(), options.inSteps());
-    sender.finish(claim.write(slot.name), attempt);
-    sender.awaitAll();
+            attempt,
+            mapping,
+            isEdited,
+            List.of(),
+            List.of(),
+            written,
+            List.of(),
+            0,
+            null,
+            leftovers.countsOf(written),
+            false,
+            List.of());
+    Sender.claim(client, slot.name, old, claim);
+    Sender sender = new Sender(client, slot.name, attempt, options.inSteps() ? leftovers : null);
     mustRecopy = false; // The claim says so from here on.
     // Another may have claimed one meanwhile.
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
@@ -276,16 +288,7 @@ public final class Follower {
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
       List<String> departed = departures.takeChange().orElse(List.of());
-      Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
-      // Any other label was unused as this began, so what it has by now is a client's.
-      for (String label : options.recopy() ? replaced : owned) {
-        if (options.inSteps()) {
-          graph.drain(label, delete, sender::flush);
-        } else {
-          graph.vertices(label, delete);
-        }
-      }
-      sender.endDeletes();
+      leftovers.delete(sender, options.inSteps());
       List<Long> counts = copy.write(sender);
       reading.commit();
       Bookmark bookmark =

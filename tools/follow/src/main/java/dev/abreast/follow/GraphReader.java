@@ -126,13 +126,20 @@ final class GraphReader {
   long count(Table table) {
     String label = table.start.label();
     Table.Reference link = table.link;
+    if (link == null) {
+      return countVertices(label);
+    }
     String query =
-        link == null
-            ? "MATCH (a:%s) WHERE labels(a)[0] = $own".formatted(quoted(label))
-            : "MATCH (a:%s)-[x:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other AND %s"
-                .formatted(quoted(label), quoted(link.type()), hasNoKey("b"));
-    String other = link == null ? label : link.to().label();
-    return sum(rows(patient, query + " RETURN count(*)", Map.of("own", label, "other", other)));
+        "MATCH (a:%s)-[x:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other AND %s RETURN count(*)"
+            .formatted(quoted(label), quoted(link.type()), hasNoKey("b"));
+    return sum(rows(patient, query, Map.of("own", label, "other", link.to().label())));
+  }
+
+  /** How many vertices have this label first. */
+  long countVertices(String label) {
+    String query =
+        "MATCH (a:%s) WHERE labels(a)[0] = $own RETURN count(*)".formatted(quoted(label));
+    return sum(rows(patient, query, Map.of("own", label)));
   }
 
   /**

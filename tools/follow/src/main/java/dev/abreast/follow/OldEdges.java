@@ -131,7 +131,35 @@ final class OldEdges {
                 .formatted(edge.from(), edge.type()));
       }
     }
-    return given.stream().filter(isLeft).toList();
+    List<EdgeId> left = given.stream().filter(isLeft).toList();
+    requireKeysWereSet(left, table, reference);
+    return left;
+  }
+
+  /**
+   * Throws if an edge is at a row whose foreign key is marked as null. It can't just go on, since a
+   * follower of an earlier release may have set that key and left the mark.
+   */
+  private void requireKeysWereSet(List<EdgeId> edges, Table table, Reference reference) {
+    List<String> marks = List.copyOf(table.nullMarksOf(reference.to()).values());
+    List<Object> starts =
+        edges.stream()
+            .filter(edge -> !deleted.contains(edge.to()))
+            .<Object>map(EdgeId::from)
+            .toList();
+    if (marks.isEmpty() || starts.isEmpty()) {
+      return;
+    }
+    before
+        .get()
+        .properties(starts, marks)
+        .forEach((start, stored) -> {
+          if (stored.containsValue(true)) {
+            throw new CannotFollow(
+                "%s has an edge of the type %s, though its foreign key was NULL. Remove that edge, or link it with a key, and run this again"
+                    .formatted(start, reference.type()));
+          }
+        });
   }
 
   /**

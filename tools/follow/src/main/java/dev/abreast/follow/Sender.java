@@ -14,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,11 +37,11 @@ final class Sender implements Consumer<Change> {
 
   private final Client client;
   private final String name;
-  private final boolean inSteps;
+  private final @Nullable Leftovers steps;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long bytesInFlight;
-  private @Nullable Place sent;
-  private @Nullable Place acknowledged;
+  private Place sent;
+  private Place acknowledged;
 
   private List<Change> changes = new ArrayList<>();
   private long bytes;
@@ -54,13 +53,13 @@ final class Sender implements Consumer<Change> {
   private final List<Change> hubs = new ArrayList<>();
 
   /**
-   * @param place where the bookmark is, or null if there is none
-   * @param inSteps whether each part applies at once, instead of being staged
+   * @param place where the bookmark is
+   * @param steps counts the parts if each applies at once. It is null if they are staged
    */
-  Sender(Client client, String name, @Nullable Place place, boolean inSteps) {
+  Sender(Client client, String name, Place place, @Nullable Leftovers steps) {
     this.client = client;
     this.name = name;
-    this.inSteps = inSteps;
+    this.steps = steps;
     sent = place;
     acknowledged = place;
   }
@@ -77,9 +76,11 @@ final class Sender implements Consumer<Change> {
 
   /** Must come between the deletes of a copy and its rows. */
   synchronized void endDeletes() {
-    if (inSteps) {
+    if (steps != null) {
       flush();
-      hubs.forEach(hub -> commit(List.of(hub), null).join());
+      for (Change hub : hubs) {
+        apply(List.of(hub), steps);
+      }
     }
   }
 
@@ -154,20 +155,20 @@ final class Sender implements Consumer<Change> {
 
   /** Where the bookmark is known to be, or to have been. */
   synchronized Place acknowledged() {
-    return Objects.requireNonNull(acknowledged);
+    return acknowledged;
   }
 
   private void sendPart() {
     if (parts == 0) {
       stage = UUID.randomUUID().toString();
     }
-    send(inSteps ? null : new Stage(stage, parts++, false));
+    send(steps != null ? null : new Stage(stage, parts++, false));
   }
 
   private void send(@Nullable Stage part) {
     CompletableFuture<?> answer = CompletableFuture.completedFuture(null);
-    if (inSteps) {
-      step(changes);
+    if (steps != null) {
+      step(changes, steps);
     } else {
       awaitRoom();
       answer = commit(changes, part);
@@ -183,21 +184,42 @@ final class Sender implements Consumer<Change> {
    * A step must not apply after one that failed, so each waits for its answer. Only the graph knows
    * how much a delete removes, so one that it finds too large goes again in halves.
    */
-  private void step(List<Change> step) {
+  private void step(List<Change> step, Leftovers counts) {
     try {
-      commit(step, null).join();
+      apply(step, counts);
     } catch (RuntimeException e) {
       if (!isTooLarge(e)) {
         throw e;
       } else if (step.size() > 1) {
-        step(step.subList(0, step.size() / 2));
-        step(step.subList(step.size() / 2, step.size()));
+        step(step.subList(0, step.size() / 2), counts);
+        step(step.subList(step.size() / 2, step.size()), counts);
       } else if (step.getFirst() instanceof Change.Delete) {
         hubs.addAll(step);
       } else {
         throw e;
       }
     }
+  }
+
+  /** The counts come first, since the bookmark that ends a copy replaces them. */
+  private void apply(List<Change> step, Leftovers counts) {
+    List<Change> all = new ArrayList<>(step);
+    all.addFirst(Bookmark.count(name, sent, counts.countsAfter(step)));
+    commit(all, null).join();
+    counts.pass(step);
+  }
+
+  /** Writes a bookmark in place of an old one, or for null of none. */
+  static void claim(Client client, String name, @Nullable Bookmark old, Bookmark claim) {
+    List<Guard> guards = guardsAt(name, old == null ? null : old.place());
+    if (old != null) {
+      guards.add(old.hasSameLeftovers(name));
+    }
+    client.commit(new Commit(guards, List.of(claim.write(name)))).join();
+  }
+
+  private static List<Guard> guardsAt(String name, @Nullable Place place) {
+    return new ArrayList<>(List.of(Bookmark.isAt(name, place), new Guard.Absent(HalfLoaded.MARK)));
   }
 
   static boolean isTooLarge(RuntimeException thrown) {
@@ -209,8 +231,7 @@ final class Sender implements Consumer<Change> {
   }
 
   private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part) {
-    List<Guard> guards = List.of(Bookmark.isAt(name, sent), new Guard.Absent(HalfLoaded.MARK));
-    return client.commit(new Commit(guards, all).asPart(part));
+    return client.commit(new Commit(guardsAt(name, sent), all).asPart(part));
   }
 
   private void awaitOldest() {

@@ -32,6 +32,8 @@ final class Table {
   /** No text of fewer characters comes near that, whatever its type. */
   private static final int SMALL_CHARS = MOST_JSON_BYTES / 32;
 
+  private static final String NULL_MARK_PREFIX = "_null_";
+
   /** A value that was read back from the graph. */
   record Stored(Object value) {}
 
@@ -58,6 +60,9 @@ final class Table {
   /** The edges of a row that is a vertex. */
   final List<Reference> references;
 
+  /** The {@link #nullMarksOf} all references. */
+  private final Map<Integer, String> nullMarks = new HashMap<>();
+
   Table(
       Relation relation,
       List<Column> columns,
@@ -71,6 +76,7 @@ final class Table {
     this.start = start;
     this.link = link;
     this.references = references;
+    references.forEach(reference -> nullMarks.putAll(nullMarksOf(reference.to())));
   }
 
   boolean hasEdges() {
@@ -134,6 +140,13 @@ final class Table {
 
   private Update update(@Nullable Object[] row, boolean isNew) {
     Map<String, @Nullable Object> set = HashMap.newHashMap(properties.size());
+    nullMarks.forEach((place, name) -> {
+      if (row[place] == null) {
+        set.put(name, true);
+      } else if (!isNew) {
+        set.put(name, null);
+      }
+    });
     for (Property property : properties) {
       Object value = row[property.place()];
       if (value instanceof String text) {
@@ -221,6 +234,20 @@ final class Table {
     return properties.stream()
         .filter(property -> end.parts().stream().anyMatch(part -> part.place() == property.place()))
         .toList();
+  }
+
+  /**
+   * For each place of an end that is neither a property nor in the id, the property that is true
+   * while it is null. Nothing else would show that an edge at such a row is not the row's own.
+   */
+  Map<Integer, String> nullMarksOf(End end) {
+    Map<Integer, String> marks = new HashMap<>();
+    for (KeyPart part : end.parts()) {
+      marks.put(part.place(), NULL_MARK_PREFIX + columns.get(part.place()).name());
+    }
+    properties.forEach(property -> marks.remove(property.place()));
+    start.parts().forEach(part -> marks.remove(part.place()));
+    return marks;
   }
 
   /** Whether an end names this vertex, as far as a row's stored properties tell. */
