@@ -5,7 +5,6 @@ All of them were models. None of these has a script. They come from reading, unl
 ## Could be a loss, a wrong answer or a leak
 
 - `Definer.attempt` and `Backend.refuseIfCurrent` give final refusals that the log doesn't remember, so a held-up attempt may apply later.
-- A new file can be taken for a rerun. If a line claims a taken unique value and a later one sets it back, the import substitutes where it should refuse.
 - `percentileDisc(x, 0.07)` over 1 to 100 gives 8, by the ceiling of a float product (seen).
 - No test shows that a commit's slack is random, and `TenantsTest.stepsLeftAfter` can't see veiled work under half the limit. An independent check called that a real loosening. Nobody has tried to guess against the slack.
 - Further forms of a later permission that leak (seen): `WITH DISTINCT` before it, one by `ANY SHORTEST`, one that reads an alias, and a filter in an `OPTIONAL MATCH`.

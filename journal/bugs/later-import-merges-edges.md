@@ -19,7 +19,11 @@ A tester, a model, found two faults in that. A rerun was refused for a value tha
 And a file that had grown cost a refused commit for each pair with many edges, since the guards expected an edge for each new row. The query now counts each pair's edges for them. Pairs that also have edges with keys still cost that commit. Only the tester's script timed this.
 
 Adding an edge would double every corrected row. Telling a correction by the file's path would need a record that stays in the graph, and would still merge a daily `payments.csv`.
-Two equal payments still merge, with a warning, since they look like a rerun. So do the edges of two imports that both check before either loads.
+The tester of the tools, a model, found that a row with an empty `:KEY` was never compared, since its file has that column. It now is, though such rows of one import still merge (`aRowWhoseKeyIsEmptyHasNone`).
+Edges that come after the check [are now compared too](resumed-import-overwrites-an-edge.md), and the exemption for lines of JSON [is narrower](guarded-line-lets-a-row-overwrite.md).
+
+**Two equal payments still merge, with a warning.** June's `payments.csv` can have the same path and bytes as May's. The command and the graph are then exactly those of a rerun, which the manual has always said changes nothing, so no import can get both right.
+Refusing both would break each job that reloads its files. Refusing only a file in which a new row comes before a repeated one would break a nightly dump that is sorted.
 
 ## Test
 `ImportRerunTest.aRowOverwritesAnEdgeWithNoKeyOnlyIfAskedTo` and `eachParallelEdgeIsComparedWithItsOwnRow`.

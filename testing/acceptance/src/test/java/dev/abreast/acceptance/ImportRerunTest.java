@@ -559,6 +559,139 @@ class ImportRerunTest extends InShell {
     assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents, p.day")).isEqualTo("[[6,6]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aLineThatMayNotApplyLetsNoRowOverwriteAnEdge(int parallel) throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    String link =
+        "{'link':[['A',1],'PAID',['A',2],'%s'],'set':{'cents':%%d}}"
+            .formatted(parallel == 1 ? "" : "#" + parallel);
+    write("paid.csv", parallel + 1, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2,5");
+    String line = "{'do':[%s]}".formatted(link.formatted(6));
+    write("more.jsonl", 1, _ -> line);
+    for (int run = 0; run < 2; run++) {
+      load("--edges=PAID=paid.csv", "more.jsonl").result();
+    }
+    String most = "MATCH ()-[p:PAID]->() RETURN max(p.cents)";
+    write("more.jsonl", 1, _ -> "{'if':[{'absent':['A',1]}]," + line.substring(1));
+    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
+    assertThat(rows(most)).isEqualTo("[[6]]");
+
+    commit(link.formatted(7));
+    write("more.jsonl", 2, i -> i == 0 ? "{'do':[{'link':[['A',1],'AT',['Nowhere',1]]}]}" : line);
+    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
+    assertThat(rows(most)).isEqualTo("[[7]]");
+  }
+
+  @Test
+  void anImportThatStartsOverKeepsTheEdgesOfOneThatCameBetween() throws Exception {
+    writeRows("rows.csv", 10);
+    String header = ":START_ID(A),:END_ID(A),cents";
+    write("may.csv", 2, i -> i == 0 ? header : "1,2,5");
+    write("june.csv", 2, i -> i == 0 ? header : "1,2,9");
+    interrupt("--nodes=A=rows.csv", "--edges=PAID=may.csv");
+    load("--edges=PAID=june.csv").result();
+    var again = load("--nodes=A=rows.csv", "--edges=PAID=may.csv");
+    assertThat(again.awaitOutput("nothing is loaded").exitCode()).isEqualTo(2);
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN max(p.cents)")).isEqualTo("[[9]]");
+  }
+
+  @Test
+  void norDoesOneThatGoesOnOverwriteAnEdgeThatHasComeSince() throws Exception {
+    writeRows("rows.csv", 10);
+    write("paid.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2,5");
+    String[] input = {"--nodes=A=rows.csv", "--edges=PAID=paid.csv"};
+    interrupt(input);
+    commit("{'link':[['A',1],'PAID',['A',2]],'set':{'cents':9}}");
+    assertThat(load(input).awaitOutput("paid.csv, line 2").exitCode()).isEqualTo(2);
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents")).isEqualTo("[[9]]");
+    load(input[0], input[1], "--overwrite-edges").result();
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents")).isEqualTo("[[5]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 9})
+  void anEdgeThatComesDuringAnImportIsComparedToo(int cents) throws Exception {
+    writeRows("rows.csv", 10);
+    write("paid.csv", 3001, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1," + i + ",5");
+    var other =
+        new FutureTask<>(() -> {
+          commit(
+              "{'put':['A',1]},{'put':['A',1500]},{'link':[['A',1],'PAID',['A',1500]],'set':{'cents':%d}}"
+                  .formatted(cents));
+          return false;
+        });
+    HoldingLink.Moment loading =
+        bytes -> {
+          if (bytes > 100_000) {
+            other.run();
+            return other.get();
+          }
+          return false;
+        };
+    try (var link = new HoldingLink(port, loading)) {
+      var run =
+          loadThrough(link.url(), "--nodes=A=rows.csv", "--edges=PAID=paid.csv", "--timeout=300");
+      assertThat(run.exitCode()).isEqualTo(cents == 5 ? 0 : 2);
+      assertThat(run.err()).contains("no key", "paid.csv, line 1501");
+    }
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN count(p), max(p.cents)"))
+        .isEqualTo(cents == 5 ? "[[3000,5]]" : "[[1001,9]]");
+  }
+
+  @Test
+  void aRowMayOverwriteWhatAnEarlierFileOfItsImportHasSet() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write("keyed.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),:KEY,cents" : "1,2,,3");
+    write("paid.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2,5");
+    load("--edges=PAID=keyed.csv", "--edges=PAID=paid.csv").result();
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents")).isEqualTo("[[5]]");
+  }
+
+  @Test
+  void aRowWhoseKeyIsEmptyHasNone() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    var may = List.of(":START_ID(A),:END_ID(A),:KEY,cents,day", "1,2,,3,", "1,2,,5,");
+    write("may.csv", 2201, i -> i % 1100 == 0 ? may.get(i / 1100) : "2,1,k" + i + ",0,");
+    for (int run = 0; run < 2; run++) {
+      load("--edges=PAID=may.csv").result();
+    }
+    var june = List.of(may.getFirst(), "2,1,k1,1,", "1,2,,9,", "1,2,,,7");
+    write("june.csv", june.size(), june::get);
+    assertThat(load("--edges=PAID=june.csv").exitCode()).isEqualTo(2);
+    write("june.csv", 2, june::get);
+    load("--edges=PAID=june.csv").result();
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN sum(p.cents)")).isEqualTo("[[6]]");
+  }
+
+  @Test
+  void aRerunTakesNoUniqueValueBack() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE'}");
+    // As written, a rerun gives B to truck 2, and then its batch with trucks 3 and 1 is refused.
+    var rows = List.of("id,plate", "1,A", "2,B", "3,E 1,X", "2,C", "1,B", "3,F", "4,E");
+    write(
+        "plates.csv",
+        7701,
+        i -> i % 1100 == 0 ? rows.get(i / 1100).replace(' ', '\n') : (10 + i) + ",P" + i);
+    for (int run = 0; run < 2; run++) {
+      load("--nodes=Truck=plates.csv").result();
+      assertThat(rows("MATCH (t:Truck) WHERE t.id < 10 RETURN t.plate ORDER BY t.id"))
+          .isEqualTo("[['B'],['C'],['F'],['E']]".replace('\'', '"'));
+    }
+  }
+
+  @Test
+  void aNewFileThatClaimsATakenValueIsRefusedThoughItGivesItBack() throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE'}");
+    commit("{'cypher':'CREATE (:Truck {id: 1, plate: 1, km: 0}), (:Truck {id: 2, plate: 2})'}");
+    var special = Map.of(0, "id,plate,km", 1, "1,2,50", 1500, "1,1,");
+    write("plates.csv", 1600, i -> special.getOrDefault(i, (10 + i) + "," + (10 + i) + ",0"));
+    var refused = load("--nodes=Truck=plates.csv");
+    assertThat(refused.exitCode()).isEqualTo(3);
+    assertThat(refused.err()).contains("line 2:");
+    assertThat(rows("MATCH (t:Truck) RETURN count(t), max(t.km)")).isEqualTo("[[2,0]]");
+  }
+
   private void startNode(String data) throws Exception {
     node = shell.loneVoter(data, port).awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);

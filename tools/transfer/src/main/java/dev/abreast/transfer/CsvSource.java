@@ -49,6 +49,11 @@ final class CsvSource implements Source {
       return false;
     }
 
+    /** Once all are counted: whether rows may lack a key, and so not say which edge they mean. */
+    default boolean hasUnnamedRows() {
+      return false;
+    }
+
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
 
@@ -129,6 +134,10 @@ final class CsvSource implements Source {
 
   boolean keepsRowsApart() {
     return columns().layout().keepsRowsApart();
+  }
+
+  boolean hasUnnamedRows() {
+    return columns().layout().hasUnnamedRows();
   }
 
   void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {

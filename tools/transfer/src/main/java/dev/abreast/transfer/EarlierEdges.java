@@ -15,11 +15,12 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A query finds an edge only by going through all that are parallel to it. So it is asked about
  * the first few between two ends, and guards, which can name a key, about the rest.
+ *
+ * <p>Such an edge may also come after the check, as from another import. So each batch is guarded
+ * on the absence of the edges that it takes for new.
  */
 final class EarlierEdges {
   /** No key, or just the number of a parallel edge. */
@@ -51,14 +55,8 @@ final class EarlierEdges {
       return Long.parseLong(link.edge().key().substring(1));
     }
 
-    boolean isForQuery() {
+    boolean isAmongFirst() {
       return link.edge().key().length() <= LAST_QUERIED_KEY.length();
-    }
-
-    IllegalArgumentException overwrites() {
-      return new IllegalArgumentException(
-          origin.apply(line)
-              + ": this row has no key, and would overwrite other values on an edge that the graph already has between its ends, so nothing is loaded. To add edges, give the rows an id or a :KEY. To correct those that are there, pass --overwrite-edges");
     }
   }
 
@@ -68,41 +66,103 @@ final class EarlierEdges {
   /** For each pair of ends with many edges, the number up to which its rows seem to have one. */
   private final Long2LongMap expected = new Long2LongOpenHashMap();
 
+  private final List<CsvSource> sources;
+  private final List<String> types;
+  private final List<String> inUse;
+
+  /** Of the batch that was last compared, the edges that the graph has. */
+  private final Set<EdgeId> present = new HashSet<>();
+
   private long repeats;
   private String firstRepeat = "";
+  private boolean hasWarned;
+  private boolean isLoading;
+  private @Nullable Guard lastFailed;
 
-  EarlierEdges(Client client) {
-    this.client = client;
-  }
+  /** Whether each batch is compared as it is sent, since some edges have been found. */
+  private boolean looksFirst;
 
-  /** Throws if one would change a value. Otherwise it returns a note on them, if there are any. */
-  List<String> check(List<CsvSource> sources, List<Source> jsonLines, Collection<String> types)
+  EarlierEdges(Client client, List<CsvSource> tables, List<Source> jsonLines, EdgeCensus census)
       throws IOException {
-    List<String> inUse = types.stream().filter(this::mayBeInUse).toList();
-    if (inUse.isEmpty()) {
-      return List.of();
+    this.client = client;
+    sources = tables.stream().filter(CsvSource::hasUnnamedRows).toList();
+    types = census.typesOfUnnamedRows();
+    inUse = types.stream().filter(this::mayBeInUse).toList();
+    List<Source> naming = new ArrayList<>();
+    if (!inUse.isEmpty() || types.stream().anyMatch(census::hasMergingRows)) {
+      tables.stream().filter(table -> !table.keepsRowsApart()).forEach(naming::add);
     }
-    List<Source> naming = new ArrayList<>(jsonLines);
-    sources.stream().filter(source -> !source.keepsRowsApart()).forEach(naming::add);
-    for (Source source : naming) {
-      source.read(batch -> {
-        for (Change change : batch.commit().changes()) {
-          if (change instanceof Change.Link link && hasNoKey(link.edge(), inUse)) {
+    if (!inUse.isEmpty()) {
+      naming.addAll(jsonLines);
+    }
+    Source.forEachRepeatable(
+        naming,
+        change -> {
+          if (change instanceof Change.Link link && hasNoKey(link.edge(), types)) {
             named.add(link);
           }
-        }
-      });
+        });
+  }
+
+  /** Throws if a row would change a value. Otherwise it returns a note, if any edge is there. */
+  List<String> checkAll() throws IOException {
+    for (CsvSource source : inUse.isEmpty() ? List.<CsvSource>of() : sources) {
+      source.read(batch -> compare(batch, inUse));
     }
-    for (CsvSource source : sources) {
-      if (source.keepsRowsApart()) {
-        source.read(batch -> take(batch, inUse));
-      }
+    hasWarned = repeats > 0;
+    looksFirst = hasWarned;
+    return hasWarned ? List.of(warning("%,d".formatted(repeats))) : List.of();
+  }
+
+  /** Whether it watches over this source's batches. */
+  boolean covers(Source source) {
+    return source instanceof CsvSource table && sources.contains(table);
+  }
+
+  /** What must hold for a batch to overwrite nothing. It throws if that is known not to. */
+  List<Guard> guardsFor(Batch batch) {
+    isLoading = true;
+    if (looksFirst) {
+      compare(batch, types);
     }
-    return repeats == 0
-        ? List.of()
-        : List.of(
-            "Warning: %,d rows have no key, and are taken for edges that the graph already has between their ends, since no value differs. To add edges instead, give the rows an id or a :KEY. The first is in %s"
-                .formatted(repeats, firstRepeat));
+    return batch.commit().changes().stream()
+        .map(change -> ((Change.Link) change).edge())
+        .filter(edge -> hasNoKey(edge, types) && !present.contains(edge))
+        .<Guard>map(edge -> new Guard.Absent(patternOf(edge)))
+        .toList();
+  }
+
+  /** Must come before the batch with that guard is sent again. */
+  void onFailed(Guard guard) {
+    if (guard.equals(lastFailed)) {
+      throw new AbreastException(
+          ErrorCode.GUARD_FAILED,
+          "the graph has an edge between the ends of a row with no key, and its values could not be read. Run the same command again");
+    }
+    lastFailed = guard;
+    looksFirst = true;
+  }
+
+  /** Once all is loaded: a note, if edges were there that {@link #checkAll} has not told of. */
+  List<String> laterNotes() {
+    return hasWarned || repeats == 0 ? List.of() : List.of(warning("some"));
+  }
+
+  private String warning(String howMany) {
+    return "Warning: %s rows have no key, and are taken for edges that the graph already has between their ends, since no value differs. To add edges instead, give the rows an id or a :KEY. The first is in %s"
+        .formatted(howMany, firstRepeat);
+  }
+
+  private IllegalArgumentException overwrites(Asked row) {
+    return new IllegalArgumentException(
+        "%s: this row has no key, and would overwrite other values on an edge that the graph already has between its ends, so %s. To add edges, give the rows an id or a :KEY. To correct those that are there, pass --overwrite-edges"
+            .formatted(
+                row.origin().apply(row.line()),
+                isLoading ? "only rows before it may be loaded" : "nothing is loaded"));
+  }
+
+  private static EdgePattern patternOf(EdgeId edge) {
+    return new EdgePattern(edge.from(), edge.type(), edge.to(), edge.key());
   }
 
   private static boolean hasNoKey(EdgeId edge, List<String> ofTypes) {
@@ -121,18 +181,19 @@ final class EarlierEdges {
     }
   }
 
-  private void take(Batch batch, List<String> types) {
+  private void compare(Batch batch, List<String> ofTypes) {
+    present.clear();
     List<Asked> guarded = new ArrayList<>();
     Map<Shape, List<Asked>> byShape = new LinkedHashMap<>();
     List<Change> changes = batch.commit().changes();
     for (int i = 0; i < changes.size(); i++) {
       Change.Link link = (Change.Link) changes.get(i);
       EdgeId edge = link.edge();
-      if (hasNoKey(edge, types)) {
+      if (hasNoKey(edge, ofTypes)) {
         Shape shape = new Shape(edge.from().label(), edge.type(), edge.to().label());
         Asked row = new Asked(link, batch.lineOf(i), batch.origin());
-        (row.isForQuery() ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded)
-            .add(row);
+        boolean isForQuery = row.isAmongFirst() || named.hasAnyOf(edge);
+        (isForQuery ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded).add(row);
       }
     }
     byShape.forEach(this::askInParts);
@@ -147,7 +208,7 @@ final class EarlierEdges {
       int wrong = next + firstFailing(rows.subList(next, rows.size()));
       rows.subList(next, wrong).stream().filter(this::isExpected).forEach(this::countRepeat);
       if (wrong == mended) {
-        throw rows.get(wrong).overwrites();
+        throw overwrites(rows.get(wrong));
       }
       if (wrong < rows.size()) {
         Asked row = rows.get(wrong);
@@ -178,9 +239,8 @@ final class EarlierEdges {
   }
 
   private Guard guess(Asked row) {
-    EdgeId id = row.link().edge();
-    EdgePattern edge = new EdgePattern(id.from(), id.type(), id.to(), id.key());
-    Map<String, @Nullable Object> values = named.othersOf(row.link());
+    EdgePattern edge = patternOf(row.link().edge());
+    Map<String, @Nullable Object> values = new HashMap<>(row.link().update().set());
     values.values().removeIf(EarlierEdges::hasNaN); // A guard finds it equal to nothing.
     return isExpected(row) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
   }
@@ -192,6 +252,7 @@ final class EarlierEdges {
   }
 
   private void countRepeat(Asked row) {
+    present.add(row.link().edge());
     if (repeats++ == 0) {
       firstRepeat = row.origin().apply(row.line());
     }
@@ -212,11 +273,13 @@ final class EarlierEdges {
 
   private void ask(Shape shape, List<Asked> rows) {
     Map<List<Object>, Map<String, Object>> byEnds = new LinkedHashMap<>();
+    Map<EdgeId, List<Object>> valuesByEdge = new HashMap<>();
     for (int place = 0; place < rows.size(); place++) {
       Asked row = rows.get(place);
       EdgeId edge = row.link().edge();
-      List<Object> values = new ArrayList<>();
-      named.othersOf(row.link()).forEach((name, value) -> values.add(Arrays.asList(name, value)));
+      // Rows that leave a declared key empty are one edge.
+      List<Object> values = valuesByEdge.computeIfAbsent(edge, _ -> new ArrayList<>());
+      row.link().update().set().forEach((name, value) -> values.add(Arrays.asList(name, value)));
       byEnds
           .computeIfAbsent(List.of(edge.from().id(), edge.to().id()), _ -> new HashMap<>())
           .put(
@@ -233,10 +296,10 @@ final class EarlierEdges {
         WHERE labels(a)[0] = $from AND labels(b)[0] = $to
         MATCH (a)-[e:%2$s]->(b)
         WITH a, b, e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
-        WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0], coalesce(
-          any(p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1])), false)] END) AS answers
+        WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0],
+          [p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1]) | [p[0], e[p[0]]]]] END) AS answers
         UNWIND answers AS answer
-        RETURN answer[1] AS differs, edges, answer[0] AS place ORDER BY place
+        RETURN answer[1] AS differing, edges, answer[0] AS place ORDER BY place
         """
             .formatted(
                 Loader.quoted(shape.from()),
@@ -246,8 +309,11 @@ final class EarlierEdges {
         Loader.rows(
             client, query, Map.of("pairs", pairs, "from", shape.from(), "to", shape.to()))) {
       Asked row = rows.get(((Long) requireNonNull(answer.getLast())).intValue());
-      if ((Boolean) requireNonNull(answer.getFirst())) {
-        throw row.overwrites();
+      for (Object differing : (List<?>) requireNonNull(answer.getFirst())) {
+        List<?> stored = (List<?>) differing;
+        if (!named.has(row.link().edge(), (String) stored.getFirst(), stored.getLast())) {
+          throw overwrites(row);
+        }
       }
       countRepeat(row);
       if (row.link().edge().key().equals(LAST_QUERIED_KEY)) {

@@ -7,8 +7,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The edges in the CSV files of one import: how many of each type, the parallel, the dangling. */
@@ -24,6 +26,7 @@ final class EdgeCensus {
   private final VertexCatalog vertices;
   private final Import.Rules rules;
   private final Map<String, Rows> byType = new LinkedHashMap<>();
+  private final Set<String> unnamedTypes = new LinkedHashSet<>();
   private final LongSet missingEnds = new LongOpenHashSet();
   private long rowsWithOutsideEnds;
   private long rowsWithUnknownEnds;
@@ -57,12 +60,19 @@ final class EdgeCensus {
     }
   }
 
-  /** The types that have rows of which each is an edge of its own. */
-  List<String> typesOfSeparateRows() {
-    return byType.entrySet().stream()
-        .filter(type -> type.getValue().separate().size() > 0)
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Notes that a row of this type may stand for another edge than the graph has at its place. */
+  void countUnnamed(String type) {
+    unnamedTypes.add(type);
+  }
+
+  List<String> typesOfUnnamedRows() {
+    return List.copyOf(unnamedTypes);
+  }
+
+  /** Whether a type has rows that are one edge if they are alike. */
+  boolean hasMergingRows(String type) {
+    Rows rows = byType.get(type);
+    return rows != null && rows.merging().size() > 0;
   }
 
   /** Counts a row that is skipped, since an end is empty, or in none of several labels. */

@@ -25,6 +25,8 @@ final class EdgeLayout implements CsvSource.Layout {
   /** Whether rows with the same ends, type and key are one edge. */
   private final boolean merges;
 
+  private boolean hasUnnamedRows;
+
   /** {@code givenType} is the one on the command line, or empty. */
   EdgeLayout(
       Header header,
@@ -63,6 +65,10 @@ final class EdgeLayout implements CsvSource.Layout {
     EdgeId edge = edge(row);
     if (edge != null) {
       edges.count(edge, merges);
+      if (!merges || (keyColumn != null && edge.key().isEmpty() && !edges.mergesParallel())) {
+        hasUnnamedRows = true;
+        edges.countUnnamed(edge.type());
+      }
     } else if (!refersToNothing(row)) {
       edges.countUnknownEnd();
     }
@@ -84,6 +90,11 @@ final class EdgeLayout implements CsvSource.Layout {
   @Override
   public boolean keepsRowsApart() {
     return !merges;
+  }
+
+  @Override
+  public boolean hasUnnamedRows() {
+    return hasUnnamedRows;
   }
 
   @Override

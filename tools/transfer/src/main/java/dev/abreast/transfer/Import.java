@@ -244,6 +244,11 @@ public final class Import {
     List<Bookmark> existing = Reruns.awaitOthers(client, bookmark(null), this::canGoOn, report);
     Reruns.Start start = reruns.findStart(existing);
     Bookmark bookmark = bookmark(start);
+    List<Source> jsonLines = sources.stream().filter(CommitFile.class::isInstance).toList();
+    EarlierEdges earlierEdges =
+        overwritesEdges || start != null
+            ? null
+            : new EarlierEdges(client, edgeSources, jsonLines, edges);
     if (hasBegun(existing)) {
       report.accept("Going on where an earlier run stopped");
     } else {
@@ -256,17 +261,8 @@ public final class Import {
       reruns.refuseRepeats(bookmark, existing, start);
       if (start == null) {
         catalog.labels().forEach(label -> refuseTwins(graph, label));
-        // Input that starts over meets its own edges.
-        boolean startsOver =
-            existing.stream()
-                .anyMatch(other -> !other.isUnused() && other.id().equals(bookmark.id()));
-        if (!overwritesEdges && !startsOver) {
-          new EarlierEdges(client)
-              .check(
-                  edgeSources,
-                  sources.stream().filter(CommitFile.class::isInstance).toList(),
-                  edges.typesOfSeparateRows())
-              .forEach(report);
+        if (earlierEdges != null) {
+          earlierEdges.checkAll().forEach(report);
           edges.numberAnew();
         }
       } else {
@@ -303,7 +299,9 @@ public final class Import {
             reruns.markRefusal(source, line).forEach(marks::add);
             return marks;
           };
-      Consumer<Batch> out = batch -> loader.add(batch, passed.replaceIn(batch), atRefusal);
+      EarlierEdges watch =
+          earlierEdges != null && earlierEdges.covers(sources.get(source)) ? earlierEdges : null;
+      Consumer<Batch> out = batch -> loader.add(passed.replaceIn(batch), atRefusal, watch);
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {
@@ -311,6 +309,9 @@ public final class Import {
       }
     }
     long revision = loader.finish();
+    if (earlierEdges != null) {
+      earlierEdges.laterNotes().forEach(report);
+    }
     changes = progress.done() - loader.earlierChanges();
     if (loader.earlierChanges() > 0) {
       report.accept(

@@ -1,5 +1,7 @@
 package dev.abreast.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.client.Client;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Mentions;
@@ -26,7 +28,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,35 +49,29 @@ final class Loader {
    * @param commit the batch's own, or what is left to do once that has applied
    * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
    *     null if the input can't be corrected
-   * @param substitute the same lines, to be tried if a constraint refuses one that differs there
+   * @param edges gives further guards, if the batch must overwrite no edge
    */
   private record Step(
       long number,
       Batch batch,
       Commit commit,
       @Nullable LongFunction<List<Change>> atRefusal,
-      Batch substitute) {
-    boolean hasSubstituteFor(long line) {
-      List<Change> written = batch.commit().changes();
-      return IntStream.range(0, written.size())
-          .filter(i -> batch.lineOf(i) == line)
-          .anyMatch(i -> !written.get(i).equals(substitute.commit().changes().get(i)));
-    }
-
-    Step substituted() {
-      return new Step(number, substitute, substitute.commit(), atRefusal, substitute);
+      @Nullable EarlierEdges edges) {
+    Commit guarded() {
+      return edges == null ? commit : new Commit(edges.guardsFor(batch), commit.changes());
     }
 
     Step from(long line) {
       Batch rest = batch.from(line);
-      return new Step(number, rest, rest.commit(), atRefusal, substitute.from(line));
+      return new Step(number, rest, rest.commit(), atRefusal, edges);
     }
   }
 
   /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
    */
-  private record Sent(Step step, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
+  private record Sent(
+      Step step, List<Guard> guards, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
 
   private record Refusal(long line, Failure failure) {}
 
@@ -120,12 +115,13 @@ final class Loader {
 
   /** For input that can't be corrected. After a refusal, a later run tries the same batch again. */
   void add(Batch batch) {
-    add(batch, batch, null);
+    add(batch, null, null);
   }
 
   /** If the data refuses a line, {@code atRefusal}'s changes follow the lines before it. */
-  void add(Batch batch, Batch substitute, @Nullable LongFunction<List<Change>> atRefusal) {
-    Step whole = new Step(++batches, batch, batch.commit(), atRefusal, substitute);
+  void add(
+      Batch batch, @Nullable LongFunction<List<Change>> atRefusal, @Nullable EarlierEdges edges) {
+    Step whole = new Step(++batches, batch, batch.commit(), atRefusal, edges);
     if (batches <= claim.earlierBatches()) {
       passOver(batch.commit().changes().size());
       return;
@@ -214,8 +210,8 @@ final class Loader {
 
   private CompletableFuture<Outcome> send(Step step) {
     claim.requireNoLongPause();
-    Commit commit = claim.chained(step.number(), step.commit());
-    inFlight.add(new Sent(step, inFlight.isEmpty(), commit(commit)));
+    Commit commit = claim.chained(step.number(), step.guarded());
+    inFlight.add(new Sent(step, commit.guards(), inFlight.isEmpty(), commit(commit)));
     return inFlight.getLast().outcome();
   }
 
@@ -227,7 +223,7 @@ final class Loader {
     if (failure != null) {
       throw stop(step, applyLinesBefore(step, failure));
     }
-    var _ = send(new Step(step.number(), step.batch(), after, null, step.batch()));
+    var _ = send(new Step(step.number(), step.batch(), after, null, null));
   }
 
   /** The client says so at once, and sends nothing. */
@@ -274,13 +270,15 @@ final class Loader {
           }
           sendAllAgain(oldest.step());
         }
+        case Failure failure
+            when failure.code() == ErrorCode.GUARD_FAILED && oldest.step().edges() != null -> {
+          requireNonNull(oldest.step().edges()).onFailed(oldest.guards().get(failure.index()));
+          sendAllAgain(oldest.step());
+        }
         case Failure failure -> {
           Step step = oldest.step();
           Refusal refusal = applyLinesBefore(step, failure);
-          ErrorCode code = refusal.failure().code();
-          if (code == ErrorCode.BAD_VALUE && step.hasSubstituteFor(refusal.line())) {
-            sendAllAgain(step.from(refusal.line()).substituted());
-          } else if (code == ErrorCode.TOO_LARGE
+          if (refusal.failure().code() == ErrorCode.TOO_LARGE
               && !step.batch().before(refusal.line()).isEmpty()) {
             // Lines share the limits of their commit, so one is too large only if it comes first.
             sendAllAgain(step.from(refusal.line()));

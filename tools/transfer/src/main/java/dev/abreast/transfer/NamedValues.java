@@ -1,16 +1,17 @@
 package dev.abreast.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
+import dev.abreast.protocol.ValueJson;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The properties that an import overwrites on edges that it names in full, as a line of JSON does.
- * Their old values go in any case, so a row with no key can't be what loses them.
+ * The values that an import sets on edges that it names in full, as a line of JSON does. A row with
+ * no key may overwrite such a value, since the input itself holds it.
  */
 final class NamedValues {
   /** Bounds its memory. A value that it misses can only be refused. */
@@ -20,23 +21,21 @@ final class NamedValues {
 
   void add(Change.Link link) {
     if (hashes.size() < MOST_HASHES) {
-      long edge = hash(link.edge());
-      if (link.update().replace()) {
-        hashes.add(edge);
-      } else {
-        link.update().set().keySet().forEach(name -> hashes.add(HashBag.hash(edge, name)));
-      }
+      hashes.add(hash(link.edge()));
+      link.update().set().forEach((name, value) -> hashes.add(hash(link.edge(), name, value)));
     }
   }
 
-  /** What a row sets apart from these. */
-  Map<String, @Nullable Object> othersOf(Change.Link row) {
-    long edge = hash(row.edge());
-    Map<String, @Nullable Object> values = new HashMap<>(row.update().set());
-    values
-        .keySet()
-        .removeIf(name -> hashes.contains(edge) || hashes.contains(HashBag.hash(edge, name)));
-    return values;
+  boolean hasAnyOf(EdgeId edge) {
+    return hashes.contains(hash(edge));
+  }
+
+  boolean has(EdgeId edge, String name, @Nullable Object value) {
+    return hashes.contains(hash(edge, name, value));
+  }
+
+  private static long hash(EdgeId edge, String name, @Nullable Object value) {
+    return HashBag.hash(HashBag.hash(hash(edge), name), new String(ValueJson.encode(value), UTF_8));
   }
 
   private static long hash(EdgeId edge) {

@@ -2,6 +2,7 @@ package dev.abreast.transfer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
@@ -21,17 +22,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets input that passes a unique value from one vertex to another be loaded again from its start.
  *
  * <p>Once the rows {@code 1,A}, {@code 1,B} and {@code 2,A} are loaded, a constraint refuses the
- * first of them. So this finds the last place in the input at which all the unique values that it
- * changes are as the graph has them. Before that place, a batch that is refused sets those values
- * in place of its own. A later row would have set each anyway, so from that place on the graph is
- * the same.
+ * first of them. So this finds the last place in the input at which the vertices whose unique
+ * values it changes are as the graph has them. If the graph also has a value where the input passes
+ * it, an earlier run has come that far. Those vertices then keep their unique values up to that
+ * place, and get only the last of their other values. So from that place on the graph is the same,
+ * and a run that stops before it has taken nothing back.
  */
 final class PassedValues {
   /** These bound its memory. A row that it misses can only be refused. */
@@ -46,15 +50,21 @@ final class PassedValues {
   private record Property(VertexId vertex, String name) {}
 
   private final Client client;
+  private Set<Object> unique = Set.of();
 
-  /** What the graph has for each unique property to which the input gives several values. */
-  private final Map<Property, @Nullable Object> stored = new HashMap<>();
+  /** The vertices to which the input gives several values of one unique property. */
+  private final Set<VertexId> changing = new HashSet<>();
+
+  /** What the graph has for their unique properties. */
+  private Map<Property, @Nullable Object> stored = Map.of();
+
+  /** Where each of their properties is last set, up to {@link #loadedPlace}. */
+  private final Map<Property, Long> lastPlaces = new HashMap<>();
 
   /** Places count the puts of a pass over the input. */
   private long place;
 
   private long loadedPlace;
-  private boolean isRepeatable;
 
   PassedValues(Client client) {
     this.client = client;
@@ -62,46 +72,98 @@ final class PassedValues {
 
   /** {@code sources} are all those that put vertices, in their order. */
   void find(List<Source> sources) throws IOException {
-    Set<Object> unique = uniqueNames();
+    unique = uniqueNames();
     if (unique.isEmpty()) {
       return;
     }
-    Set<Property> changing = new HashSet<>();
-    var firstValues = new Long2IntOpenHashMap();
-    forEachValue(
-        sources,
-        unique,
-        (property, value) -> {
-          long key = HashBag.hash(HashBag.hash(0, property.vertex()), property.name());
-          int hash = Objects.hashCode(value);
-          if (firstValues.getOrDefault(key, hash) != hash && changing.size() < MOST_CHANGING) {
-            changing.add(property);
-          } else if (firstValues.size() < MOST_HASHES) {
-            firstValues.putIfAbsent(key, hash);
-          }
-        });
+    findChanging(sources);
     if (changing.isEmpty()) {
       return;
     }
-    changing.stream()
-        .collect(groupingBy(property -> List.of(property.vertex().label(), property.name())))
-        .values()
-        .forEach(alike ->
-            alike.stream().gather(Gatherers.windowFixed(IDS_IN_A_READ)).forEach(this::readStored));
-    Set<Property> differing = new HashSet<>();
+    stored =
+        read(
+            changing.stream()
+                .flatMap(
+                    vertex -> unique.stream().map(name -> new Property(vertex, (String) name))));
+    findLoadedPlace(sources);
+    if (loadedPlace == 0 || !hasBeenPassedOn(sources)) {
+      loadedPlace = 0;
+      return;
+    }
+    Set<VertexId> present = stored.keySet().stream().map(Property::vertex).collect(toSet());
     forEachValue(
         sources,
-        unique,
-        (property, value) -> {
-          if (changing.contains(property) && !Objects.equals(value, stored.get(property))) {
-            differing.add(property);
-          } else if (differing.remove(property) && differing.isEmpty()) {
-            loadedPlace = place;
+        (property, _) -> {
+          if (place <= loadedPlace && present.contains(property.vertex())) {
+            lastPlaces.put(property, place);
           }
         });
   }
 
-  /** What to load if the next batch of the input is refused. */
+  private void findChanging(List<Source> sources) throws IOException {
+    var firstValues = new Long2IntOpenHashMap();
+    forEachUniqueValue(
+        sources,
+        (property, value) -> {
+          long key = HashBag.hash(HashBag.hash(0, property.vertex()), property.name());
+          int hash = Objects.hashCode(value);
+          if (firstValues.getOrDefault(key, hash) != hash
+              && changing.size() < MOST_CHANGING / unique.size()) {
+            changing.add(property.vertex());
+          } else if (firstValues.size() < MOST_HASHES) {
+            firstValues.putIfAbsent(key, hash);
+          }
+        });
+  }
+
+  private void findLoadedPlace(List<Source> sources) throws IOException {
+    Set<Property> differing = new HashSet<>();
+    forEachPut(
+        sources,
+        put -> {
+          if (!changing.contains(put.vertex())) {
+            return;
+          }
+          put.update()
+              .set()
+              .forEach((name, value) -> {
+                Property property = new Property(put.vertex(), name);
+                if (unique.contains(name) && !Objects.equals(value, stored.get(property))) {
+                  differing.add(property);
+                } else {
+                  differing.remove(property);
+                }
+              });
+          loadedPlace = differing.isEmpty() ? place : loadedPlace;
+        });
+  }
+
+  /** Whether a value from before the loaded place is with a vertex that a later row gives it to. */
+  private boolean hasBeenPassedOn(List<Source> sources) throws IOException {
+    Map<List<Object>, VertexId> givers = new HashMap<>();
+    Set<Map.Entry<Property, Object>> taken = new HashSet<>();
+    forEachUniqueValue(
+        sources,
+        (property, value) -> {
+          if (value == null) {
+            return;
+          }
+          List<Object> key = List.of(property.name(), value);
+          VertexId giver = givers.get(key);
+          if (giver != null && !giver.equals(property.vertex()) && taken.size() < MOST_CHANGING) {
+            taken.add(Map.entry(property, value));
+          }
+          if (place < loadedPlace
+              && changing.contains(property.vertex())
+              && givers.size() < MOST_CHANGING) {
+            givers.putIfAbsent(key, property.vertex());
+          }
+        });
+    Map<Property, @Nullable Object> held = read(taken.stream().map(Map.Entry::getKey));
+    return taken.stream().anyMatch(each -> each.getValue().equals(held.get(each.getKey())));
+  }
+
+  /** What to load for the next batch of the input. */
   Batch replaceIn(Batch batch) {
     if (place >= loadedPlace) {
       return batch;
@@ -109,42 +171,59 @@ final class PassedValues {
     List<Change> changes = new ArrayList<>();
     for (Change change : batch.commit().changes()) {
       changes.add(
-          change instanceof Change.Put put && ++place < loadedPlace ? withStored(put) : change);
+          change instanceof Change.Put put && ++place < loadedPlace
+              ? withoutOldValues(put)
+              : change);
     }
     return new Batch(new Commit(List.of(), changes), batch.lines(), batch.origin());
   }
 
-  private Change withStored(Change.Put put) {
+  private Change withoutOldValues(Change.Put put) {
     Update own = put.update();
-    Map<String, @Nullable Object> set = new LinkedHashMap<>(own.set());
-    set.replaceAll((name, value) -> stored.getOrDefault(new Property(put.vertex(), name), value));
+    Map<String, @Nullable Object> set = new LinkedHashMap<>();
+    own.set()
+        .forEach((name, value) -> {
+          Property property = new Property(put.vertex(), name);
+          if (stored.containsKey(property)) {
+            set.put(name, stored.get(property));
+          } else if (own.replace() || lastPlaces.getOrDefault(property, place) == place) {
+            set.put(name, value);
+          }
+        });
     return new Change.Put(
         put.vertex(), new Update(set, own.add(), own.replace(), own.ifExists(), own.labels()));
   }
 
-  /** Gives the values of these properties, up to the first change that is not safe to repeat. */
-  private void forEachValue(
-      List<Source> sources, Set<Object> names, BiConsumer<Property, @Nullable Object> out)
+  private void forEachUniqueValue(List<Source> sources, BiConsumer<Property, @Nullable Object> out)
       throws IOException {
-    isRepeatable = true;
-    for (Source source : sources) {
-      source.read(batch -> {
-        isRepeatable &= CommitFile.hasOnlyChanges(batch.commit());
-        for (Change change : batch.commit().changes()) {
-          isRepeatable &= CommitFile.isRepeatable(Commit.of(change));
-          if (isRepeatable && change instanceof Change.Put put) {
-            place++;
+    forEachValue(
+        sources,
+        (property, value) -> {
+          if (unique.contains(property.name())) {
+            out.accept(property, value);
+          }
+        });
+  }
+
+  private void forEachValue(List<Source> sources, BiConsumer<Property, @Nullable Object> out)
+      throws IOException {
+    forEachPut(
+        sources,
+        put ->
             put.update()
                 .set()
-                .forEach((name, value) -> {
-                  if (names.contains(name)) {
-                    out.accept(new Property(put.vertex(), name), value);
-                  }
-                });
+                .forEach((name, value) -> out.accept(new Property(put.vertex(), name), value)));
+  }
+
+  private void forEachPut(List<Source> sources, Consumer<Change.Put> out) throws IOException {
+    Source.forEachRepeatable(
+        sources,
+        change -> {
+          if (change instanceof Change.Put put) {
+            place++;
+            out.accept(put);
           }
-        }
-      });
-    }
+        });
     place = 0;
   }
 
@@ -163,8 +242,22 @@ final class PassedValues {
     return names;
   }
 
+  /** It leaves out those of vertices that the graph lacks. */
+  private Map<Property, @Nullable Object> read(Stream<Property> properties) {
+    Map<Property, @Nullable Object> values = new HashMap<>();
+    for (List<Property> alike :
+        properties
+            .collect(groupingBy(each -> List.of(each.vertex().label(), each.name())))
+            .values()) {
+      alike.stream()
+          .gather(Gatherers.windowFixed(IDS_IN_A_READ))
+          .forEach(page -> read(page, values));
+    }
+    return values;
+  }
+
   /** They all have one label and one name. */
-  private void readStored(List<Property> properties) {
+  private void read(List<Property> properties, Map<Property, @Nullable Object> values) {
     String label = properties.getFirst().vertex().label();
     String name = properties.getFirst().name();
     String query =
@@ -172,7 +265,7 @@ final class PassedValues {
             .formatted(Loader.quoted(label), Loader.quoted(name));
     List<Object> ids = properties.stream().map(property -> property.vertex().id()).toList();
     for (var row : Loader.rows(client, query, Map.of("ids", ids, "label", label))) {
-      stored.put(
+      values.put(
           new Property(new VertexId(label, requireNonNull(row.getFirst())), name), row.getLast());
     }
   }
