@@ -16,6 +16,9 @@ Cutting was chosen so that one row would not stop a whole database.
 
 The follower stops, and names the column. A long id is still cut, since it only names its vertex.
 
+A check from the time of the cut still asked that the follower go on past a `bytea` of 9 MB. Its text has 18,000,002 characters, and a vertex holds 16 MiB. So going on means storing something other than the manual's text, which is this bug, and no follower can pass both checks.
+Base64 would hold up to 12 MiB, but queries would then see two encodings in one column.
+
 ## Test
 
 `FollowTest`: `aValueThatFitsNoVertexStopsIt` and `anArrayOfDoublesCountsByItsStoredSize`. They replace the two tests that asked for the cut.
