@@ -12,15 +12,15 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -70,8 +70,8 @@ final class EarlierEdges {
   private final List<String> types;
   private final List<String> inUse;
 
-  /** Of the batch that was last compared, the edges that the graph has. */
-  private final Set<EdgeId> present = new HashSet<>();
+  /** The hashes of the edges that have been found and compared. */
+  private final LongSet present = new LongOpenHashSet();
 
   private long repeats;
   private String firstRepeat = "";
@@ -79,7 +79,7 @@ final class EarlierEdges {
   private boolean isLoading;
   private @Nullable Guard lastFailed;
 
-  /** Whether each batch is compared as it is sent, since some edges have been found. */
+  /** Whether each batch is compared as it is sent, since {@link #present} lacks some edges. */
   private boolean looksFirst;
 
   EarlierEdges(Client client, List<CsvSource> tables, List<Source> jsonLines, EdgeCensus census)
@@ -110,7 +110,6 @@ final class EarlierEdges {
       source.read(batch -> compare(batch, inUse));
     }
     hasWarned = repeats > 0;
-    looksFirst = hasWarned;
     return hasWarned ? List.of(warning("%,d".formatted(repeats))) : List.of();
   }
 
@@ -127,7 +126,7 @@ final class EarlierEdges {
     }
     return batch.commit().changes().stream()
         .map(change -> ((Change.Link) change).edge())
-        .filter(edge -> hasNoKey(edge, types) && !present.contains(edge))
+        .filter(edge -> hasNoKey(edge, types) && !present.contains(NamedValues.hash(edge)))
         .<Guard>map(edge -> new Guard.Absent(patternOf(edge)))
         .toList();
   }
@@ -182,7 +181,10 @@ final class EarlierEdges {
   }
 
   private void compare(Batch batch, List<String> ofTypes) {
-    present.clear();
+    if (present.size() > NamedValues.MOST_HASHES) {
+      present.clear();
+      looksFirst = true;
+    }
     List<Asked> guarded = new ArrayList<>();
     Map<Shape, List<Asked>> byShape = new LinkedHashMap<>();
     List<Change> changes = batch.commit().changes();
@@ -252,7 +254,7 @@ final class EarlierEdges {
   }
 
   private void countRepeat(Asked row) {
-    present.add(row.link().edge());
+    present.add(NamedValues.hash(row.link().edge()));
     if (repeats++ == 0) {
       firstRepeat = row.origin().apply(row.line());
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamedValues {
   /** Bounds its memory. A value that it misses can only be refused. */
-  private static final long MOST_HASHES = Runtime.getRuntime().maxMemory() / 300;
+  static final long MOST_HASHES = Runtime.getRuntime().maxMemory() / 300;
 
   private final LongSet hashes = new LongOpenHashSet();
 
@@ -38,7 +38,7 @@ final class NamedValues {
     return HashBag.hash(HashBag.hash(hash(edge), name), new String(ValueJson.encode(value), UTF_8));
   }
 
-  private static long hash(EdgeId edge) {
+  static long hash(EdgeId edge) {
     long kind = HashBag.hash(HashBag.hash(0, edge.type()), edge.key());
     return HashBag.hash(HashBag.hash(kind, edge.from()), edge.to());
   }
