@@ -20,3 +20,6 @@ Following the vertices that have both labels was rejected. Those aren't counted 
 
 ## Cost
 The rules are prepared again whenever such a first label gets its first vertex or loses its last. Speed was not measured.
+
+A tester, a model, later measured it: with 990 constraints, a label that empties and refills got 250 commits a second, against 12,000 on 0.9.1. That is a known issue.
+The cure is to prepare again only the rules of the label that changed. It has not been built, since the count of keys depends on when `Triggers` are renewed, and so a slip would change outcomes.
