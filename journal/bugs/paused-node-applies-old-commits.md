@@ -12,7 +12,8 @@ The cluster forgets a writer after a day, and a commit in a socket doesn't say h
 
 ## Fix
 A node whose feed has not ticked for an hour refuses all commits with `unavailable`, for ten seconds of running (`LongPause`). That covers its queue, its sockets and its children's links.
-It needs nothing of the client. With the fix, none of the 200 applied twice, through a replica or through a deposed leader. An only voter is exempt, since nothing can happen without it.
+It needs nothing of the client. With the fix, none of the 200 applied twice, through a replica or through a deposed leader.
+At first an only voter was exempt, since nothing happens without it. A tester, a model, showed that its first entry ages the writers by the whole pause, so a held resend applied twice.
 
 A suspended machine's monotonic clock may stand still, so it notices no pause. But nothing reaches its sockets meanwhile either. Only a commit that was inside it at that moment, and not yet on a link, is left.
 
@@ -22,7 +23,7 @@ The cluster sees the same history in both runs, so it can't refuse the first. To
 Only the sender can tell them apart, by a `deadline`. `testing/known-issues/recovery/commit-held-for-days-applies-twice.js` shows that case.
 
 ## Test
-`FeedTest.aCommitThatANodeHasHeldForOverAnHourNeverApplies` failed without the fix.
+`FeedTest.aCommitThatANodeHasHeldForOverAnHourNeverApplies` and `norDoesOneThatAnOnlyVoterHasHeld` failed without the fix.
 
 ## Cost
 After a pause of over an hour, a node takes no commits for ten seconds, though it may be ready sooner. The clients move to another node, or try again.

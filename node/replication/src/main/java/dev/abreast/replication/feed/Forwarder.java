@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +88,6 @@ final class Forwarder {
   private final long maxPendingBytes;
   private final RateLimitedAction pacer;
   private final LongPause pause;
-  private final BooleanSupplier isOnlyVoter;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
   private final LinkedHashMap<Long, Flight> flights = new LinkedHashMap<>();
   private final Map<Child, Long> arriving = new LinkedHashMap<>();
@@ -107,8 +105,7 @@ final class Forwarder {
   private long refused;
   private long unknown;
 
-  Forwarder(Environment environment, long maxPendingBytes, BooleanSupplier isOnlyVoter) {
-    this.isOnlyVoter = isOnlyVoter;
+  Forwarder(Environment environment, long maxPendingBytes) {
     pause = new LongPause(environment);
     this.maxPendingBytes = maxPendingBytes;
     this.environment = environment;
@@ -243,8 +240,7 @@ final class Forwarder {
   }
 
   private void flush() {
-    // While an only voter stands still, no other attempt can apply and no writer is forgotten.
-    if (pause.hasJustEnded() && !isOnlyVoter.getAsBoolean()) {
+    if (pause.hasJustEnded()) {
       refuseQueued(0, JUST_WOKEN);
     }
     while (upstream != null

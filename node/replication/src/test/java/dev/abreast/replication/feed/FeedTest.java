@@ -83,8 +83,9 @@ class FeedTest {
     assertThat(later.answer).isInstanceOf(Committed.class);
   }
 
+  /** Its first entry ages the writers by the whole pause. */
   @Test
-  void anOnlyVoterTurnsNoCommitAwayAfterAnHourOfPause() {
+  void norDoesOneThatAnOnlyVoterHasHeld() {
     try (SimCluster alone = new SimCluster(7, 1)) {
       alone.add(1).network.run(8_000);
       SimNode voter = alone.leader();
@@ -96,7 +97,7 @@ class FeedTest {
       SimClients.Attempt first = alone.clients.commit(voter);
       alone.network.run(1_000);
 
-      assertThat(first.answer).isInstanceOf(Committed.class);
+      assertThat(first.failedWith(ErrorCode.UNAVAILABLE)).isTrue();
     }
   }
 
