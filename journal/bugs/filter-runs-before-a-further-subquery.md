@@ -52,3 +52,9 @@ A tester, a model, found three faults that were worse than the leak, so we took 
 
 Three of the tester's finds had other causes. [A filter waited for a join](filter-waits-for-a-whole-join.md), and [a `none` guard failed for a rejected row](none-guard-fails-for-a-rejected-row.md).
 And the errors that [now count inside a permission](filter-beside-a-claim-fails-in-silence.md) told a value which a further permission hid. The refusal above covers those.
+
+## What a second tester found
+
+A model found failing alternatives in other spellings, such as a `CASE`, and loops that stop by a row's value before they come to a bad element. The check now starts from the tests whose errors count, and knows such loops.
+It also refused three forms that tell nothing: a filter that is itself an alternative, a permission that the caller can switch off, and `other <> user`.
+It still misses a permission on a vertex that a later clause finds, and one that is spelled with `OPTIONAL MATCH` or a count.

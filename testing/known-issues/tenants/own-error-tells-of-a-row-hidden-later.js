@@ -16,7 +16,10 @@ const {
 run(async () => {
   const [node] = await securedCluster();
   await mustCommit(node, [
-    { cypher: "CREATE (:Load {id: 1, carrier: 'bolt', price: 737, km: 0})<-[:SEALS]-(:Court {id: 1})" },
+    {
+      cypher:
+        "CREATE (:Load {id: 1, carrier: 'bolt', price: 737, km: 0})<-[:SEALS]-(:Court {id: 1})",
+    },
   ]);
   const query = `MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price = $guess
     WITH l, l.price / l.km AS rate WHERE NOT EXISTS { (l)<-[:SEALS]-(:Court) } RETURN rate`;

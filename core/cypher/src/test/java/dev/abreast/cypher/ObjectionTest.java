@@ -83,6 +83,7 @@ final class ObjectionTest {
         "CREATE (:Log) WITH 1 AS one OWN WHERE FAILS WITH l WHERE OPEN SET l.seen = true",
         "OWN WHERE EXISTS { (l)-[:AT]->() WHERE FAILS } WITH l WHERE OPEN",
         "OWN WITH l ORDER BY FAILS WHERE OPEN",
+        "OWN WHERE any(r IN $ranges WHERE l.price > r.least) WITH l WHERE l.dept = $auth.dept",
         "OWN WITH l, l.owner AS o, FAILS AS e WHERE o = $auth.sub AND e",
         "OWN WITH l AS m, FAILS AS e WHERE NOT (m)<-[:SEALS]-() AND e WITH m AS l",
         "OWN WITH collect(l) AS ls UNWIND ls AS l WITH l WHERE FAILS WITH l WHERE OPEN",
@@ -100,6 +101,10 @@ final class ObjectionTest {
   @ValueSource(
       strings = {
         "OWN WHERE l.price = $guess WITH l WHERE SECRET",
+        "OWN WHERE l.price > $x WITH l WHERE CASE WHEN $auth.admin THEN true ELSE l.code IN $codes END",
+        "OWN WHERE l.price > $x WITH l WHERE l.owner = $auth.sub OR l.since < timestamp() - $age",
+        "OWN WHERE l.price > $x MATCH (l)-->(d) WHERE d.owner = $auth.sub OR d.code IN $codes",
+        "OWN WHERE l.owner = $auth.sub OR any(k IN $keys WHERE l.price > k.least AND l.code = toLower(k.code))",
         "OWN WHERE (SECRET) AND (l.agent = $auth.sub OR l.price = $guess)",
         "OWN WHERE l.owner = $auth.sub OR (l.price = $guess AND l.code = toLower($code))",
         "OWN-[r*1..2]->() WHERE (SECRET) AND all(e IN r WHERE e.w = l.w + $guess)",
@@ -143,6 +148,9 @@ final class ObjectionTest {
         "OWN, (u:User {id: $auth.sub}) WHERE FAILS WITH l, u WHERE l.price > u.budget",
         "OWN WHERE FAILS MATCH (l)-[:AT]->()<-[:AT]-(:Truck {c: $auth.c}) WITH l, count(*) AS n",
         "OWN WHERE l.price = $guess AND (SECRET)",
+        "OWN WHERE l.owner = $auth.sub OR l.status IN $statuses OR l.kind = $kind",
+        "OWN WHERE FAILS WITH l WHERE NOT $onlyMine OR l.owner = $auth.sub",
+        "MATCH (u:User {id: $auth.sub})-->()-->(l) WHERE FAILS WITH DISTINCT u, l WHERE l <> u",
         "OWN WHERE (l.owner = $auth.sub OR FAILS) AND (l.agent = $auth.sub OR l.due < $x)",
         "MATCH (l:Load) WHERE EXISTS { (:User {id: $auth.sub})-->(l)-->(x) WHERE x.k IN $ks AND x.due < $x }",
         "UNWIND $pairs AS p OWN, (m:Load {c: $auth.c, ref: p.b}) WHERE l.ref = p.a"

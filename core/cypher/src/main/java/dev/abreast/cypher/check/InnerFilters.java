@@ -23,8 +23,8 @@ final class InnerFilters {
   private final Origins origins;
   private final Typing typing;
 
-  /** Whether it has marked a test that the caller can make fail for every row. */
-  boolean hasMarkedWilful;
+  /** The marked tests that the caller can make fail for every row. */
+  final List<Expr> wilful = new ArrayList<>();
 
   InnerFilters(Origins origins, Typing typing) {
     this.origins = origins;
@@ -79,7 +79,9 @@ final class InnerFilters {
     Set<Expr.Variable> rows = origins.storedIn(test);
     boolean counts =
         !rows.isEmpty() && allowed.containsAll(rows) && typing.mayFail(test) && !Forms.isFlag(test);
-    hasMarkedWilful |= counts && mayFailAtWill(test);
+    if (counts && mayFailAtWill(test)) {
+      wilful.add(test);
+    }
     return counts ? counting(test) : test;
   }
 

@@ -288,9 +288,11 @@ final class PlainForms extends Traversal {
       allowed.addAll(settings);
     }
     Expr marked = filters.mark(condition, allowed);
-    if (readsClaim && filters.hasMarkedWilful) {
+    boolean hasAlternatives = written instanceof Expr.Or && permissions.contains(written);
+    if ((readsClaim || hasAlternatives) && !filters.wilful.isEmpty()) {
       wilful.add(condition);
-      tellingErrors.failing.add(written);
+      tellingErrors.failing.put(
+          written, filter(filters.wilful, each -> allowed.containsAll(origins.storedIn(each))));
     }
     return marked;
   }

@@ -17,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,12 +40,13 @@ final class TellingErrors extends Traversal {
    * @param rows what it reads, and what was joined to that by then
    * @param causes those of its own errors
    */
-  private record Trial(Expr whole, Set<Variable> rows, Set<Expr> causes) {}
+  private record Trial(Expr whole, Expr test, Set<Variable> rows, Set<Expr> causes) {}
 
   /**
-   * The conditions with an {@linkplain InnerFilters inner filter} that the caller can make fail.
+   * The conditions with {@linkplain InnerFilters inner filters} that the caller can make fail, and
+   * those of the filters whose rows only other conditions allow.
    */
-  final Set<Expr> failing = new HashSet<>();
+  final Map<Expr, List<Expr>> failing = new HashMap<>();
 
   /**
    * The filters that {@linkplain InnerFilters#unlessFailed stand back} for those of their clause.
@@ -57,6 +60,9 @@ final class TellingErrors extends Traversal {
 
   private final List<Trial> trials = new ArrayList<>();
   private Set<Variable> exposed = new HashSet<>();
+
+  /** The rows that have themselves met a caller's value. A policy for those ends an objection. */
+  private final Set<Variable> tried = new HashSet<>();
 
   /** The vertices that a claim names, and what is computed from them alone. */
   private final Set<Variable> users = new HashSet<>();
@@ -190,10 +196,10 @@ final class TellingErrors extends Traversal {
     witnesses
         .subList(earlier, witnesses.size())
         .removeIf(each -> standingBack.contains(each.whole));
-    claims.stream().filter(failing::contains).forEach(each -> checkAlternatives(each, witnesses));
+    tests.stream().filter(failing::containsKey).forEach(each -> checkAlternatives(each, witnesses));
     for (Expr test : tests) {
       withSubqueries(test);
-      if (!origins.readsClaim(test) || failing.contains(test)) {
+      if (!origins.readsClaim(test) || failing.containsKey(test)) {
         errors.causesInCondition(test).forEach(this::expose);
       }
     }
@@ -211,17 +217,20 @@ final class TellingErrors extends Traversal {
 
   /** A test in an OR with a claim may be a second way to be allowed, as a secret code is. */
   private void checkAlternatives(Expr permission, List<Trial> witnesses) {
-    if (isOpen(permission)) {
-      return;
-    }
+    // Only a row with a null passes no bound, and arithmetic on that doesn't fail.
     List<Expr> causes =
-        Forms.alternatives(permission)
-            .filter(each -> !origins.readsClaim(each))
+        failing.getOrDefault(permission, List.of()).stream()
             .flatMap(each -> errors.causesInCondition(each).stream())
+            .filter(cause -> !(isOpen(permission) && errors.dependsOnRow(cause)))
             .toList();
     for (Trial trial : witnesses) {
-      if (!trial.causes.containsAll(causes)
-          && !Collections.disjoint(joined(trial.rows, derivations), rowsIn(permission))) {
+      // A row that passes one of the alternatives is visible.
+      boolean isAlternative =
+          trial.whole.equals(permission)
+              && Forms.alternatives(permission).anyMatch(trial.test::equals);
+      if (!isAlternative
+          && !trial.causes.containsAll(causes)
+          && !Collections.disjoint(joined(trial.rows, ways), rowsIn(permission))) {
         checker.objections.noteErrorInPermission(first(trial.rows));
       }
     }
@@ -240,13 +249,14 @@ final class TellingErrors extends Traversal {
     Origins.forEachLoop(whole, this::derive);
     return testsIn(whole)
         .filter(test -> origins.isSteered(test) && Origins.namedBy(test) == null)
-        .map(test -> new Trial(whole, guardedRowsOf(test), errors.causesInCondition(test)))
+        .map(test -> new Trial(whole, test, guardedRowsOf(test), errors.causesInCondition(test)))
         .filter(trial -> !trial.rows.isEmpty())
         .toList();
   }
 
   private static Stream<Expr> testsIn(Expr expr) {
     return switch (expr) {
+      case Expr.Quantified loop when loop.test() instanceof Expr.And -> testsIn(loop.test());
       case Expr.And _, Expr.Or _, Expr.Unary _, Expr.Case _, Expr.MapOf _ ->
           expr.children().stream().flatMap(TellingErrors::testsIn);
       default -> Stream.of(expr);
@@ -289,8 +299,11 @@ final class TellingErrors extends Traversal {
   }
 
   private boolean testsUser(Expr condition) {
+    boolean leavesOutUser =
+        condition instanceof Expr.Binary(var operator, Variable _, Variable _)
+            && operator == BinaryOperator.NOT_EQUAL;
     return origins.readsClaim(condition)
-        || (readsUser(condition) && !origins.mayBeFilter(condition));
+        || (readsUser(condition) && !origins.mayBeFilter(condition) && !leavesOutUser);
   }
 
   private boolean readsUser(Expr expr) {
@@ -309,10 +322,18 @@ final class TellingErrors extends Traversal {
         || !Collections.disjoint(Parts.freeVariables(test), verdicts);
   }
 
-  /** Whether the caller gives a bound, and so can let any row pass. Such a condition hides none. */
+  /** Whether the caller gives a bound or a switch, and so can let rows pass at will. */
   private boolean isOpen(Expr condition) {
     return Forms.alternatives(condition)
-        .anyMatch(each -> Forms.isBound(each) && each.children().stream().anyMatch(this::isFree));
+        .anyMatch(each ->
+            isSwitch(each)
+                || (Forms.isBound(each) && each.children().stream().anyMatch(this::isFree)));
+  }
+
+  private boolean isSwitch(Expr test) {
+    return test instanceof Expr.Unary(_, var operand)
+        ? isSwitch(operand)
+        : checker.parameters.isGiven(test);
   }
 
   /** Whether the caller chooses a value, or an operand of the arithmetic that gives it. */
@@ -337,7 +358,13 @@ final class TellingErrors extends Traversal {
     Set<Variable> rows = rowsIn(expr);
     rows.removeIf(each -> !origins.isUndeclared(each));
     Set<Variable> all = joined(rows, ways);
-    return Collections.disjoint(all, origins.accepted) ? Set.of() : all;
+    if (Collections.disjoint(all, origins.accepted)) {
+      return Set.of();
+    }
+    if (origins.isSteered(expr)) {
+      tried.addAll(rows);
+    }
+    return all;
   }
 
   private static Set<Variable> joined(Set<Variable> rows, List<Expr> joins) {
@@ -346,8 +373,11 @@ final class TellingErrors extends Traversal {
     return all;
   }
 
-  private static Variable first(Collection<Variable> rows) {
+  private Variable first(Collection<Variable> rows) {
     return Collections.min(
-        rows, Comparator.comparing(Variable::isUnnamed).thenComparingInt(Variable::slot));
+        rows,
+        Comparator.comparing((Variable each) -> !tried.contains(each))
+            .thenComparing(Variable::isUnnamed)
+            .thenComparingInt(Variable::slot));
   }
 }

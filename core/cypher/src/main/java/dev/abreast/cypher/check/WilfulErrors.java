@@ -48,11 +48,18 @@ final class WilfulErrors {
       case Expr.Binary test when test.operator().canFail() -> ifSteered(part);
       case Expr.Call _ -> ifSteered(part);
       case Expr.Property(var subject, _) -> misfit(subject, Types.ENTITY.or(Types.MAP));
-      case Expr.Quantified loop -> misfit(loop.list(), Types.LIST);
+      case Expr.Quantified loop ->
+          Stream.concat(misfit(loop.list(), Types.LIST), ifStopsByRow(loop));
       case Expr.Comprehension loop -> misfit(loop.list(), Types.LIST);
       case Expr.Reduce loop -> misfit(loop.list(), Types.LIST);
       default -> Stream.empty();
     };
+  }
+
+  /** Such a loop comes to an element that fails only if the row has not ended it before. */
+  private Stream<Expr> ifStopsByRow(Expr.Quantified loop) {
+    boolean mayFail = !origins.storedIn(loop).isEmpty() && !causesIn(loop.test()).isEmpty();
+    return mayFail && origins.isSteered(loop.list()) ? Stream.of(loop) : Stream.empty();
   }
 
   private Stream<Expr> misfit(Expr operand, Types wanted) {
