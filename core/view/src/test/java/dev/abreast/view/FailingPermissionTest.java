@@ -112,11 +112,14 @@ final class FailingPermissionTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 9})
   void soDoesOneBesideATestOfTheUser(long least) {
-    String query =
-        "MATCH (u:User {id: $auth.sub})-->(c) MATCH (l:Load) WHERE l.price > $least AND l.carrier = c.id"
-            + " AND (l.owner = u.id OR l.code = 1 / ($least - $least)) RETURN 1";
-    assertThat(answers(FeatureLevel.SEVEN, member(query, least)))
-        .containsOnly(ErrorCode.QUERY_FAILED);
+    for (String carrier : List.of("c.id", "$auth.carrier")) {
+      String query =
+          "MATCH (u:User {id: $auth.sub})-->(c) MATCH (l:Load {carrier: %s}) WHERE l.price > $least"
+                  .formatted(carrier)
+              + " AND (l.owner = u.id OR l.code = 1 / ($least - $least)) RETURN 1";
+      assertThat(answers(FeatureLevel.SEVEN, member(query, least)))
+          .containsOnly(ErrorCode.QUERY_FAILED);
+    }
   }
 
   /** Such an error would tell whether a row that the caller may not see passes the bound. */

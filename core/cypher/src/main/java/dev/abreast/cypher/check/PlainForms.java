@@ -391,7 +391,20 @@ final class PlainForms extends Traversal {
     // A claim that allows no row by itself doesn't make a filter of what joins it to the user.
     permissions.addAll(
         filter(joining(allowed, match), each -> !permissions.contains(each) && allowsRows(each)));
+    permissions.addAll(
+        filter(
+            match.conditions(),
+            each -> !permissions.contains(each) && hasSecondWay(each, anchors)));
     return permissions;
+  }
+
+  /** Whether it is like {@code l.owner = user.id OR l.code = toLower($code)}. */
+  private boolean hasSecondWay(Expr condition, Set<Variable> anchors) {
+    return origins.isSteered(condition)
+        && checker.typing.mayFail(condition)
+        && anchors.containsAll(origins.storedIn(condition))
+        && Forms.alternatives(condition)
+            .anyMatch(each -> origins.comparesElements(each) && !origins.mayBeFilter(each));
   }
 
   /** The conditions that compare what hops join to some variables with what they don't. */
