@@ -20,6 +20,7 @@ And a file that had grown cost a refused commit for each pair with many edges, s
 
 Adding an edge would double every corrected row. Telling a correction by the file's path would need a record that stays in the graph, and would still merge a daily `payments.csv`.
 The tester of the tools, a model, found that a row with an empty `:KEY` was never compared, since its file has that column. It now is, though such rows of one import still merge (`aRowWhoseKeyIsEmptyHasNone`).
+That tester also read that two lists with a NaN each passed for equal, and that guards compared no value with a NaN. Such rows now go to the query, however many edges are parallel (`aValueWithANaNIsComparedLikeAnyOther`).
 Edges that come after the check [are now compared too](resumed-import-overwrites-an-edge.md), and the exemption for lines of JSON [is narrower](guarded-line-lets-a-row-overwrite.md).
 
 **Two equal payments still merge, with a warning.** June's `payments.csv` can have the same path and bytes as May's. The command and the graph are then exactly those of a rerun, which the manual has always said changes nothing, so no import can get both right.

@@ -425,7 +425,7 @@ class ImportRerunTest extends InShell {
     commit("{'put':['A',1]},{'put':['A','b#2']}");
     String header =
         ":START_ID(A),:END_ID(A),n,x:double,at:datetime,tags:string[],for:duration,p:point";
-    String row = "1,b#2,%d,NaN,2027-01-05T10:00+02:00,a;b,P1M,'{latitude: 52.5, longitude: 13.4}'";
+    String row = "1,b#2,%d,0.5,2027-01-05T10:00+02:00,a;b,P1M,'{latitude: 52.5, longitude: 13.4}'";
     write("paid.csv", count + 1, i -> i == 0 ? header : row.formatted(i));
     load("--edges=PAID=paid.csv").result();
     write("paid.csv", count + 2, i -> i == 0 ? header : row.formatted(i));
@@ -437,6 +437,19 @@ class ImportRerunTest extends InShell {
     assertThat(other.exitCode()).isEqualTo(2);
     assertThat(other.err()).contains("other.csv, line " + (count + 1));
     assertThat(rows("MATCH ()-[p]->() RETURN count(DISTINCT p.n)")).isEqualTo("[[%d]]", count + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aValueWithANaNIsComparedLikeAnyOther(int count) throws Exception {
+    commit("{'put':['A',1]}");
+    String header = ":START_ID(A),:END_ID(A),x:double,xs:double[]";
+    write("paid.csv", count + 1, i -> i == 0 ? header : "1,1,NaN,NaN;1");
+    for (int run = 0; run < 2; run++) {
+      load("--edges=PAID=paid.csv").result();
+    }
+    write("paid.csv", count + 1, i -> i == 0 ? header : "1,1,NaN,NaN;" + (i == count ? 2 : 1));
+    assertThat(load("--edges=PAID=paid.csv").exitCode()).isEqualTo(2);
   }
 
   @Test

@@ -194,7 +194,11 @@ final class EarlierEdges {
       if (hasNoKey(edge, ofTypes)) {
         Shape shape = new Shape(edge.from().label(), edge.type(), edge.to().label());
         Asked row = new Asked(link, batch.lineOf(i), batch.origin());
-        boolean isForQuery = row.isAmongFirst() || named.hasAnyOf(edge);
+        // A guard finds a NaN equal to nothing.
+        boolean isForQuery =
+            row.isAmongFirst()
+                || named.hasAnyOf(edge)
+                || link.update().set().values().stream().anyMatch(EarlierEdges::hasNaN);
         (isForQuery ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded).add(row);
       }
     }
@@ -242,9 +246,9 @@ final class EarlierEdges {
 
   private Guard guess(Asked row) {
     EdgePattern edge = patternOf(row.link().edge());
-    Map<String, @Nullable Object> values = new HashMap<>(row.link().update().set());
-    values.values().removeIf(EarlierEdges::hasNaN); // A guard finds it equal to nothing.
-    return isExpected(row) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
+    return isExpected(row)
+        ? new Guard.Exists(edge, row.link().update().set())
+        : new Guard.Absent(edge);
   }
 
   private static boolean hasNaN(@Nullable Object value) {
@@ -291,7 +295,7 @@ final class EarlierEdges {
     List<Object> pairs = new ArrayList<>();
     byEnds.forEach((ends, byKey) -> pairs.add(List.of(ends.getFirst(), ends.getLast(), byKey)));
     // A pair has two ids, and its rows by what follows the end in their edges' element ids. A row
-    // has its place, and its properties as names and values. Two NaNs don't differ.
+    // has its place, and its properties as names and values. Only Java finds two NaNs equal.
     String query =
         """
         UNWIND $pairs AS pair MATCH (a:%1$s {id: pair[0]}), (b:%3$s {id: pair[1]})
@@ -299,7 +303,7 @@ final class EarlierEdges {
         MATCH (a)-[e:%2$s]->(b)
         WITH a, b, e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
         WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0],
-          [p IN row[1] WHERE e[p[0]] <> p[1] AND (e[p[0]] = e[p[0]] OR p[1] = p[1]) | [p[0], e[p[0]]]]] END) AS answers
+          [p IN row[1] WHERE e[p[0]] <> p[1] | [p[0], p[1], e[p[0]]]]] END) AS answers
         UNWIND answers AS answer
         RETURN answer[1] AS differing, edges, answer[0] AS place ORDER BY place
         """
@@ -312,8 +316,10 @@ final class EarlierEdges {
             client, query, Map.of("pairs", pairs, "from", shape.from(), "to", shape.to()))) {
       Asked row = rows.get(((Long) requireNonNull(answer.getLast())).intValue());
       for (Object differing : (List<?>) requireNonNull(answer.getFirst())) {
-        List<?> stored = (List<?>) differing;
-        if (!named.has(row.link().edge(), (String) stored.getFirst(), stored.getLast())) {
+        List<?> property = (List<?>) differing;
+        Object stored = property.getLast();
+        if (!stored.equals(property.get(1))
+            && !named.has(row.link().edge(), (String) property.getFirst(), stored)) {
           throw overwrites(row);
         }
       }
