@@ -19,7 +19,8 @@ And each condition that might be a permission allowed a row for all the others, 
 
 ## Fix
 
-Only comparisons that can't fail are made into one, so that changes no answer. If one is a bound, they also stay beside it, for an index.
+Only comparisons that can't fail are made into one, so that changes no answer. If one is a bound, or a read takes a value from an earlier clause, they also stay beside it, for an index.
+Within one `MATCH`, a read's equalities don't. Its plan would turn to their index at about 2,000 visits, and so tell a stored value that `TenantsTest` wants hidden. A large join of that form is a known issue.
 
 A comparison that joins a row to the user is a filter only if it is a bound or has a parameter. Only a permission that is no filter itself, and doesn't merely exclude rows, allows a row.
 The tester proposed to go by the written order, but the order of conditions must not matter. A vertex with a constant id needs no permission for a bound on it to be a filter.

@@ -1,4 +1,4 @@
-// A read joins loads to the user's trucks by one equality, and to the user by another. No index answers either, so it scans all loads for each truck.
+// One MATCH joins loads to the user's trucks by one equality, and to the user by another. No index answers either, so it scans all loads for each truck.
 // Good: it answers, and is not too_expensive. CONTROL=1 writes the permission first.
 const {
   CONTROL,
@@ -17,9 +17,9 @@ const {
 run(async () => {
   const old = setting("RELEASE");
   const [node] = await cluster({ ...secured(), java: jvm("2g"), launcher: old && release(old) });
-  const tests = ["l.truck = t.id", "l.carrier = u.carrier"];
-  const query = `MATCH (u:User {id: $auth.sub})-[:OWNS]->(t:Truck) MATCH (l:Load)
-    WHERE ${(CONTROL ? tests.reverse() : tests).join(" AND ").replace("t.id", "t.plate")} RETURN count(*)`;
+  const tests = ["l.truck = t.plate", "l.carrier = u.carrier"];
+  const query = `MATCH (u:User {id: $auth.sub})-[:OWNS]->(t:Truck), (l:Load)
+    WHERE ${(CONTROL ? tests.reverse() : tests).join(" AND ")} RETURN count(*)`;
   await define(node, { carried: { query } });
   const writer = await signIn(node, "write");
   await writer.must([{ put: ["User", "ann"], set: { carrier: "c0" } }]);

@@ -190,6 +190,16 @@ final class CheapPermissionTest {
             .isInstanceOf(Committed.class);
       }
 
+      graph.apply(
+          now + 10_000,
+          Commit.of(
+              new Change.Cypher(
+                  new Member(
+                      "MATCH (u:User) UNWIND range(1, 200) AS i CREATE (u)-[:WROTE]->(:Note {ref: 'R' + i})"))));
+      String noted =
+          "MATCH (u:User {id: $auth.sub})-[:WROTE]->(n) MATCH (l:Load) WHERE l.ref = n.ref AND l.carrier = u.carrier";
+      assertThat(workOf(query(noted), graph, 200)).isLessThan(2_000_000);
+
       String each = "UNWIND range(1, 200) AS i MATCH (l:Load {ref: 'R' + i})";
       assertThat(workOf(new Member(each + permission + " RETURN count(*)", claims), graph, 200))
           .isLessThan(1_000_000);

@@ -54,13 +54,23 @@ final class Comparisons {
       if (tests.size() > 1 && (joined.contains(row) || !isLedByPermission(tests))) {
         conditions.add(conditions.indexOf(tests.getFirst()), Forms.allOf(tests));
         // An index may answer all of some equalities at once. Beside a bound, it needs each alone.
-        if (joined.contains(row) || tests.stream().allMatch(Forms::isEquality)) {
+        if (joined.contains(row)
+            || (tests.stream().allMatch(Forms::isEquality) && !mayRepeat(tests, match))) {
           conditions.removeAll(tests);
         }
         left.removeAll(tests);
       }
     }
     return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
+  }
+
+  /** A view has no such index, and would scan the label for each row of the earlier clauses. */
+  private boolean mayRepeat(List<Expr> tests, Clause.Match match) {
+    Set<Variable> earlier = origins.storedIn(new Expr.ListOf(tests));
+    match.nodes().stream()
+        .filter(node -> !node.bound())
+        .forEach(node -> earlier.remove(node.variable()));
+    return !isOfCommit && !earlier.isEmpty();
   }
 
   private boolean comparesValues(Expr condition) {
