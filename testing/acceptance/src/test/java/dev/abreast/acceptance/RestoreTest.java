@@ -2,6 +2,7 @@ package dev.abreast.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.client.Client;
@@ -39,6 +40,28 @@ class RestoreTest extends InShell implements Http {
       _ -> {
         throw new AbreastException(OutcomeCodec.LEVEL_TOO_LOW);
       };
+
+  private Runnable onListing = () -> {};
+
+  @Test
+  void aRestoreThatAnotherHasOvertakenLoadsNothing() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Graph late = docs();
+        Graph rival = new Graph();
+        Client client = Client.connect("http://" + at(0))) {
+      rival.apply(0, Commit.of(new Change.Put(new VertexId("Doc", 2), Update.NONE)));
+      // A restore lists the definitions just after it has found the cluster empty.
+      onListing =
+          () -> {
+            onListing = () -> {};
+            assertThatNoException().isThrownBy(() -> restore(rival, client, "rival"));
+          };
+
+      assertThatThrownBy(() -> restore(late, client, "late")).hasMessageContaining("empty");
+
+      assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[2]]");
+    }
+  }
 
   @Test
   void definitionsThatMustWaitForAnUpgradeAreNotLeftOut() throws Exception {
@@ -141,6 +164,7 @@ class RestoreTest extends InShell implements Http {
 
   @Override
   public byte[] get(String path) {
+    onListing.run();
     return "{}".getBytes(UTF_8);
   }
 

@@ -70,6 +70,13 @@ public final class Restore {
     Claim claim =
         Claim.take(
             client, bookmark, existing, earlier.isPresent(), others, List.of(), null, closure);
+    // Of two restores that found the cluster empty, the later to claim it sees more than its
+    // bookmark.
+    if (!hasBegun && claim.earlierBatches() == 0 && countVertices() > 1) {
+      var _ = claim.withdraw();
+      throw new IllegalArgumentException(
+          "another restore or client has just written to the cluster, so this has loaded nothing; run it again if the cluster is empty");
+    }
     String fault = definitions.storePolicies();
     if (fault != null) {
       if (!hasBegun) {
