@@ -86,6 +86,14 @@ class LimitsTest extends InShell {
                 + "-[:T*32]->()".repeat(n / 32)
                 + "-[:T]->()".repeat(n % 32)
                 + " RETURN 1");
+    queryLimit(
+        "work of planning",
+        20_000,
+        30_000,
+        n ->
+            "MATCH (:A {id: 1})-[:"
+                + list(n, i -> "T" + i).replace(',', '|')
+                + "*1..32]-() RETURN 1");
     limit(
         "a chain's lower bound",
         32,
