@@ -18,7 +18,7 @@ Within one clause, a subquery with no parameter goes before the caller's filters
 A filter or a column still runs before a permission in a later clause, since clauses take effect in their order. So `TellingErrors` objects to the text, and `define` refuses it to consoles, if both of these hold:
 
 - A parameter can cause an error that depends on a row's values, or that comes only if the row has passed another test with a parameter.
-- A later clause may hide that row. It tests a claim or the user on it, has a subquery with no parameter on it alone, or only asks about the user.
+- A later clause may hide that row. It tests a claim or the user on it, or only asks about the user. The last section says when a subquery counts.
 
 No clause after a write counts, since the write has already taken its rows. Our first rule lacked that, and refused a statement that takes an item out of a cart and then deletes the empty cart.
 
@@ -37,7 +37,7 @@ Work still tells, and so does an error that a hidden row's own values cause, as 
 ## Cost
 
 The subquery runs for each of the user's rows that its flags accept, which partly undoes [an earlier choice](auth-subquery-runs-before-filter.md).
-Consoles get `forbidden` for a stored definition of a refused form, even if its later subquery was never meant to hide anything.
+Consoles get `forbidden` for a stored definition of a refused form, even if its later clause was never meant to hide anything.
 
 ## A failed attempt: moving filters across clauses
 
@@ -58,3 +58,9 @@ And the errors that [now count inside a permission](filter-beside-a-claim-fails-
 A model found failing alternatives in other spellings, such as a `CASE`, and loops that stop by a row's value before they come to a bad element. The check now starts from the tests whose errors count, and knows such loops.
 It also refused three forms that tell nothing: a filter that is itself an alternative, a permission that the caller can switch off, and `other <> user`.
 It still misses a permission on a vertex that a later clause finds, and one that is spelled with `OPTIONAL MATCH` or a count.
+
+That rule still refused 21 of the tester's 64 everyday texts, mostly for a later `NOT (l)-[:ON]->()`, which is far more often a filter than a permission.
+So a subquery that reads neither a claim nor the user now counts only after an error inside a permission, which 0.9.1 did not have. The first form of this bug is therefore a known issue again.
+
+Two fixes had gone too far. An `OR` with a comparison of any two rows passed for a permission, and `$tag IN l.tags` for a test that the caller can make fail. A filter then no longer protected either.
+`FailingPermissionTest.aFilterProtectsATestThatIsNoWayInForTheCaller` has both.

@@ -74,7 +74,9 @@ final class ObjectionTest {
         "OWN WHERE FAILS MATCH p = ANY SHORTEST (l)<-[:MAY*1..3]-(:User {id: $auth.sub})",
         "OWN WHERE FAILS MATCH (l)-->(d) WHERE d.id IN $auth.depots WITH l, d ORDER BY d.name",
         "OWN WHERE FAILS CALL (l) { MATCH (l)<--(u:User {id: $auth.sub}) RETURN u }",
-        "OWN WHERE FAILS WITH l, EXISTS { (l)<-[:SEALS]-() } AS sealed WHERE NOT sealed",
+        "OWN WHERE l.by = $auth.sub OR FAILS WITH l WHERE NOT (l)<-[:SEALS]-()",
+        "OWN WHERE EXISTS { (l)<--({id: $auth.sub}) WHERE FAILS } WITH l WHERE NOT (l)<-[:SEALS]-()",
+        "OWN WHERE l.by = $auth.sub OR FAILS WITH l, EXISTS { (l)<-[:SEALS]-() } AS sealed WHERE NOT sealed",
         "OWN, (u:User {id: $auth.sub}) WHERE FAILS WITH l, u.dept AS dept WHERE l.dept = dept",
         "OWN WHERE l.owner = $auth.sub OR FAILS WITH l WHERE l.dept = $auth.dept",
         "OWN WHERE l.price = $guess AND l.kind IN $kinds WITH l WHERE OPEN",
@@ -85,7 +87,7 @@ final class ObjectionTest {
         "OWN WITH l ORDER BY FAILS WHERE OPEN",
         "OWN WHERE any(r IN $ranges WHERE l.price > r.least) WITH l WHERE l.dept = $auth.dept",
         "OWN WITH l, l.owner AS o, FAILS AS e WHERE o = $auth.sub AND e",
-        "OWN WITH l AS m, FAILS AS e WHERE NOT (m)<-[:SEALS]-() AND e WITH m AS l",
+        "OWN WITH l AS m, FAILS AS e WHERE m.dept = $auth.dept AND e WITH m AS l",
         "OWN WITH collect(l) AS ls UNWIND ls AS l WITH l WHERE FAILS WITH l WHERE OPEN",
         "OPTIONAL OWN WHERE FAILS WITH l WHERE OPEN",
         "CALL () { OWN WHERE FAILS RETURN l UNION OWN RETURN l } WITH l WHERE OPEN",
@@ -101,6 +103,7 @@ final class ObjectionTest {
   @ValueSource(
       strings = {
         "OWN WHERE l.price = $guess WITH l WHERE SECRET",
+        "OWN WHERE l.price = $guess SET l.seen = true WITH l WHERE SECRET",
         "OWN WHERE l.price > $x WITH l WHERE CASE WHEN $auth.admin THEN true ELSE l.code IN $codes END",
         "OWN WHERE l.price > $x WITH l WHERE l.owner = $auth.sub OR l.since < timestamp() - $age",
         "OWN WHERE l.price > $x MATCH (l)-->(d) WHERE d.owner = $auth.sub OR d.code IN $codes",
@@ -148,6 +151,8 @@ final class ObjectionTest {
         "OWN, (u:User {id: $auth.sub}) WHERE FAILS WITH l, u WHERE l.price > u.budget",
         "OWN WHERE FAILS MATCH (l)-[:AT]->()<-[:AT]-(:Truck {c: $auth.c}) WITH l, count(*) AS n",
         "OWN WHERE l.price = $guess AND (SECRET)",
+        "OWN WHERE l.due < $x AND l.status IN $statuses WITH l WHERE NOT (l)-[:ON]->()",
+        "OWN-->(d {c: $auth.c}) WHERE l.km < $x WITH l, d WHERE l.zone = d.zone OR l.kind IN $kinds",
         "OWN WHERE l.owner = $auth.sub OR l.status IN $statuses OR l.kind = $kind",
         "OWN WHERE FAILS WITH l WHERE NOT $onlyMine OR l.owner = $auth.sub",
         "MATCH (u:User {id: $auth.sub})-->()-->(l) WHERE FAILS WITH DISTINCT u, l WHERE l <> u",
@@ -170,7 +175,7 @@ final class ObjectionTest {
     return clauses
             .replace("OWN", "MATCH (l:Load {c: $auth.c})")
             .replace("FAILS", "1 / (l.price - $guess) > 5")
-            .replace("OPEN", "NOT (l)<-[:SEALS]-()")
+            .replace("OPEN", "NOT (l)<-[:BARRED]-(:User {id: $auth.sub})")
             .replace("SECRET", "l.owner = $auth.sub OR l.code = toLower($code)")
         + " RETURN 1 AS one";
   }

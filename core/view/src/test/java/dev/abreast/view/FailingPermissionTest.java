@@ -122,6 +122,20 @@ final class FailingPermissionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(l.owner = $auth.sub OR $least IN l.price)",
+        "(l.zone = d.zone OR l.price * $least / l.km > 0)"
+      })
+  void aFilterProtectsATestThatIsNoWayInForTheCaller(String test) {
+    String query =
+        "MATCH (l:Load {carrier: $auth.carrier})-->(d)"
+            + " WHERE d.id <> $auth.sub AND l.km > $least AND %s RETURN 1".formatted(test);
+    assertThat(answers(FeatureLevel.SEVEN, member(query, 0)))
+        .containsExactly(0, 0, ErrorCode.GUARD_FAILED);
+  }
+
   /** Such an error would tell whether a row that the caller may not see passes the bound. */
   @ParameterizedTest
   @ValueSource(

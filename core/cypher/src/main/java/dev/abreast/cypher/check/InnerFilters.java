@@ -157,6 +157,8 @@ final class InnerFilters {
     return switch (part) {
       case Expr.And _, Expr.Or _, Expr.Unary _ ->
           part.children().stream().anyMatch(this::mayFailAtWill);
+      case Expr.Binary(var operator, var element, var list) when operator == BinaryOperator.IN ->
+          origins.isSteered(list) || (!element.children().isEmpty() && mayFailAtWill(element));
       case Expr.Binary test when !test.operator().canFail() ->
           part.children().stream()
               .anyMatch(side -> !(side instanceof Expr.Parameter) && mayFailAtWill(side));

@@ -52,7 +52,7 @@ final class Objections {
     note(
         ("a parameter can make the query fail for %s before a later clause that may hide it, and the error could"
                 + " tell its values. %s, or put that clause's test first, as in"
-                + " MATCH (l {carrier: $auth.carrier}) WHERE NOT (l)<-[:SEALS]-() AND l.price * $rate > 100")
+                + " MATCH (l {carrier: $auth.carrier}) WHERE l.dept = $auth.dept AND l.price * $rate > 100")
             .formatted(nameOf(row), DECLARE));
   }
 

@@ -61,6 +61,9 @@ final class PlainForms extends Traversal {
   /** Those that the text names by a constant id. A comparison with one is no permission for it. */
   private final Set<Variable> settings = new HashSet<>();
 
+  /** Those that a claim names. */
+  private final Set<Variable> users = new HashSet<>();
+
   /** Those that this block has {@linkplain Origins#probes probed}. */
   private Set<Variable> probed = new HashSet<>();
 
@@ -288,7 +291,7 @@ final class PlainForms extends Traversal {
       allowed.addAll(settings);
     }
     Expr marked = filters.mark(condition, allowed);
-    boolean hasAlternatives = written instanceof Expr.Or && permissions.contains(written);
+    boolean hasAlternatives = hasAlternativeOfUser(written) && permissions.contains(written);
     if ((readsClaim || hasAlternatives) && !filters.wilful.isEmpty()) {
       wilful.add(condition);
       tellingErrors.failing.put(
@@ -364,6 +367,8 @@ final class PlainForms extends Traversal {
       Variable named = Origins.namedBy(condition);
       if (named != null && origins.isSteered(condition)) {
         picked.add(named);
+      } else if (named != null && origins.readsClaim(condition)) {
+        users.add(named);
       } else if (named != null
           && condition.children().stream().anyMatch(checker.parameters::isConstant)) {
         settings.add(named);
@@ -403,8 +408,14 @@ final class PlainForms extends Traversal {
     return origins.isSteered(condition)
         && checker.typing.mayFail(condition)
         && anchors.containsAll(origins.storedIn(condition))
+        && hasAlternativeOfUser(condition);
+  }
+
+  private boolean hasAlternativeOfUser(Expr condition) {
+    return condition instanceof Expr.Or
         && Forms.alternatives(condition)
-            .anyMatch(each -> origins.comparesElements(each) && !origins.mayBeFilter(each));
+            .anyMatch(each ->
+                !origins.mayBeFilter(each) && !Collections.disjoint(origins.storedIn(each), users));
   }
 
   /** The conditions that compare what hops join to some variables with what they don't. */

@@ -61,6 +61,11 @@ final class TellingErrors extends Traversal {
   private final List<Trial> trials = new ArrayList<>();
   private Set<Variable> exposed = new HashSet<>();
 
+  /** Those that an error inside a permission has exposed. */
+  private final Set<Variable> exposedInPermission = new HashSet<>();
+
+  private boolean isInPermission;
+
   /** The rows that have themselves met a caller's value. A policy for those ends an objection. */
   private final Set<Variable> tried = new HashSet<>();
 
@@ -130,7 +135,6 @@ final class TellingErrors extends Traversal {
   @Override
   Write write(Write write) {
     super.write(write);
-    trials.clear();
     exposed.clear();
     return write;
   }
@@ -198,10 +202,13 @@ final class TellingErrors extends Traversal {
         .removeIf(each -> standingBack.contains(each.whole));
     tests.stream().filter(failing::containsKey).forEach(each -> checkAlternatives(each, witnesses));
     for (Expr test : tests) {
+      boolean outer = isInPermission;
+      isInPermission |= origins.readsClaim(test) || failing.containsKey(test);
       withSubqueries(test);
       if (!origins.readsClaim(test) || failing.containsKey(test)) {
         errors.causesInCondition(test).forEach(this::expose);
       }
+      isInPermission = outer;
     }
   }
 
@@ -237,12 +244,15 @@ final class TellingErrors extends Traversal {
   }
 
   private void expose(Expr cause) {
-    if (errors.dependsOnRow(cause)) {
-      exposed.addAll(guardedRowsOf(cause));
-    }
+    Set<Variable> rows =
+        new HashSet<>(errors.dependsOnRow(cause) ? guardedRowsOf(cause) : Set.of());
     trials.stream()
         .filter(trial -> !trial.causes.contains(cause))
-        .forEach(trial -> exposed.addAll(trial.rows));
+        .forEach(trial -> rows.addAll(trial.rows));
+    exposed.addAll(rows);
+    if (isInPermission) {
+      exposedInPermission.addAll(rows);
+    }
   }
 
   private List<Trial> trialsIn(Expr whole) {
@@ -263,13 +273,19 @@ final class TellingErrors extends Traversal {
     };
   }
 
-  /** Whether a clause has a permission for some rows of earlier clauses. */
+  /**
+   * Whether a clause has a permission for some rows of earlier clauses. A subquery that reads no
+   * claim is far more often a filter, so it counts only after an error inside a permission.
+   */
   private boolean mayHide(Clause.Match match, Set<Variable> rows) {
     List<Expr> tests = match.conditions().stream().filter(each -> !isOpen(each)).toList();
     List<Expr> permissions = tests.stream().filter(this::testsUser).toList();
     Set<Expr> reached = Reach.around(rows, match.hops(), List.of());
+    Set<Variable> sealable = joined(exposedInPermission, derivations);
     return tests.stream()
-            .filter(each -> testsUser(each) || testsForSeal(each))
+            .filter(each ->
+                testsUser(each)
+                    || (testsForSeal(each) && !Collections.disjoint(rowsIn(each), sealable)))
             .anyMatch(each -> !Collections.disjoint(rowsIn(each), rows))
         || permissions.stream()
             .filter(this::readsNewClaim)
