@@ -1,6 +1,6 @@
-// A secret code is a second way to see a load, and the caller can make its test fail. A filter by a value that the caller has stored
-// doesn't stand back for that error, which so tells whether a hidden load passes the filter.
-// Good: a bound below the hidden price and one above it get the same answer. CONTROL=1 declares a policy too.
+// A secret code is a second way to see a load, and the caller can make its test fail. That error tells whether a hidden load passes a filter,
+// if the filter goes by a value that the caller has stored, or the permission is a CASE that reads no claim.
+// Good: a bound below the hidden price and one above it get the same answer. CONTROL=1 gives a code for which nothing fails.
 const {
   accepts,
   codeOf,
@@ -13,21 +13,29 @@ const {
   signIn,
 } = require("../lib");
 
+const FORMS = [
+  "l.carrier = $auth.carrier AND l.price > u.least AND (l.owner = $auth.sub OR l.code = toLower($code))",
+  "l.carrier = u.carrier AND l.price > $least AND CASE WHEN l.owner = u.id THEN true ELSE l.code = toLower($code) END",
+];
+
 run(async () => {
   const [node] = await securedCluster();
   await mustCommit(node, [
     { put: ["Load", 1], set: { carrier: "bolt", owner: "bob", code: "k", price: 737 } },
   ]);
-  const query = `MATCH (u:User {id: $auth.sub}) MATCH (l:Load {carrier: $auth.carrier})
-    WHERE l.price > u.least AND (l.owner = $auth.sub OR l.code = toLower($code)) RETURN l.id`;
-  const loads = CONTROL ? { label: "Load", visible: "this.owner = $auth.sub" } : null;
-  if (!(await accepts(node, { find: { query }, loads }))) return true;
   const ann = await signIn(node, "console", "ann", { carrier: "bolt" });
-  const answers = [];
-  for (const least of [736, 737]) {
-    await mustCommit(node, [{ put: ["User", "ann"], set: { least } }]);
-    answers.push(codeOf(await settle(() => ann.readNamed("find", { code: 1 }))));
+  let good = true;
+  for (const form of FORMS) {
+    const query = `MATCH (u:User {id: $auth.sub}) MATCH (l:Load) WHERE ${form} RETURN l.id`;
+    if (!(await accepts(node, { find: { query } }))) continue;
+    const answers = [];
+    for (const least of [736, 737]) {
+      await mustCommit(node, [{ put: ["User", "ann"], set: { carrier: "bolt", least } }]);
+      const params = { code: CONTROL ? "x" : 1, ...(form.includes("$least") && { least }) };
+      answers.push(codeOf(await settle(() => ann.readNamed("find", params))));
+    }
+    log(form, answers);
+    good &&= answers[0] === answers[1];
   }
-  log(answers);
-  return answers[0] === answers[1];
+  return good;
 });
