@@ -2,7 +2,6 @@
 const { sleep, list } = require("./harness");
 const { cluster, jvm } = require("./nodes");
 const { connect, commit, read } = require("./requests");
-const { securedCluster, signIn } = require("./tenants");
 
 /** An only voter with this heap, once it is ready. */
 async function loneVoter(heap, { cores, ...settings } = {}) {
@@ -43,12 +42,4 @@ function largeWriters(n, { count, bytes, restMs }) {
   return writers;
 }
 
-/** A voter with tokens and so many shifts. With thousands, a guard that scans them is a long one. */
-async function voterWithShifts(count) {
-  const [node] = await securedCluster();
-  const writer = await signIn(node, "write");
-  await writer.load(count, (i) => ({ put: ["Shift", i], set: { start: i, hours: 1 } }));
-  return { node, writer };
-}
-
-module.exports = { loneVoter, fate, serves, largeWriters, voterWithShifts };
+module.exports = { loneVoter, fate, serves, largeWriters };

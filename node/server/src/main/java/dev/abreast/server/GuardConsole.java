@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.Verdicts;
@@ -141,6 +142,10 @@ final class GuardConsole implements GuardViews, Outlet {
             .sum();
     console = lane.open(this);
     console.account = account;
+    console.rowlessMembers =
+        guards.keySet().stream()
+            .filter(name -> !(guards.get(name) instanceof Guard.Unchanged))
+            .collect(toUnmodifiableSet());
     console.setCaller(Caller.BOUND);
     console.handle(subscription(GROUP_ID, nextMembers()));
   }

@@ -174,6 +174,30 @@ final class GuardConsoleTest implements ClusterLink {
     assertThat(refusals(commit, List.of("NORTH"))).containsOnly(ErrorCode.GUARD_FAILED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RETURN {`$int`: '5'}", "RETURN [{`$double`: '5'}]"})
+  void rowsThatNoPushCouldCarryDecideAGuardAllTheSame(String ending) {
+    var query = new Member("MATCH (l:Load) " + ending);
+    for (Guard guard : List.of(new Guard.Some(query), new Guard.None(query))) {
+      try (Graph graph = new Graph()) {
+        var engine = engineOn(graph);
+        var views = viewsOf(new Commit(List.of(guard), List.of()), engine);
+        var load = new VertexId("Load", 1L);
+        List<Boolean> held = new ArrayList<>();
+        for (Change change : List.of(new Change.Put(load, Update.NONE), new Change.Delete(load))) {
+          graph.apply(0, Commit.of(change));
+          engine.onRevision();
+          views.verdictsAt(
+              graph.revision(), given -> held.add(given.objections().getFirst() == null));
+          runTasks();
+        }
+
+        assertThat(views.failure()).isNull();
+        assertThat(held).containsExactly(guard instanceof Guard.Some, guard instanceof Guard.None);
+      }
+    }
+  }
+
   @Test
   void anElementThatItsLoopSkipsLeavesNoDoubt() {
     var grants =

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,12 @@ public final class Console {
 
   /** What its groups and reads are charged to. Connections of one client may be given the same. */
   public volatile Account account = new Account();
+
+  /**
+   * The members of which its groups ask only whether they have a row. Their pushes have one
+   * constant row or none, so no value in the real ones can end a group. Set it before subscribing.
+   */
+  public Set<String> rowlessMembers = Set.of();
 
   private final Lane lane;
   private final Outlet outlet;

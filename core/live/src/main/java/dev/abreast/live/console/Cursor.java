@@ -10,11 +10,13 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Limits;
+import dev.abreast.model.Rows;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.PushWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,14 @@ final class Cursor {
   /** More than the header of any push. */
   private static final int HEADER_BYTES = 512;
 
+  private static final byte[] NO_ROW = MemberJson.encode(new Rows(List.of(), List.of()));
+  private static final byte[] SOME_ROW = MemberJson.encode(new Rows(List.of(), List.of(List.of())));
+
   private final long id;
+
+  /** As {@link Console#rowlessMembers}. */
+  private final Set<String> rowless;
+
   private Roster roster;
 
   /** The members' names as JSON, since reaching them through the roster costs four cache misses. */
@@ -55,8 +64,10 @@ final class Cursor {
       String fingerprint,
       long after,
       boolean resumes,
-      @Nullable Version @Nullable [] recalled) {
+      @Nullable Version @Nullable [] recalled,
+      Set<String> rowless) {
     this.id = id;
+    this.rowless = rowless;
     this.roster = roster;
     names = roster.namesAsJson();
     this.fingerprint = fingerprint;
@@ -191,7 +202,7 @@ final class Cursor {
 
   /** The same, as work that any thread may do. */
   Supplier<byte[][]> encoder(Cut cut) {
-    var copy = new Cursor(id, roster, fingerprint, revision, inStep, versions);
+    var copy = new Cursor(id, roster, fingerprint, revision, inStep, versions, rowless);
     return () -> {
       byte[][] bodies = new byte[copy.names.length][];
       copy.encode(cut, bodies);
@@ -236,7 +247,7 @@ final class Cursor {
     return writer.end();
   }
 
-  private static void encode(
+  private void encode(
       Roster roster,
       byte[][] names,
       @Nullable Version @Nullable [] versions,
@@ -259,9 +270,12 @@ final class Cursor {
     }
   }
 
-  private static byte[] member(Roster roster, int slot, Version now, @Nullable Version held) {
+  private byte[] member(Roster roster, int slot, Version now, @Nullable Version held) {
     try {
       Failure failure = now.result.failure();
+      if (failure == null && rowless.contains(roster.panel(slot).name())) {
+        return now.result.rowCount() == 0 ? NO_ROW : SOME_ROW;
+      }
       return failure != null && roster.panel(slot).isConfined()
           ? MemberJson.encode(Caller.withoutCause(failure))
           : now.encodings.from(Version.encodingsOf(held));

@@ -14,6 +14,7 @@ import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.view.Result;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class Opening {
   private final Request.Subscribe request;
   private final Caller caller;
   private final Account client;
+  private final Set<String> rowless;
   private final Call call;
   private final Consumer<Roster> headStart;
   private final Consumer<Cursor> opened;
@@ -50,6 +52,7 @@ final class Opening {
       Request.Subscribe request,
       Caller caller,
       Account client,
+      Set<String> rowless,
       Call call,
       Consumer<Roster> headStart,
       Consumer<Cursor> opened) {
@@ -60,6 +63,7 @@ final class Opening {
     this.request = request;
     this.caller = caller;
     this.client = client;
+    this.rowless = rowless;
     this.call = call;
     this.headStart = headStart;
     this.opened = opened;
@@ -96,7 +100,14 @@ final class Opening {
     Consumer<@Nullable Version @Nullable []> finish =
         recalled ->
             opened.accept(
-                new Cursor(request.id(), roster, fingerprint, request.after(), resumes, recalled));
+                new Cursor(
+                    request.id(),
+                    roster,
+                    fingerprint,
+                    request.after(),
+                    resumes,
+                    recalled,
+                    rowless));
     // A delta would tell a console about any past revision that it chose to name.
     boolean mayRecall = resumes && !caller.isConfined();
     if (mayRecall && !crowds.isOneArriving()) {

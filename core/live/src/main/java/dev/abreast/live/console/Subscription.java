@@ -127,6 +127,7 @@ final class Subscription {
             request,
             console.caller(),
             console.account,
+            console.rowlessMembers,
             opening,
             roster -> onLane(() -> takeHeadStart(roster)),
             c -> onLane(() -> opened(c)))

@@ -1,6 +1,7 @@
 package dev.abreast.live.push;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.MemberUpdate;
@@ -30,6 +31,9 @@ public final class Encodings {
   private volatile EncodedCache.@Nullable Entry stepFromPrevious;
   private volatile @Nullable Leap lastLeap;
 
+  /** Set once the rows are known to hold a value that no push can carry. */
+  private volatile @Nullable Failure refusal;
+
   private static final class Token {}
 
   /** The update from a result other than the previous one. */
@@ -52,9 +56,28 @@ public final class Encodings {
   }
 
   /**
+   * Does the work of {@link #from} ahead. A value that can't be sent is kept as the refusal of
+   * those who ask for the rows, since others may ask only whether there are any.
+   */
+  public void prepareFrom(@Nullable Encodings base) {
+    try {
+      var _ = from(base);
+    } catch (AbreastException refused) {
+      if (refused.code() != ErrorCode.UNSUPPORTED) {
+        throw refused;
+      }
+      refusal = refused.failure();
+    }
+  }
+
+  /**
    * What a console that holds {@code base}, or nothing, needs. It is empty if the rows are equal.
    */
   public byte[] from(@Nullable Encodings base) {
+    Failure known = refusal;
+    if (known != null) {
+      throw new AbreastException(known);
+    }
     if (base == null) {
       return whole();
     }

@@ -257,7 +257,7 @@ final class Advance extends Latecomer {
   void encodeAhead() {
     if (version != null && failure == null && hasConsoles) {
       try {
-        var _ = version.encodings.from(Version.encodingsOf(before));
+        version.encodings.prepareFrom(Version.encodingsOf(before));
       } catch (AbreastException tooLarge) {
         failure = tooLarge.failure();
       }
