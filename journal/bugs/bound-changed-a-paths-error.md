@@ -14,16 +14,31 @@ A search tests each step by itself, and never takes one that is false or null. A
 The checker turns such a condition into `Quantifier.EACH`, which means what the search does: any step that is rejected rejects the path, and else its least error counts. Hops that are written out mean the same.
 The other way round, a search could never stop at a null, since a later step might fail.
 
-One difference is left, and is in the manual. Where only the ends of an unbounded chain matter, only the shortest path between them is matched. Its row is right whatever a test on another path would give.
+That left one difference. Where only the ends of an unbounded chain matter, only the shortest path between them is matched. Its row is right whatever a test on another path would give.
 To notice that one's error, the node would have to decide whether any path leads through a given edge, which is NP-hard.
 
 ## An attempt that we undid
 For 0.9.2 the checker gave a bounded chain the same search, if only its ends mattered and a step could fail (`0a5b383f`). Both spellings then agreed. But `e.open` can fail, so that caught everyday queries.
 A tester, a model, found that a watched `NOT EXISTS` over `*1..3` took 22 times the memory. A short chain before another hop of its type ran one search for every edge of the graph, and got `too_expensive` on 20,000 depots. That is worse than the bug.
 
-What is left to try is to list the paths as now, and to turn to the searched form only once the listing has failed. The search has no error that the listing lacks, so a query that doesn't fail would cost nothing.
-Views, statements and guards would each need that second plan.
-It might need no second plan: a listed path that fails could ask an `EXISTS` with the searched form between its two ends. That is cheap only if a view keeps nothing for the subquery until a path fails. Nobody has built either.
+## The searched form
+The search has no error that the listing lacks, and where the listing has none, both give the same rows. So a query is listed as before, and only one that fails is checked again with its short chains searched. The outcome of that form counts.
+
+- A view or a read starts over in the searched form before it publishes the error, and stays there. If that form passes a limit, it goes back to the listing and shows its error, so the search ends no group by a view's limit.
+- The leader runs the commit once more, with each of its queries in the searched form. Running only the clause again would have missed a subquery in a written value, and the indexes that a plan needs before the first write.
+
+The second check starts from the text, so permissions and policies enter that form as they enter the one with no bound. Rewriting the planner's tree instead would have let a view and a commit disagree on which chains are searched.
+We did not let a failing path ask an `EXISTS` with the searched form. A view would keep something for that subquery for every path, and the rules that end a walk early would no longer see their condition.
+
+Two corners remain, each with a script among the known issues.
+An error inside a permission rejects its row and fails no query, so there a bounded chain still rejects a row for an error on a longer path, until something else makes the query fail.
+Of two chains in one `MATCH` that could share an edge, only one can be searched. That is the one with no bound, or else the first that tests its steps.
 
 ## Test
-`ListedPathsTest.aBoundThatNoPathReachesChangesNoError`.
+In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the three tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.
+
+## Cost
+A query that doesn't fail has the plan that it had. One with such a chain that fails, for whatever reason, runs twice. Its view then keeps the search's memory, and shares no part with other views, until it is closed.
+A failing statement whose searched form is too costly gets `too_expensive` in the place of its error, as the spelling with no bound does. We saw that for a chain before another hop of its type, on 20,000 depots.
+
+We ran 275 bounded queries on real nodes beside release 0.9.1, each as a read, a group, two guards and a statement. 257 had the same outcomes, 17 gave rows where that release failed, and one was that statement.

@@ -27,13 +27,19 @@ public final class Cypher {
    *
    * @param policies as {@link Policies#parameter} gives them
    */
-  public record Source(String text, @Nullable String policies, boolean mayWrite, Edition edition)
+  public record Source(
+      String text,
+      @Nullable String policies,
+      boolean mayWrite,
+      Edition edition,
+      boolean isSearchedForm)
       implements Comparable<Source> {
     private static final Comparator<Source> ORDER =
         Comparator.comparing(Source::text)
             .thenComparing(source -> String.valueOf(source.policies))
             .thenComparing(Source::mayWrite)
-            .thenComparing(Source::edition);
+            .thenComparing(Source::edition)
+            .thenComparing(Source::isSearchedForm);
 
     /** The characters of text that take as much memory as a variable of a policy does. */
     private static final int CHARS_PER_SLOT = 16;
@@ -46,8 +52,17 @@ public final class Cypher {
 
     private static final AtomicLong policiesNamed = new AtomicLong();
 
+    public Source(String text, @Nullable String policies, boolean mayWrite, Edition edition) {
+      this(text, policies, mayWrite, edition, false);
+    }
+
     public Source(Member member, boolean mayWrite, Edition edition) {
       this(member.query(), Policies.parameterOf(member), mayWrite, edition);
+    }
+
+    /** That of the query's {@linkplain Query#hasSearchedForm searched form}. */
+    public Source searched() {
+      return new Source(text, policies, mayWrite, edition, true);
     }
 
     /** Checks it, and caches nothing. It throws as {@link Cypher#parse(String)} does. */
@@ -60,7 +75,7 @@ public final class Cypher {
         if (refused.code() != ErrorCode.TOO_LARGE || Objects.equals(general, policies)) {
           throw refused;
         }
-        return new Source(text, general, mayWrite, edition).check();
+        return new Source(text, general, mayWrite, edition, isSearchedForm).check();
       }
     }
 
@@ -73,10 +88,15 @@ public final class Cypher {
       boolean isStrict = text.endsWith(STRICT_ENDING) && edition.atLeast(Edition.SIXTH);
       String written = isStrict ? text.substring(0, text.length() - STRICT_ENDING.length()) : text;
       return mayWrite
-          ? Checker.check(Syntax.parseWriting(text, edition), edition, policies)
+          ? Checker.check(Syntax.parseWriting(text, edition), edition, policies, isSearchedForm)
           : new WritingQuery(
               Checker.check(
-                  Syntax.parse(written, edition), edition, policies, isStrict, isOfCommit),
+                  Syntax.parse(written, edition),
+                  edition,
+                  policies,
+                  isStrict,
+                  isOfCommit,
+                  isSearchedForm),
               List.of());
     }
 
@@ -93,7 +113,7 @@ public final class Cypher {
         name = Long.toString(policiesNamed.incrementAndGet());
         policyNames.put(policies, name, CHARS_PER_NAME + policies.length());
       }
-      return new Source(text, name, mayWrite, edition);
+      return new Source(text, name, mayWrite, edition, isSearchedForm);
     }
 
     /** What its query weighs in a cache, in characters. */
@@ -132,6 +152,11 @@ public final class Cypher {
   /** The same for a member, under any policies that it has been given. */
   public static Query parse(Member member) {
     return cached(new Source(member, false, Edition.NEWEST));
+  }
+
+  /** The same for its {@linkplain Query#hasSearchedForm searched form}. */
+  public static Query parseSearched(Member member) {
+    return cached(new Source(member, false, Edition.NEWEST).searched());
   }
 
   private static Query cached(Source source) {

@@ -37,6 +37,14 @@ public interface Query {
   /** Why a console must not run it, or null. */
   @Nullable Objection objection();
 
+  /**
+   * Whether it lists the paths of a bounded chain that tests its steps, though only the chain's
+   * ends matter. Listing is cheaper, but meets the errors of paths that a search would never match.
+   * So if such a query fails, its outcome is that of its searched form, which treats the chain as
+   * one with no bound is treated: see {@link Cypher.Source#searched}.
+   */
+  boolean hasSearchedForm();
+
   /** The parameters that the text names, and the claims that its policies read. */
   List<String> parameterNames();
 

@@ -3,11 +3,14 @@ package dev.abreast.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.transaction.Program;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches in statements. {@link QueriesTest} holds those of guards to the naive evaluator. */
 final class SearchInCommitTest {
@@ -58,6 +61,36 @@ final class SearchInCommitTest {
         "MATCH p = shortestPath((:Folder {id: 4})-[*]-(:Folder {id: 6})) FOREACH (f IN nodes(p) | SET f.isLeft = EXISTS { (:Folder {id: 2})-[*0..]->(f) })");
     assertThat(store.run("UNWIND [4, 2, 1, 3, 6] AS i MATCH (f:Folder {id: i}) RETURN f.isLeft"))
         .containsExactly(true, true, false, false, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "5"})
+  void aBoundChangesNoErrorWhereOnlyTheEndsMatter(String bound) {
+    store.run(
+        "CREATE (a:Depot {id: 1})-[:ROAD {km: 1}]->(z:Depot {id: 3}), (a)-[:ROAD {km: 1}]->(:Depot {id: 2})-[:ROAD {km: 0}]->(z)");
+    String way =
+        "(:Depot {id: %d})-[r:ROAD*1.." + bound + " WHERE 2 / r.km > 1]->(z:Depot {id: 3})";
+    String reached = "MATCH " + way + " WITH DISTINCT z ";
+    // The first of these texts are compiled by themselves, and the later share a template.
+    for (long n = 1; n <= 5; n++) {
+      assertThat(store.hasRows(reached.formatted(1) + "RETURN " + n)).isTrue();
+      assertThat(
+              store.run(
+                  "CREATE (:Visit {n: %d}) WITH 1 AS one ".formatted(n)
+                      + reached.formatted(1)
+                      + "SET z.visits = coalesce(z.visits, 0) + 1 RETURN z.visits"))
+          .containsExactly(n);
+    }
+    assertThat(store.run("MATCH (v:Visit) RETURN count(v)")).containsExactly(5L);
+    assertThat(
+            store.run(
+                "CREATE (n:Note {found: EXISTS { " + way.formatted(1) + " }}) RETURN n.found"))
+        .containsExactly(true);
+
+    assertThat(store.refusalOf(reached.formatted(2) + "SET z.visits = 0").code())
+        .isEqualTo(ErrorCode.QUERY_FAILED);
+    assertThat(store.refusalOf("MATCH " + way.formatted(1) + " SET z.visits = 0").code())
+        .isEqualTo(ErrorCode.QUERY_FAILED);
   }
 
   @Test

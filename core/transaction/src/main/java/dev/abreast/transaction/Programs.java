@@ -35,7 +35,10 @@ final class Programs {
   private Programs() {}
 
   static Program of(Member member, boolean mayWrite, Edition edition) {
-    Source source = new Source(member, mayWrite, edition);
+    return of(new Source(member, mayWrite, edition));
+  }
+
+  static Program of(Source source) {
     Program program = byText.get(source.key());
     if (program == null) {
       program = make(source);
@@ -45,7 +48,8 @@ final class Programs {
   }
 
   private static Program make(Source source) {
-    boolean mayShare = source.edition() == Edition.NEWEST && source.policies() == null;
+    boolean mayShare =
+        source.edition() == Edition.NEWEST && source.policies() == null && !source.isSearchedForm();
     Template template = mayShare ? Template.of(source.text()) : null;
     if (template == null) {
       return new Program(source.checkForCommit(), source.edition());
@@ -129,6 +133,11 @@ final class Programs {
     @Override
     public @Nullable Objection objection() {
       return template.objection();
+    }
+
+    @Override
+    public boolean hasSearchedForm() {
+      return template.hasSearchedForm();
     }
 
     @Override

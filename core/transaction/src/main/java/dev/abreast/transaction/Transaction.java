@@ -57,6 +57,9 @@ public final class Transaction {
   boolean hasTriedRival;
   boolean hasGivenUpRace;
 
+  private boolean usesSearchedForms;
+  private boolean wantsSearchedForms;
+
   private final LongSupplier newStem;
   private long stem;
   private long namesMade;
@@ -95,6 +98,16 @@ public final class Transaction {
     return hasTriedRival;
   }
 
+  /** Has each query run in its {@linkplain Query#hasSearchedForm searched form}, if it has one. */
+  public void useSearchedForms() {
+    usesSearchedForms = true;
+  }
+
+  /** Whether a query has failed that might not with {@link #useSearchedForms}. */
+  public boolean wantsSearchedForms() {
+    return wantsSearchedForms;
+  }
+
   /**
    * Plans a query, which must come before the commit's first change.
    *
@@ -108,7 +121,8 @@ public final class Transaction {
     reader.onWanted = indexes;
 
     boolean isStrict = wantsNoRow && edition.atLeast(Edition.SIXTH);
-    Program program = Programs.of(isStrict ? strictly(member) : member, mayWrite, edition);
+    Program program =
+        programOf(new Cypher.Source(isStrict ? strictly(member) : member, mayWrite, edition));
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -117,6 +131,17 @@ public final class Transaction {
       reader.follow(program.rivalIndexes.get(i));
     }
     return program;
+  }
+
+  private Program programOf(Cypher.Source source) {
+    Program listed = Programs.of(source);
+    try {
+      return usesSearchedForms && listed.query.hasSearchedForm()
+          ? Programs.of(source.searched())
+          : listed;
+    } catch (AbreastException tooLarge) {
+      return listed;
+    }
   }
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
@@ -133,6 +158,7 @@ public final class Transaction {
       boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : prepared.hasRows(run);
       return objection(guard, hasRows, () -> export(run, rows));
     } catch (QueryError error) {
+      wantsSearchedForms |= prepared.query.hasSearchedForm();
       String reason = objection(guard, error.failure());
       if (reason == null) {
         throw new AbreastException(error.failure());
@@ -184,6 +210,7 @@ public final class Transaction {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
       return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);
     } catch (QueryError error) {
+      wantsSearchedForms |= prepared.query.hasSearchedForm();
       throw new AbreastException(error.failure());
     } finally {
       reader.endStatement();

@@ -41,6 +41,11 @@ final class PlannedView implements View {
 
   private final ShapeKey key;
 
+  /** What it runs: the key, or the query's searched form once that query has failed. */
+  private ShapeKey form;
+
+  private boolean hasTriedSearchedForm;
+
   /** What each advance needs of the key, which would cost it a cache miss. */
   private final List<String> columns;
 
@@ -91,11 +96,12 @@ final class PlannedView implements View {
   PlannedView(Planner planner, ShapeKey key, Snapshot statistics, @Nullable Watches watches) {
     this.planner = planner;
     this.key = key;
+    form = key;
     columns = key.columns();
     rowLimit = key.isPart() ? Integer.MAX_VALUE : planner.setting().limits().rows();
     readsClock = key.readsClock();
     this.watches = watches;
-    planning = planner.plans(key, statistics);
+    planning = planner.plans(form, statistics);
     pipeline = start();
   }
 
@@ -104,7 +110,7 @@ final class PlannedView implements View {
     if (watches != null) {
       planner.count(planning, 1);
     }
-    return new Pipeline(plan(), key.arguments, planner.setting(), watches);
+    return new Pipeline(plan(), form.arguments, planner.setting(), watches);
   }
 
   @Override
@@ -187,7 +193,7 @@ final class PlannedView implements View {
       @Nullable Snapshot from, Snapshot to, long clockMillis, Map<ViewKey, Result> parts) {
     if ((from == null && isOutdated()) || !isRightFor(to)) {
       fanOuts = Map.of();
-      restart(planner.plans(key, to), to);
+      restart(planner.plans(form, to), to);
     } else if (from == null && hasStoppedSharing && !isAlone) {
       restart(planning, to);
     }
@@ -239,6 +245,9 @@ final class PlannedView implements View {
         startOver(planning, target);
         return false;
       }
+      if (target != null && key.searchable != null && searchIfFailed(key.searchable, target)) {
+        return false;
+      }
     } catch (AbreastException failure) {
       if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && unseal(target)) {
         return false;
@@ -246,6 +255,10 @@ final class PlannedView implements View {
       if ((hasSecondTry || pipeline.hasLeapt())
           && failure.failure().code() == ErrorCode.TOO_EXPENSIVE) {
         tryAfresh(requireNonNull(pipeline.target()));
+        return false;
+      }
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && !form.equals(key)) {
+        changeForm(key, target);
         return false;
       }
       pipeline.clear();
@@ -278,7 +291,7 @@ final class PlannedView implements View {
       PartJoin join = pipeline.partJoin();
       if (remainder != null && join != null) {
         keeper.begin(
-            new LeewaySearch(remainder, join, target.parts(), key.arguments, target.graph()));
+            new LeewaySearch(remainder, join, target.parts(), form.arguments, target.graph()));
       }
     }
   }
@@ -391,6 +404,32 @@ final class PlannedView implements View {
     return unsealed != null;
   }
 
+  /** Starts over in the searched form if the listed one has failed, and says so. */
+  private boolean searchIfFailed(ShapeKey.Searchable query, Pipeline.Target target) {
+    if (hasTriedSearchedForm || !isWhole() || pipeline.output().error() == null) {
+      return false;
+    }
+    hasTriedSearchedForm = true;
+    ShapeKey searched;
+    try {
+      searched = planner.searchedKey(query.member());
+      var _ = planner.plans(searched, target.graph());
+    } catch (AbreastException tooLarge) {
+      return false;
+    }
+    // Its parts would be others than those that the advance was given.
+    stopSharing();
+    changeForm(searched, target);
+    return true;
+  }
+
+  private void changeForm(ShapeKey next, Pipeline.Target target) {
+    form = next;
+    fanOuts = Map.of();
+    startOver(planner.plans(form, target.graph()), target);
+    hasSecondTry = pipeline.isHinted();
+  }
+
   /** Its scans then tell nothing of what its lookups find. */
   private boolean awaitsIndexToUnseal() {
     return fanOuts.containsKey(Statistics.MANY_SEALED) && !pipeline.missedIndexes().isEmpty();
@@ -433,7 +472,7 @@ final class PlannedView implements View {
     }
     fanOuts = Map.of();
     pipeline.clear();
-    startOver(planner.plans(key, target.graph()), target);
+    startOver(planner.plans(form, target.graph()), target);
     pipeline.dropHint();
   }
 
@@ -449,7 +488,7 @@ final class PlannedView implements View {
     // A write may have spoiled it since it was chosen, when only the old plan could be asked.
     while (!isRightFor(graph)) {
       fanOuts = Map.of();
-      planning = planner.plans(key, graph);
+      planning = planner.plans(form, graph);
     }
     Pipeline old = pipeline;
     pipeline = start();

@@ -73,7 +73,15 @@ public final class Planner {
    * @throws AbreastException {@code bad_query}, {@code unsupported} or {@code too_large}
    */
   public ViewKey key(Member member) {
-    Query query = Cypher.parse(member);
+    return key(member, Cypher.parse(member));
+  }
+
+  /** The same for its {@linkplain Query#hasSearchedForm searched form}. */
+  ShapeKey searchedKey(Member member) {
+    return key(member, Cypher.parseSearched(member));
+  }
+
+  private ShapeKey key(Member member, Query query) {
     @Nullable Object[] arguments = query.arguments(member.params()).toArray();
     for (int i = 0; i < arguments.length; i++) {
       Object value = arguments[i];
@@ -82,7 +90,11 @@ public final class Planner {
       }
     }
     int chars = member.query().length() + query.repeatedChars();
-    return new ShapeKey(shapes.of(query.shape(), chars, arguments), query.columns(), arguments);
+    return new ShapeKey(
+        shapes.of(query.shape(), chars, arguments),
+        query.columns(),
+        arguments,
+        query.hasSearchedForm() ? new ShapeKey.Searchable(member, query.shape()) : null);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */

@@ -1,9 +1,12 @@
 package dev.abreast.view;
 
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.model.Member;
 import dev.abreast.view.eval.ValueHash;
 import dev.abreast.view.terms.ViewKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link ViewKey}. */
@@ -11,10 +14,29 @@ final class ShapeKey implements ViewKey {
   final Shape shape;
   final @Nullable Object[] arguments;
 
+  /** Null unless the query {@linkplain dev.abreast.cypher.Query#hasSearchedForm has that form}. */
+  final @Nullable Searchable searchable;
+
   private final List<String> columns;
   private final int hash;
 
+  /**
+   * A member whose searched form may be needed.
+   *
+   * @param tree as it was checked. Unlike the rewritten one, it settles what that form means
+   */
+  record Searchable(Member member, Block tree) {}
+
   ShapeKey(Shape shape, List<String> columns, @Nullable Object[] arguments) {
+    this(shape, columns, arguments, null);
+  }
+
+  ShapeKey(
+      Shape shape,
+      List<String> columns,
+      @Nullable Object[] arguments,
+      @Nullable Searchable searchable) {
+    this.searchable = searchable;
     this.shape = shape;
     this.columns = columns;
     this.arguments = arguments;
@@ -49,7 +71,12 @@ final class ShapeKey implements ViewKey {
         && hash == key.hash
         && shape.equals(key.shape)
         && columns.equals(key.columns)
-        && Arrays.equals(arguments, key.arguments);
+        && Arrays.equals(arguments, key.arguments)
+        && Objects.equals(searchableTree(), key.searchableTree());
+  }
+
+  private @Nullable Block searchableTree() {
+    return searchable == null ? null : searchable.tree();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -119,6 +120,115 @@ class ListedPathsTest {
             .isEqualTo(unbounded)
             .containsOnly(unbounded.getFirst());
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (a {id: 0})-[r*1..#]->(b {id: 2}) WHERE all(e IN r WHERE 2 / e.km > 1) RETURN DISTINCT b.id",
+        "MATCH (a {id: 0}) RETURN EXISTS { (a)-[r*1..# WHERE 2 / r.km > 1]->({id: 2}) } AS found",
+        "MATCH p = (a {id: 0})-[r*1..#]->(b {id: 2}) WHERE none(e IN r WHERE b.id / e.km < 2) RETURN min(length(p))",
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->({id: 2})-[*1..2]->(c) RETURN count(DISTINCT c)",
+        "MATCH (a {id: 0}) (()-[r]->() WHERE 2 / r.km > 1){1,#} (b {id: 2}) RETURN DISTINCT b.id"
+      })
+  void norDoesItWhereOnlyTheEndsMatter(String query) {
+    List<Long> lengths = List.of(1L, 2L, 0L);
+    for (long direct : lengths) {
+      for (long detour : lengths) {
+        List<Commit> roads =
+            List.of(
+                Commit.of(
+                    Warehouse.put(depot(0), Map.of()),
+                    Warehouse.put(depot(1), Map.of()),
+                    Warehouse.put(depot(2), Map.of()),
+                    Warehouse.put(depot(3), Map.of()),
+                    road(0, 1, 1L),
+                    road(1, 2, detour),
+                    road(2, 3, 1L)),
+                Commit.of(road(0, 2, direct)));
+        var unbounded = ThreeWays.results(new Member(query.replace("#", "")), roads);
+        assertThat(ThreeWays.results(new Member(query.replace("#", "3")), roads))
+            .as("%d km, or a detour with %d", direct, detour)
+            .isEqualTo(unbounded)
+            .containsOnly(unbounded.getFirst());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 0]->(b) RETURN DISTINCT b.id",
+        "MATCH (a:Depot)-[r*1..# WHERE 2 / r.km > 0]->(b) WITH DISTINCT a, b RETURN b.id ORDER BY a.id DESC",
+        "MATCH (a:Depot)-[r*1..# WHERE 2 / r.km > 0]->(b) RETURN a.id, count(DISTINCT b) AS n ORDER BY n LIMIT 2",
+        "MATCH (a:Depot) WHERE NOT EXISTS { (a)-[r*1..# WHERE 2 / r.km > 0]->({id: 1}) } RETURN a ORDER BY a.closed",
+        "MATCH p = (a {id: 0})-[r*0..# WHERE 2 / r.km > 0]-(b) RETURN b.id, min(length(p))",
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 0]->()-->(c) RETURN DISTINCT c.id",
+        "MATCH (a)-[r*1..# WHERE 2 / r.km > 0]->(b) WITH count(DISTINCT b) AS n MATCH (d:Depot {id: 1}) RETURN d.closed, n"
+      })
+  void aViewThatTurnsToASearchGoesOnFromItsLastRows(String query) {
+    Member bounded = new Member(query.replace("#", "" + ROADS));
+    Member unbounded = new Member(query.replace("#", ""));
+    try (Roads roads = new Roads(1, 3)) {
+      for (int id = 0; id < DEPOTS; id++) {
+        roads.commit(Roads.setClosed(id, id % 2 == 0));
+      }
+      Deque<int[]> laid = new ArrayDeque<>();
+      for (int views = 0; views < 60; views++) {
+        Watched watched = roads.watch(bounded);
+        watched.budget = 1L + views % 50;
+        Result last = watched.catchUp();
+        for (int i = 0; i < 8; i++) {
+          if (laid.size() == ROADS) {
+            int[] ends = laid.removeFirst();
+            roads.commit(Warehouse.unlink(depot(ends[0]), "ROAD", depot(ends[1])));
+          }
+          laid.add(new int[] {roads.random.nextInt(DEPOTS), roads.random.nextInt(DEPOTS)});
+          roads.commit(
+              road(laid.getLast()[0], laid.getLast()[1], roads.random.nextInt(8) == 0 ? 0L : 1L));
+          Result now = watched.catchUp();
+          assertThat(List.of(now.toMemberResult(), roads.read(bounded).toMemberResult()))
+              .containsOnly(roads.read(unbounded).toMemberResult());
+          if (last.failure() == null && now.failure() == null) {
+            assertThat(edited(last, now.diffFrom(last))).isEqualTo(now.rows());
+          }
+          last = now;
+        }
+        watched.close();
+      }
+    }
+  }
+
+  private static List<Object> edited(Result old, Diff diff) {
+    List<Object> rows = new ArrayList<>(old.rows());
+    for (int i = diff.removed().size() - 1; i >= 0; i--) {
+      rows.remove(diff.removed().getInt(i));
+    }
+    for (int i = 0; i < diff.added().size(); i++) {
+      rows.add(diff.addedAt().getInt(i), diff.added().get(i));
+    }
+    return rows;
+  }
+
+  @Test
+  void aBoundedChainIsListedUntilItsQueryFails() {
+    Member query =
+        new Member(
+            "MATCH (:Depot {id: 0})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->(b) RETURN DISTINCT b.id");
+    try (Roads roads = new Roads(2, 0)) {
+      for (int[] ends : new int[][] {{0, 1}, {0, 2}, {1, 3}, {2, 3}}) {
+        roads.commit(road(ends[0], ends[1], 1L), road(ends[1], ends[0], 1L));
+      }
+      Watched watched = roads.watch(query);
+      var listing = watched.view.plan();
+      roads.commit(road(3, 1, 2L));
+      var rows = watched.catchUp().rows();
+      assertThat(watched.view.plan()).isSameAs(listing);
+
+      roads.commit(road(3, 1, 0L));
+      assertThat(watched.catchUp().rows()).hasSize(4).isEqualTo(rows);
+      assertThat(watched.view.plan()).isNotSameAs(listing);
     }
   }
 

@@ -47,7 +47,10 @@ public final class NaiveEvaluator {
 
   /** The same, with another limit on the rows returned. */
   public static MemberResult evaluate(Member member, NaiveGraph graph, int rowLimit) {
-    Query query = Cypher.parse(member);
+    return evaluate(Cypher.parse(member), member, graph, rowLimit);
+  }
+
+  private static MemberResult evaluate(Query query, Member member, NaiveGraph graph, int rowLimit) {
     NaiveEvaluator evaluator = new NaiveEvaluator(graph, query.arguments(member.params()));
     List<List<@Nullable Object>> rows = new ArrayList<>();
     try {
@@ -55,7 +58,9 @@ public final class NaiveEvaluator {
         rows.add(Lists.map(row, value -> Entities.export(value, evaluator.graph)));
       }
     } catch (QueryError e) {
-      return e.failure();
+      return query.hasSearchedForm()
+          ? evaluate(Cypher.parseSearched(member), member, graph, rowLimit)
+          : e.failure();
     }
     return rows.size() > rowLimit
         ? QueryError.tooManyRows(rowLimit)

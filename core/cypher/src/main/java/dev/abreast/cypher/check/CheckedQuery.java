@@ -17,7 +17,8 @@ record CheckedQuery(
     int repeatedChars,
     List<Parameters.Source> sources,
     Edition edition,
-    @Nullable Objection objection)
+    @Nullable Objection objection,
+    boolean hasSearchedForm)
     implements Query {
 
   @Override

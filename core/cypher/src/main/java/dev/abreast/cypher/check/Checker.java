@@ -1,5 +1,7 @@
 package dev.abreast.cypher.check;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
@@ -17,6 +19,7 @@ import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +53,12 @@ public final class Checker {
 
   private boolean addsPolicies;
 
-  private Checker(Edition edition) {
+  /** Whether it makes the {@linkplain Query#hasSearchedForm searched form}. */
+  private final boolean searchesShortChains;
+
+  private Checker(Edition edition, boolean searchesShortChains) {
     this.edition = edition;
+    this.searchesShortChains = searchesShortChains;
     trust = new Trust(this, edition);
   }
 
@@ -67,8 +74,9 @@ public final class Checker {
       Edition edition,
       @Nullable String policies,
       boolean isStrict,
-      boolean isOfCommit) {
-    Checker checker = new Checker(edition);
+      boolean isOfCommit,
+      boolean isSearchedForm) {
+    Checker checker = new Checker(edition, isSearchedForm);
     checker.isOfCommit = isOfCommit || isStrict;
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
@@ -77,8 +85,11 @@ public final class Checker {
 
   /** Checks a whole statement that may write. */
   public static WritingQuery check(
-      WritingQueryContext syntax, Edition edition, @Nullable String policies) {
-    Checker checker = new Checker(edition);
+      WritingQueryContext syntax,
+      Edition edition,
+      @Nullable String policies,
+      boolean isSearchedForm) {
+    Checker checker = new Checker(edition, isSearchedForm);
     List<WritingQuery.Step> writes = new ArrayList<>();
     checker.isOfCommit = true;
     checker.allowsRandomValues = edition.atLeast(Edition.SIXTH);
@@ -92,7 +103,7 @@ public final class Checker {
 
   /** Checks a policy's condition by itself. */
   public static void checkPolicy(ExpressionContext syntax, boolean isOfEdges) {
-    Checker checker = new Checker(Edition.NEWEST);
+    Checker checker = new Checker(Edition.NEWEST, false);
     Variable element = checker.variable(null, isOfEdges ? Types.EDGE : Types.VERTEX, syntax);
     var _ = checker.policy(syntax, element);
     checker.typing.checkPatternsAreConditions();
@@ -124,6 +135,15 @@ public final class Checker {
     if (!patterns.longChains.isEmpty()) {
       shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
+    boolean hasSearchedForm = false;
+    if (searchesShortChains) {
+      Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
+      shape =
+          requireNonNullElse(
+              Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests), shape);
+    } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH)) {
+      hasSearchedForm = couldSearchShortChain(shape, writes);
+    }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
       if (names.contains(Policies.PARAMETER)) {
@@ -153,7 +173,15 @@ public final class Checker {
         expressions.repeatedChars() + repeatedTests.parts(),
         parameters.sources(),
         edition,
-        objections.to(syntax));
+        objections.to(syntax),
+        hasSearchedForm);
+  }
+
+  /** It changes nothing, and counts against no limit. */
+  private boolean couldSearchShortChain(Block shape, List<WritingQuery.Step> writes) {
+    return Reachability.withShortChainsSearched(
+            shape, new ArrayList<>(writes), () -> Variable.unnamed(slots), new RepeatedTests())
+        != null;
   }
 
   /** One of the {@link QueryLimits}, as it holds for what is being checked. */

@@ -50,7 +50,10 @@ final class Patterns {
   /** The chains that are too long to be written out as hops. */
   final Map<Variable, LongChain> longChains = new HashMap<>();
 
-  /** Whether any pattern has such a chain, or a shortest or cheapest path. */
+  /** Whether any chain has a bound that lets its paths be listed. */
+  boolean hasShortChain;
+
+  /** Whether any pattern has a long chain, or a shortest or cheapest path. */
   boolean searches;
 
   private final Checker checker;
@@ -334,6 +337,7 @@ final class Patterns {
       } else if (detail != null) {
         addDetail(detail, edge, length != null);
       }
+      hasShortChain |= chosen == null && length != null && !isLong;
       if (chosen == null && isLong) {
         longChains.put(
             edge, new LongChain(Position.of(link), checker.variable(null, Types.EDGE, link)));

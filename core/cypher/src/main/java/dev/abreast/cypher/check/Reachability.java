@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link Search} to chains of which only the ends matter: nothing reads their edges, other
@@ -38,6 +40,11 @@ public final class Reachability {
 
   private final Edition edition;
   private final RepeatedTests repeatedTests;
+
+  /** Makes a variable for the edge of one step, so that a short chain can avoid other hops. */
+  private @Nullable Supplier<Variable> spareEdge;
+
+  private boolean hasSearched;
 
   private Reachability(
       BiPredicate<Hop, Search> isWanted,
@@ -69,6 +76,28 @@ public final class Reachability {
     return new Reachability(
             (hop, _) -> chains.containsKey(hop.edge()), chains, edition, repeatedTests)
         .statement(query, writes);
+  }
+
+  /**
+   * The same for the short chains that test their steps, once the long ones have their searches.
+   * Returns null, and leaves the writes alone, if there is no such chain to search.
+   */
+  static @Nullable Block withShortChainsSearched(
+      Block query,
+      List<WritingQuery.Step> writes,
+      Supplier<Variable> spareEdge,
+      RepeatedTests repeatedTests) {
+    var searches =
+        new Reachability(
+            (_, search) -> !search.tests().isEmpty(), Map.of(), Edition.NEWEST, repeatedTests);
+    searches.spareEdge = spareEdge;
+    List<WritingQuery.Step> searching = new ArrayList<>(writes);
+    Block searched = searches.statement(query, searching);
+    if (!searches.hasSearched) {
+      return null;
+    }
+    Collections.copy(writes, searching);
+    return searched;
   }
 
   /** A slice stands in for each write, since that too counts rows and reads some variables. */
@@ -189,16 +218,18 @@ public final class Reachability {
       if (hop.length() != null && !isCounted && (wantsShortest || !read.contains(hop.edge()))) {
         StepTests steps = new StepTests(hop, match.hops());
         List<Expr> rest = steps.takeFrom(byRank(conditions, barrier), barrier);
+        Search.Goal goal = wantsShortest ? Search.Goal.BEST : Search.Goal.REACH;
+        List<Hop> soFar = new ArrayList<>(hops);
+        soFar.addAll(match.hops().subList(hops.size(), match.hops().size()));
         if (!Body.reads(rest, Integer.MAX_VALUE).contains(hop.edge())
-            && avoidOthers(hop, match.hops(), steps)) {
-          Search reach =
-              steps.search(wantsShortest ? Search.Goal.BEST : Search.Goal.REACH, null, null);
-          if (isWanted.test(hop, reach) && repeatedTests.tryAdd(steps)) {
-            hops.add(hop.with(reach));
-            conditions = rest;
-            barrier = barrier.withFirst(steps.firstOfStart);
-            continue;
-          }
+            && isWanted.test(hop, steps.search(goal, null, null))
+            && avoidOthers(hop, spareEdge == null ? match.hops() : soFar, steps)
+            && repeatedTests.tryAdd(steps)) {
+          hops.add(hop.with(steps.search(goal, null, null)));
+          conditions = rest;
+          barrier = barrier.withFirst(steps.firstOfStart);
+          hasSearched = true;
+          continue;
         }
       }
       if (required.containsKey(hop.edge())) {
@@ -226,7 +257,12 @@ public final class Reachability {
               || !Collections.disjoint(hop.types(), other.types()))) {
         continue;
       }
-      if (!required.containsKey(hop.edge())) {
+      Variable step;
+      if (required.containsKey(hop.edge())) {
+        step = required.get(hop.edge()).step();
+      } else if (spareEdge != null && other.search() == null) {
+        step = spareEdge.get();
+      } else {
         return false;
       }
       Patterns.LongChain second = required.get(other.edge());
@@ -237,7 +273,6 @@ public final class Reachability {
                 "two unbounded paths of one MATCH must have different types, since they may share no"
                     + " edge; give each a MATCH of its own");
       }
-      Variable step = required.get(hop.edge()).step();
       steps.roles.put(step, Search.Role.EDGE);
       BinaryOperator among = other.length() == null ? BinaryOperator.EQUAL : BinaryOperator.IN;
       steps.tests.add(

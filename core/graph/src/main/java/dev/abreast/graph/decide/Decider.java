@@ -72,7 +72,10 @@ public final class Decider {
   /** Whether the commit's first run gave up a race between plans. */
   private boolean hasGivenUpRace;
 
-  /** The steps of its earlier runs, which ran out of them. */
+  /** Whether an earlier run has failed in a query whose searched form may not. */
+  private boolean usesSearchedForms;
+
+  /** The steps of its earlier runs. */
   private long unpaidSteps;
 
   Decider(Shared shared) {
@@ -116,11 +119,13 @@ public final class Decider {
   @Nullable Ruling decide(byte[] sent, Footing footing, long timeMillis, boolean isShort) {
     racing = Racing.BRIEF;
     hasGivenUpRace = false;
+    usesSearchedForms = false;
     unpaidSteps = 0;
     while (true) {
       Racing tried = racing;
+      boolean hasSearched = usesSearchedForms;
       Ruling ruling = decideOnce(sent, footing, timeMillis, isShort);
-      if (racing == tried) {
+      if (racing == tried && usesSearchedForms == hasSearched) {
         return ruling;
       }
     }
@@ -157,6 +162,9 @@ public final class Decider {
     Verdicts verdicts = takeVerdicts(run, footing, timeMillis);
     Transaction transaction = start(own, run, draft, timeMillis);
     transaction.race(racing);
+    if (usesSearchedForms) {
+      transaction.useSearchedForms();
+    }
 
     Failure refusal = null;
     byte[] results = Decision.NO_RESULTS;
@@ -204,8 +212,10 @@ public final class Decider {
     // A guard that needs more is decided from views.
     boolean mayBePatient = !isShort && !run.isAtGuards();
     Racing next = run.budget.isExhausted() ? nextRacing(transaction, mayBePatient) : racing;
-    if (next != racing) {
+    boolean startsSearching = !usesSearchedForms && transaction.wantsSearchedForms();
+    if (next != racing || startsSearching) {
       racing = next;
+      usesSearchedForms |= startsSearching;
       // Paying now could hold back the next run.
       unpaidSteps += spent;
       return null;
