@@ -10,10 +10,10 @@ Four consoles shared a part, and three of them became too expensive. The fourth,
 After three failures, `Fallback` gave the last one's error to the views that had not tried.
 
 ## Fix
-They end with `overloaded`, so their clients subscribe again, and each gets its own verdict in the end. Trying them all in turn was rejected, since [their groups would stand still for minutes](one-cheap-view-frees-a-runaway-part.md).
+They end with `overloaded`, so their clients subscribe again, [once](runaway-groups-come-back.md). Trying them all in turn was rejected, since [their groups would stand still for minutes](one-cheap-view-frees-a-runaway-part.md).
 
 ## Test
 `SharingTest.aViewThatEndsUntriedIsNotCalledTooExpensive` failed before.
 
 ## Cost
-If hundreds of views of one part have all run away, they come back until each has been tried, which keeps the slow lane busy for minutes. That was not timed.
+A cheap view still ends as `too_expensive` if three more fail before it at its second try.

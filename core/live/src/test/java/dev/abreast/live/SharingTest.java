@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.live.terms.ViewCost;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Response;
 import java.util.ArrayList;
@@ -205,6 +206,24 @@ final class SharingTest {
       node.settle();
       assertThat(again.rows(1, "m")).hasSize(1);
     }
+  }
+
+  @Test
+  void viewsThatComeBackAndRunAwayAgainAreSentAwayOnlyOnceInAWhile() {
+    try (var node = smallNode()) {
+      writeNotes(node, 2000);
+
+      assertThat(endsOfACrowd(node)).contains(ErrorCode.OVERLOADED);
+      assertThat(endsOfACrowd(node)).containsOnly(ErrorCode.TOO_EXPENSIVE);
+      node.pass(11 * 60_000);
+      assertThat(endsOfACrowd(node)).contains(ErrorCode.OVERLOADED);
+    }
+  }
+
+  private static List<ErrorCode> endsOfACrowd(TestNode node) {
+    return watchNotes(node, "l.kg >= $kg").stream()
+        .map(screen -> ((Response.Refused) screen.read().getLast()).failure().code())
+        .toList();
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.cypher.value.Bounds;
-import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,12 +9,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * The views whose shared part was too expensive, each of which may yet be cheap by itself. Most
  * likely they have all run away, so one at a time tries until one has a result, and then a few at a
- * time. If too many fail, the rest end untried, with a refusal that may be retried. Coordinator
- * only.
+ * time. If too many fail, the rest end untried, as {@link RunawayParts} says. Coordinator only.
  */
 final class Fallback {
   private static final int MOST_SCOUTS = 4;
@@ -24,23 +23,28 @@ final class Fallback {
   /** So many results allow one more failure. */
   private static final int RESULTS_A_FAILURE = 16;
 
-  private static final Failure UNTRIED =
-      Refusals.overloaded("a part that it shares with other queries has become too expensive");
-
   private final SequencedSet<SharedView> waiting;
   private final List<SharedView> scouts = new ArrayList<>();
   private final Consumer<SharedView> wake;
+  private final UnaryOperator<Failure> giveUp;
   private int results;
   private int failures;
 
-  private Fallback(Collection<SharedView> views, Consumer<SharedView> wake) {
+  private Fallback(
+      Collection<SharedView> views, Consumer<SharedView> wake, UnaryOperator<Failure> giveUp) {
     waiting = new LinkedHashSet<>(views);
     this.wake = wake;
+    this.giveUp = giveUp;
   }
 
-  /** It calls {@code wake} for each view when that may be evaluated. */
-  static void begin(Collection<SharedView> views, Consumer<SharedView> wake) {
-    var fallback = new Fallback(views, wake);
+  /**
+   * It calls {@code wake} for each view when that may be evaluated.
+   *
+   * @param giveUp turns the last failure into that of the views which end untried
+   */
+  static void begin(
+      Collection<SharedView> views, Consumer<SharedView> wake, UnaryOperator<Failure> giveUp) {
+    var fallback = new Fallback(views, wake, giveUp);
     views.forEach(view -> view.fallback = fallback);
     fallback.sendScouts();
   }
@@ -61,12 +65,13 @@ final class Fallback {
       // It came to its end within the limits, so it cost no more than a view with a result.
       return;
     }
-    if (++failures >= MOST_FAILURES + results / RESULTS_A_FAILURE) {
+    if (++failures >= MOST_FAILURES + results / RESULTS_A_FAILURE && !waiting.isEmpty()) {
+      Failure ofUntried = giveUp.apply(failure);
       List<SharedView> untried = List.copyOf(waiting);
       waiting.clear();
       for (SharedView view : untried) {
         if (!view.dropped && !view.equals(failed)) {
-          fail.accept(view, UNTRIED);
+          fail.accept(view, ofUntried);
         }
       }
     }

@@ -29,6 +29,7 @@ final class Publisher {
   private final BiConsumer<SharedView, Failure> fail;
   private final Consumer<SharedView> release;
   private final Consumer<SharedView> putOff = this::putOff;
+  private final RunawayParts runaways = new RunawayParts();
   private long replacedBytes;
 
   Publisher(
@@ -101,7 +102,11 @@ final class Publisher {
   private void doWithout(SharedView part) {
     List<SharedView> dependents = List.copyOf(part.dependents());
     leaveFastPath(part);
-    Fallback.begin(dependents, view -> backlog.putBehind(view, frontier.revision()));
+    ViewKey key = part.key;
+    Fallback.begin(
+        dependents,
+        view -> backlog.putBehind(view, frontier.revision()),
+        last -> runaways.giveUp(key, last, context.nowMillis()));
     for (SharedView view : dependents) {
       view.hasLostParts = true;
       backlog.loseTrack(view);
