@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +25,26 @@ import org.jspecify.annotations.Nullable;
 final class MessageMemory {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A request that keeps arriving has this long, unless one that comes much faster waits. */
+  /** A request that can't go on without its share has this long, unless a much faster one waits. */
   private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final AttributeKey<String> SUBJECT = AttributeKey.valueOf("subject");
+
+  /** The owner of a share that others need. It is asked on its channel's thread. */
+  interface Holder {
+    /** One that must be closed for its share. */
+    Holder RIGID = new Holder() {};
+
+    /** Releases the share if its message can go on without it, and says whether it did. */
+    default boolean makeWay(Share share) {
+      return false;
+    }
+
+    /** Ends the message, and says whether the connection may stay open for that. */
+    default boolean refuseFor(Share share) {
+      return false;
+    }
+  }
 
   /** What one message holds. */
   final class Share {
@@ -36,15 +52,18 @@ final class MessageMemory {
     private final @Nullable String subject;
     private final long bytes;
     private final long sinceNanos;
-    private final Predicate<Share> goesOnWithout;
+    private final Holder holder;
     private volatile long movedNanos;
     private final AtomicLong movedBytes = new AtomicLong();
     private volatile boolean isWhole;
+    private volatile boolean isAsked;
     private boolean evicted;
 
-    private Share(
-        Channel channel, @Nullable String subject, long bytes, Predicate<Share> goesOnWithout) {
-      this.goesOnWithout = goesOnWithout;
+    /** Only its channel's thread uses it. */
+    private boolean hasMadeWay;
+
+    private Share(Channel channel, @Nullable String subject, long bytes, Holder holder) {
+      this.holder = holder;
       this.subject = subject;
       this.channel = channel;
       this.bytes = bytes;
@@ -71,6 +90,32 @@ final class MessageMemory {
     private boolean yieldsTo(double bytesPerNano) {
       long heldNanos = nowNanos() - sinceNanos;
       return heldNanos >= LONG_TIMEOUT_NANOS || bytesPerNano * heldNanos > 2.0 * movedBytes.get();
+    }
+
+    /** Later, since releasing it changes the set of shares. */
+    private void askToMakeWay() {
+      if (!isAsked) {
+        isAsked = true;
+        channel
+            .eventLoop()
+            .execute(() -> {
+              hasMadeWay = holder.makeWay(this);
+              isAsked = hasMadeWay;
+            });
+      }
+    }
+
+    /** Later too, by when it may have made way. */
+    private void evict() {
+      evicted = true;
+      channel
+          .eventLoop()
+          .execute(() -> {
+            if (!hasMadeWay
+                && (hasStalled() || !(holder.makeWay(this) || holder.refuseFor(this)))) {
+              var _ = channel.close();
+            }
+          });
     }
 
     private long nowNanos() {
@@ -102,31 +147,38 @@ final class MessageMemory {
 
   /** Returns null if there is no room now. A message alone always fits. */
   @Nullable Share tryTake(Channel channel, long bytes) {
-    return tryTake(channel, bytes, Double.POSITIVE_INFINITY, _ -> false);
+    return tryTake(channel, bytes, Double.POSITIVE_INFINITY, Holder.RIGID);
   }
 
   /**
    * The same for a request that may be able to do without its share.
    *
    * @param bytesPerNano how fast it has come so far
-   * @param goesOnWithout is asked on the channel's thread when others need the share, unless the
-   *     request has stalled. If it has released the share, the connection stays open
    */
   synchronized @Nullable Share tryTake(
-      Channel channel, long bytes, double bytesPerNano, Predicate<Share> goesOnWithout) {
+      Channel channel, long bytes, double bytesPerNano, Holder holder) {
     String subject = channel.attr(SUBJECT).get();
     long held = bytesBySubject.getOrDefault(subject, 0L);
     long left = allowance.limitBytes() - usedBytes() - bytes;
     if (!shares.isEmpty() && left < 0) {
-      // A subject that is being served already ends nothing that still moves.
-      evictOverdue(share -> share.hasStalled() || (held == 0 && share.yieldsTo(bytesPerNano)));
+      // A subject that is being served already disturbs nothing that still moves.
+      overdue()
+          .forEach(share -> {
+            if (share.hasStalled() || (held == 0 && share.yieldsTo(bytesPerNano))) {
+              share.evict();
+            } else if (held == 0) {
+              share.askToMakeWay();
+            }
+          });
       return null;
     }
     if (held > 0 && !Shares.allows(held + bytes, left)) {
-      evictOverdue(share -> Objects.equals(share.subject, subject) && share.hasStalled());
+      overdue()
+          .filter(share -> Objects.equals(share.subject, subject) && share.hasStalled())
+          .forEach(Share::evict);
       return null;
     }
-    Share share = new Share(channel, subject, bytes, goesOnWithout);
+    Share share = new Share(channel, subject, bytes, holder);
     shares.add(share);
     count(share, bytes);
     return share;
@@ -152,22 +204,9 @@ final class MessageMemory {
     return allowance.usedBytes();
   }
 
-  private void evictOverdue(Predicate<Share> isInTheWay) {
-    for (Share share : shares) {
-      if (share.nowNanos() - share.sinceNanos < TIMEOUT_NANOS) {
-        return;
-      } else if (!share.evicted && isInTheWay.test(share)) {
-        share.evicted = true;
-        // Later, since closing releases shares.
-        share
-            .channel
-            .eventLoop()
-            .execute(() -> {
-              if (share.hasStalled() || !share.goesOnWithout.test(share)) {
-                var _ = share.channel.close();
-              }
-            });
-      }
-    }
+  private Stream<Share> overdue() {
+    return shares.stream()
+        .takeWhile(share -> share.nowNanos() - share.sinceNanos >= TIMEOUT_NANOS)
+        .filter(share -> !share.evicted);
   }
 }

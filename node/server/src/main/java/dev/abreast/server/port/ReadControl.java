@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * count among the node's {@link Beginnings}, and are fewer while those are many. A slow request
  * that must give up its share goes on among them, while they are few. Its socket thread owns it.
  */
-final class ReadControl extends ChannelDuplexHandler {
+final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Holder {
   /** What a client may send of one request before it has shown a token. */
   static final int STRANGER_BYTES = 16 << 10;
 
@@ -225,7 +225,7 @@ final class ReadControl extends ChannelDuplexHandler {
             && ofPartialRequest == null
             && !(gaveUpShare && beginnings.isAmple(0));
     if (needsShare) {
-      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES, bytesPerNano, this::giveUp);
+      ofPartialRequest = memory.tryTake(channel, Limits.REQUEST_BYTES, bytesPerNano, this);
       countPartial(ofPartialRequest == null ? partialBytes : 0);
     }
     awaitsShare = needsShare && ofPartialRequest == null;
@@ -236,13 +236,19 @@ final class ReadControl extends ChannelDuplexHandler {
     }
   }
 
-  /** Says whether the connection may stay open: to go on without this share, or to be refused. */
-  private boolean giveUp(MessageMemory.Share share) {
+  @Override
+  public boolean refuseFor(MessageMemory.Share share) {
     if (!share.equals(ofPartialRequest)) {
       return false;
-    } else if (!beginnings.isAmple(partialBytes)) {
-      refuse(NO_ROOM);
-      return discarding && Backlog.unsentBytes(channel) == 0;
+    }
+    refuse(NO_ROOM);
+    return discarding && Backlog.unsentBytes(channel) == 0;
+  }
+
+  @Override
+  public boolean makeWay(MessageMemory.Share share) {
+    if (!share.equals(ofPartialRequest) || !beginnings.isAmple(partialBytes)) {
+      return false;
     }
     share.release();
     ofPartialRequest = null;

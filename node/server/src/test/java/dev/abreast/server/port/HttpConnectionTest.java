@@ -169,6 +169,28 @@ class HttpConnectionTest extends WithBackend {
   }
 
   @Test
+  void aSlowUploadMakesWayForOneThatIsNoFasterIfItCanGoOn() {
+    beginnings = new Beginnings(Allowances.of(2 * BEGINNINGS_BYTES));
+    EmbeddedChannel slow = post(11 * PIECE_BYTES, 9 * PIECE_BYTES);
+    slow.advanceTimeBy(11, TimeUnit.SECONDS);
+    slow.freezeTime();
+    send(slow, PIECE_BYTES);
+
+    EmbeddedChannel other = post(12 * PIECE_BYTES, PIECE_BYTES);
+    other.advanceTimeBy(100, TimeUnit.SECONDS);
+    int sent = PIECE_BYTES + send(other, 11 * PIECE_BYTES);
+    assertThat(replies).isEmpty();
+    slow.runPendingTasks();
+    other.advanceTimeBy(1, TimeUnit.SECONDS);
+    other.runScheduledPendingTasks();
+    send(other, 12 * PIECE_BYTES - sent);
+
+    assertThat(replies).hasSize(1);
+    assertThat(slow.isOpen()).isTrue();
+    assertThat(unsent(slow).isEmpty()).isTrue();
+  }
+
+  @Test
   void slowUploadsLeaveRoomForARequestThatArrivesPromptly() {
     post(1 << 20, 200_000);
     int length = 4 * PIECE_BYTES;
