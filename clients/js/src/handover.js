@@ -61,6 +61,7 @@ export class Handover {
   begin(stopping, groups, redials = 0) {
     this.close();
     this.#isWaiting = true;
+    const unready = new Set(groups.keys());
     const dialAgain = () => {
       this.begin(stopping, redials < MOST_REDIALS ? groups : new Map(), redials + 1);
     };
@@ -74,8 +75,11 @@ export class Handover {
         this.#ids = [...groups.keys()];
         this.#destination = this.#forerunner?.node;
         for (const request of groups.values()) this.#forerunner?.send(request);
-      } else if (message.op === "snapshot" && groups.delete(message.id) && groups.size === 0) {
+      } else if (message.op === "snapshot" && unready.delete(message.id) && unready.size === 0) {
         this.#endWait();
+      } else if (message.op === "stopping") {
+        this.#destination = undefined;
+        this.#forerunner?.end("is stopping");
       }
     };
     const onLost = () => {

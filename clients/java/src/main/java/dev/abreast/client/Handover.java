@@ -179,6 +179,9 @@ final class Handover {
     void onOther(Response response) {
       if (response instanceof Response.Push && unready.remove(response.id()) && unready.isEmpty()) {
         endWait();
+      } else if (response instanceof Response.Stopping) {
+        destination = null;
+        onLost();
       }
     }
 
