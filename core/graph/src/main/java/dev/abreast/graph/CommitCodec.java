@@ -183,12 +183,13 @@ public final class CommitCodec {
   }
 
   /**
-   * Notes that these definitions gave parts of the commit. The log applies it only while they hold.
+   * Notes that definitions gave parts of the commit. The log applies it only while they hold.
    *
+   * @param revision theirs, or from level 4 {@link CommitFormat#NEVER_DEFINED}
    * @param call if given, a retry is the same commit when this is the same, whatever its content
    */
-  public void expandedBy(Definitions definitions, byte @Nullable [] call) {
-    definitionsRevision = definitions.revision();
+  public void expandedAt(long revision, byte @Nullable [] call) {
+    definitionsRevision = revision;
     identity = call;
     level = FeatureLevel.TWO;
   }
@@ -202,7 +203,7 @@ public final class CommitCodec {
     return hash;
   }
 
-  /** For a commit with a retry key that was {@linkplain #expandedBy expanded}. It needs level 3. */
+  /** For a commit with a retry key that was {@linkplain #expandedAt expanded}. It needs level 3. */
   public void madeFrom(NamedRequest sent) {
     request = sent;
   }

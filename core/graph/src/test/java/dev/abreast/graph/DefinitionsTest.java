@@ -112,7 +112,7 @@ class DefinitionsTest {
 
   private static byte[] expandedBy(Definitions definitions) {
     var codec = new CommitCodec();
-    codec.expandedBy(definitions, new byte[] {1});
+    codec.expandedAt(definitions.revision(), new byte[] {1});
     return codec.finish(Commit.of().withRetryKey(new RetryKey("w", 1)));
   }
 

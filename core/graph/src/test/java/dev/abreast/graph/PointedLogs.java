@@ -252,7 +252,7 @@ final class PointedLogs {
       for (Definitions used : List.of(old, log.graph.definitions())) {
         for (int seq = 1; seq <= 2; seq++) {
           CommitCodec codec = new CommitCodec();
-          codec.expandedBy(used, seq == 1 ? "the request".getBytes(UTF_8) : null);
+          codec.expandedAt(used.revision(), seq == 1 ? "the request".getBytes(UTF_8) : null);
           if (seq == 2 && used.revision() != 0) {
             codec.madeFrom(
                 used.equals(old)

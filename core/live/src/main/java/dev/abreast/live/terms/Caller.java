@@ -46,9 +46,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
    * @throws AbreastException if this caller may not use it, or its text is faulty
    */
   public Member resolve(Member asked, Definitions definitions) {
-    boolean isListing = !isConfined && ConstraintListing.isAskedBy(asked.query());
-    Member query = isListing ? ConstraintListing.of(asked, definitions.constraints()) : asked;
-    return resolve(query, definitions, Cypher::parse);
+    return resolve(asked, definitions, Cypher::parse);
+  }
+
+  /** Whether a member stands for the constraints that are defined. */
+  public boolean listsConstraints(Member asked) {
+    return !isConfined && ConstraintListing.isAskedBy(asked.query());
   }
 
   /** Whether it may send query text, which then sees only what the policies show. */
@@ -64,6 +67,9 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   }
 
   public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
+    if (listsConstraints(asked)) {
+      return bindText(ConstraintListing.of(asked, definitions.constraints()), parser);
+    }
     String name = asked.name();
     if (name == null && !isConsoleWithOwnQueries()) {
       return bindText(asked, parser);

@@ -81,6 +81,9 @@ public final class CommitEncoder {
   /** The call of a named write, which is then the only change. */
   private @Nullable Member call;
 
+  /** Whether a guard lists the constraints, which are definitions as names are. */
+  private boolean listsConstraints;
+
   private boolean usesNames;
   private int changeCount;
 
@@ -198,6 +201,7 @@ public final class CommitEncoder {
     if (call != null && rest.stage() != null) {
       throw new AbreastException(ErrorCode.BAD_REQUEST, "a named write can't be staged");
     }
+    listsConstraints = rest.guards().stream().anyMatch(this::isListing);
     usesNames = call != null;
     OptionalLong request = hashOfRequest(rest);
     try {
@@ -226,9 +230,9 @@ public final class CommitEncoder {
   /** Empty unless the commit uses names, may be a retry, and the log can know it by this. */
   private OptionalLong hashOfRequest(Commit rest) {
     if (rest.retryKey() == null
-        || definitions.revision() == 0
+        || expandedAt() == 0
         || !level.atLeast(FeatureLevel.THREE)
-        || (call == null && rest.guards().stream().noneMatch(CommitEncoder::isNamed))) {
+        || (call == null && rest.guards().stream().noneMatch(this::isNamed))) {
       return OptionalLong.empty();
     }
     List<Object> guards = new ArrayList<>();
@@ -244,8 +248,21 @@ public final class CommitEncoder {
     return OptionalLong.of(codec.hashWith(StoredJson.encodeParameters(sent)));
   }
 
-  private static boolean isNamed(Guard guard) {
-    return guard instanceof Guard.ByQuery byQuery && byQuery.query().name() != null;
+  /** Whether the definitions say what a guard stands for. */
+  private boolean isNamed(Guard guard) {
+    return (guard instanceof Guard.ByQuery byQuery && byQuery.query().name() != null)
+        || isListing(guard);
+  }
+
+  private boolean isListing(Guard guard) {
+    return guard instanceof Guard.ByQuery byQuery && caller.listsConstraints(byQuery.query());
+  }
+
+  /** With no definitions every name is refused, but the log must check an empty listing too. */
+  private long expandedAt() {
+    return listsConstraints && definitions.revision() == 0
+        ? CommitFormat.NEVER_DEFINED
+        : definitions.revision();
   }
 
   /** A guard as a value, with its map apart, so that the order of the keys does not count. */
@@ -267,7 +284,7 @@ public final class CommitEncoder {
 
   private byte[] lookUp(RetryKey key, long request) {
     codec.reset();
-    codec.expandedBy(definitions, null);
+    codec.expandedAt(expandedAt(), null);
     codec.madeFrom(NamedRequest.lookUp(request, claimsHeld()));
     RetryKey unordered = requireNonNull(scoped(new RetryKey(key.writer(), key.seq())));
     return codec.finish(Commit.of().withRetryKey(unordered));
@@ -282,7 +299,7 @@ public final class CommitEncoder {
     for (Guard guard : rest.guards()) {
       screenGuards.set(guards.size(), guard instanceof Guard.Unchanged);
       if (guard instanceof Guard.ByQuery byQuery) {
-        if (byQuery.query().name() != null && ++named > Limits.MEMBERS_IN_GROUP) {
+        if (isNamed(guard) && ++named > Limits.MEMBERS_IN_GROUP) {
           throw new AbreastException(
               ErrorCode.TOO_LARGE,
               "a commit has at most " + Limits.MEMBERS_IN_GROUP + " guards on named queries");
@@ -307,8 +324,11 @@ public final class CommitEncoder {
         upgrade.holdBack("a console's write under policies");
       }
     }
+    if (listsConstraints && !level.atLeast(FeatureLevel.EIGHT)) {
+      upgrade.holdBack("a guard on the constraints");
+    }
     if (usesNames) {
-      codec.expandedBy(definitions, call == null ? null : identity(call, rest.guards()));
+      codec.expandedAt(expandedAt(), call == null ? null : identity(call, rest.guards()));
     }
     request.ifPresent(hash -> codec.madeFrom(namedRequest(hash)));
     return codec.finish(

@@ -1,13 +1,16 @@
 package dev.abreast.server.port;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Envelope;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -35,6 +38,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitEncoderTest {
   private static final Definitions NAMES =
@@ -92,6 +97,45 @@ class CommitEncoderTest {
       assertThat(send(graph, 3, "a", "b")).isEqualTo(Definitions.OUTDATED);
       assertThat(graph.stats().vertices()).isEqualTo(2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuardOnTheConstraintsHoldsForThoseOfItsRevisionAndKeepsItsOutcome(boolean hasNames) {
+    try (Graph graph = new Graph()) {
+      if (hasNames) {
+        define(graph, "RETURN 1", "RETURN 1");
+      }
+      Outcome first = apply(graph, guardedBy(graph, "SHOW CONSTRAINTS", 1));
+      assertThat(first).isInstanceOf(Committed.class);
+      byte[] overtaken = guardedBy(graph, "SHOW CONSTRAINTS", 2);
+
+      var create = new Member("CREATE CONSTRAINT named FOR (d:Depot) REQUIRE d.name IS NOT NULL");
+      var add =
+          (ConstraintCommand.Add)
+              ConstraintCommand.of(requireNonNull(ConstraintStatement.parse(create)));
+      apply(graph, new ConstraintCommand.Try(add.constraint()).asCommit(Commit.of()));
+      apply(graph, add.after(graph.revision(), "").asCommit(Commit.of()));
+      assertThat(graph.definitions().constraints()).hasSize(1);
+
+      assertThat(apply(graph, guardedBy(graph, "SHOW CONSTRAINTS", 1))).isEqualTo(first);
+      assertThat(apply(graph, overtaken)).isEqualTo(Definitions.OUTDATED);
+      assertThat(((Failure) apply(graph, guardedBy(graph, "SHOW CONSTRAINTS", 2))).code())
+          .isEqualTo(ErrorCode.GUARD_FAILED);
+      assertThat(apply(graph, guardedBy(graph, "SHOW KEY CONSTRAINTS", 3)))
+          .isInstanceOf(Committed.class);
+    }
+  }
+
+  private static byte[] guardedBy(Graph graph, String query, long seq) {
+    var commit = new Commit(List.of(new Guard.None(new Member(query))), List.of());
+    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph, () -> {})
+        .finish(commit.withRetryKey(new RetryKey("w", seq)))
+        .bytes();
+  }
+
+  private static Outcome apply(Graph graph, byte[] commit) {
+    return graph.apply(0, List.of(commit)).outcomes().getFirst();
   }
 
   @Test
