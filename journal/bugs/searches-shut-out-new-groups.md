@@ -16,6 +16,4 @@ The cap of 50 holds for every client. For clients other than consoles, each conn
 `SharesTest.itsOwnSlowGroupsKeepNobodyElseOut`.
 
 ## Cost
-A node whose late groups all belong to one or two connections goes on taking groups from others. Three or more such connections can still close it.
-
-We considered admitting small clients while the late groups belong to few. That only moves the number, since ten late clients must still close a node, and the node can't tell one program's connections from several people's.
+A node whose late groups all belong to one or two connections goes on taking groups from others. Three could still close it, until [a later fix](three-connections-close-a-node.md).

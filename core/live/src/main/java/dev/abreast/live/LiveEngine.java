@@ -125,7 +125,7 @@ public final class LiveEngine {
     services.delayObserver = observer;
   }
 
-  /** Whether it would refuse another group, whoever asked. */
+  /** Whether it has so little room for groups that no client should be sent here. */
   public boolean isFull() {
     return context.counters.groups.get() >= context.options.maxGroups()
         || context.memory.isFull()

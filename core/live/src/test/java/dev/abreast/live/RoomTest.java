@@ -138,7 +138,7 @@ final class RoomTest {
   private boolean refusesWithin(int seconds) {
     boolean refuses = false;
     for (int tick = 0; tick < 10 * seconds; tick++) {
-      while (groups < wanted && room.admits()) {
+      while (groups < wanted && room.admits(client)) {
         groups++;
       }
       double load = (double) groups / capacity;

@@ -19,6 +19,7 @@ import dev.abreast.protocol.Response;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,39 @@ final class SharesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 9})
+  void theSlowGroupsOfAFewClientsLeaveSomeRoomForOthers(int clients) {
+    try (var node = defined(TestNode.OPTIONS)) {
+      List<Page> late = Stream.generate(() -> new Page(node, false)).limit(clients).toList();
+      late.forEach(page -> page.open(60, SLOW));
+      fallBehind(node);
+
+      assertThat(late).allMatch(Page::isTurnedAway);
+      List<Page> others = Stream.generate(() -> new Page(node, true)).limit(101).toList();
+      assertThat(others.subList(0, 100)).noneMatch(Page::isTurnedAway);
+      assertThat(others.getLast().isTurnedAway()).isTrue();
+    }
+  }
+
+  @Test
+  void aBusyNodeEndsTheLateGroupsOfAFewClientsAndNotTheNewerOnesOfOthers() {
+    try (var node = defined(TestNode.OPTIONS)) {
+      List<Page> late = Stream.generate(() -> new Page(node, false)).limit(3).toList();
+      for (int i = 0; i < 180; i++) {
+        late.get(i % late.size()).open(1, slowSum(i));
+      }
+      var other = new Page(node, false);
+      assertThat(other.open(20, SMALL)).isEqualTo(20);
+      fallBehind(node);
+
+      workHard(node);
+
+      assertThat(other.console.account.groups).hasValue(20);
+      assertThat(node.engine.stats().groups()).isLessThan(180);
+    }
+  }
+
   @Test
   void theSlowGroupsOfManySubjectsStillCloseTheNode() {
     try (var node = defined(TestNode.OPTIONS)) {
@@ -87,20 +121,26 @@ final class SharesTest {
   void aBusyNodeEndsLateGroupsUnlessAllWaitForTheSameView(boolean isShared) {
     try (var node = defined(TestNode.OPTIONS)) {
       for (long subject = 0; subject < 150; subject++) {
-        var slow =
-            new Member(
-                "MATCH (h:Hub) UNWIND range(h.id, $last) AS i RETURN sum(i)",
-                Map.of("last", 20_000 + (isShared ? 0 : subject)));
-        new Page(node, false).open(1, slow);
+        new Page(node, false).open(1, slowSum(isShared ? 0 : subject));
       }
       fallBehind(node);
 
-      for (int tick = 0; tick < 200; tick++) {
-        node.engine.onTimer(new Room.Effort(0.5, false));
-        node.settle();
-      }
+      workHard(node);
 
       assertThat(node.engine.stats().groups() == 150).isEqualTo(isShared);
+    }
+  }
+
+  private static Member slowSum(long variant) {
+    return new Member(
+        "MATCH (h:Hub) UNWIND range(h.id, $last) AS i RETURN sum(i)",
+        Map.of("last", 20_000 + variant));
+  }
+
+  private static void workHard(TestNode node) {
+    for (int tick = 0; tick < 200; tick++) {
+      node.engine.onTimer(new Room.Effort(0.5, false));
+      node.settle();
     }
   }
 

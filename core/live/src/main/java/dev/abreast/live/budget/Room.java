@@ -1,6 +1,8 @@
 package dev.abreast.live.budget;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,9 @@ import org.slf4j.LoggerFactory;
  * newest: quickly those that have come since it was last well, and then others a few at a time.
  * Afterwards its limit rises slowly, or as fast as its cores fall idle.
  *
+ * <p>Groups that are late for only a few clients may be late through their own cost. Other clients
+ * then keep their groups, and may add some. If theirs are late too, they count among those clients.
+ *
  * <p>Time is counted in ticks of a tenth of a second, so a stall of the whole process is one tick.
  */
 public final class Room {
@@ -23,6 +28,9 @@ public final class Room {
 
   /** Fewer groups say nothing about the node. One client counts for half as many at most. */
   private static final int FEW_GROUPS = 100;
+
+  /** With so many clients late, the whole node is. */
+  private static final int MANY_CLIENTS = 10;
 
   private static final long SLOW_MILLIS = 250;
   private static final long STALE_MILLIS = 1000;
@@ -74,6 +82,9 @@ public final class Room {
 
   /** The lags of some groups. One thread fills it. */
   public static final class Tally {
+    /** Up to {@link #MANY_CLIENTS} of those that have a slow group. */
+    private final Set<Account> lateClients = new HashSet<>();
+
     private double groups;
     private double slow;
     private double stale;
@@ -88,6 +99,15 @@ public final class Room {
       stale += millis > STALE_MILLIS ? weight : 0;
       causes += millis > SLOW_MILLIS ? weight / sharers : 0;
       lagMillis += weight * millis;
+      if (millis > SLOW_MILLIS) {
+        noteLate(client);
+      }
+    }
+
+    private void noteLate(Account client) {
+      if (lateClients.size() < MANY_CLIENTS) {
+        lateClients.add(client);
+      }
     }
 
     private void add(Tally other) {
@@ -96,6 +116,7 @@ public final class Room {
       stale += other.stale;
       causes += other.causes;
       lagMillis += other.lagMillis;
+      other.lateClients.forEach(this::noteLate);
     }
 
     private double mean(double sum) {
@@ -104,10 +125,16 @@ public final class Room {
   }
 
   /**
-   * The node at one tick: its settled groups, the shares of them that lag, their mean lag, and for
-   * how many different things they wait.
+   * The node at one tick: its settled groups, the shares of them that lag, their mean lag, for how
+   * many different things they wait, and whose they are.
    */
-  private record State(int settled, double slow, double stale, double lagMillis, double causes) {
+  private record State(
+      int settled,
+      double slow,
+      double stale,
+      double lagMillis,
+      double causes,
+      Set<Account> lateClients) {
     /** If not, they wait for a few shared views, which would be as slow with fewer groups. */
     boolean isCrowded() {
       return causes > FEW_GROUPS / 2.0;
@@ -147,6 +174,10 @@ public final class Room {
   private int ticksUnneeded;
   private volatile double limit = NO_LIMIT;
   private volatile double shareToShed;
+
+  /** The clients that were late when the limit was last lowered, or none if they were many. */
+  private volatile Set<Account> fewLateClients = Set.of();
+
   private volatile boolean isSaturated;
 
   public Room(IntSupplier groups, IntSupplier startingGroups) {
@@ -164,9 +195,15 @@ public final class Room {
     return isSaturated;
   }
 
-  /** Says whether a new group may start. */
-  public boolean admits() {
-    if (groups.getAsInt() < limit) {
+  /** Whether the node is short of time only for the groups of a few clients, and not this one. */
+  public boolean spares(Account client) {
+    Set<Account> late = fewLateClients;
+    return !late.isEmpty() && !late.contains(client);
+  }
+
+  /** Says whether a client's new group may start. */
+  public boolean admits(Account client) {
+    if (groups.getAsInt() < limit + (spares(client) ? FEW_GROUPS : 0)) {
       return true;
     }
     synchronized (this) {
@@ -237,7 +274,12 @@ public final class Room {
     tallies.forEach(all::add);
     var now =
         new State(
-            settled, all.mean(all.slow), all.mean(all.stale), all.mean(all.lagMillis), all.causes);
+            settled,
+            all.mean(all.slow),
+            all.mean(all.stale),
+            all.mean(all.lagMillis),
+            all.causes,
+            all.lateClients);
     keep(states, now, 2 * SECOND);
     return now;
   }
@@ -256,6 +298,7 @@ public final class Room {
           open);
     }
     limit = Math.max(FEW_GROUPS, Math.min(limit, open) * (1 - shareToShed));
+    fewLateClients = now.lateClients.size() < MANY_CLIENTS ? now.lateClients : Set.of();
     settledLimit = Math.min(settledLimit, limit);
     busyWhenFull = Math.max(busyWhenFull, now.isCrowded() ? effort.busy : 0);
     ticksUnneeded = 0;
@@ -268,6 +311,7 @@ public final class Room {
       strain = 0;
       settledLimit = NO_LIMIT;
       busyWhenFull = 0;
+      fewLateClients = Set.of();
     } else if (now.slow < 0.25) {
       // The effort is of the recent past, so it says nothing of groups that have only just come.
       int measured = Math.min(now.settled, earlier.settled);

@@ -1,6 +1,7 @@
 package dev.abreast.live.console;
 
 import dev.abreast.graph.Definitions;
+import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.Room;
 import dev.abreast.live.cut.Mailbox;
 import dev.abreast.live.cut.Post;
@@ -213,7 +214,8 @@ public final class Lane {
     double share = services.room.shareToShed() * SWEEP_PARTS;
     owedGroups = share == 0 ? 0 : owedGroups % 1 + share * oldestFirst.length;
     for (int i = oldestFirst.length - 1; i >= 0 && owedGroups >= 1; i--) {
-      if (!oldestFirst[i].console.account.isForGuards) {
+      Account client = oldestFirst[i].console.account;
+      if (!client.isForGuards && !services.room.spares(client)) {
         owedGroups--;
         oldestFirst[i].fail(Refusals.outOfTime());
       }

@@ -54,7 +54,7 @@ public final class Services {
       return Refusals.outOfMemory();
     } else if (LateGroups.areTooManyOf(client)) {
       return Refusals.overloaded("this node cannot keep this client's other groups fresh");
-    } else if (!room.admits()) {
+    } else if (!room.admits(client)) {
       Failure refusal = Refusals.outOfTime();
       return context.cluster.otherNodes().isEmpty() ? refusal.retryAfter(ALL_FULL_MILLIS) : refusal;
     }
