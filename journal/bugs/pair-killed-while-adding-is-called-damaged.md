@@ -10,10 +10,12 @@ The leader had logged the joint entry, and the other voter had not. After an upg
 `EarlyFolderCheck.knowsLaterVoters` takes a change that has only begun for one that has ended, and the voter then stores that it is not whole.
 
 ## Fix
-Still open. The voter could go on waiting for `is-current` while the other's change is joint and names this pair as its old voters. That was not tried. The same mark keeps a put-back pair from vouching for each other, so a slip would lose commits.
+A voter's status now ends with those whom an unfinished change adds, which older releases ignore. Its quorum could not tell, since that is two for a pair and for three.
+While all that a doubted voter hears of is such a change, and no newcomer is whole, it marks nothing and goes on waiting for `is-current`. It gives no status meanwhile, so it still can't vouch for a put-back partner.
+With a whole newcomer it marks itself as before, since that cluster comes up unasked.
 
 ## Test
-`testing/known-issues/upgrade/pair-killed-while-adding-is-called-damaged.js`.
+`EarlyFolderTest.aChangeThatHasOnlyBegunLeavesItInDoubtUntilTheNewcomerCanVouch` failed before.
 
 ## Cost
-None.
+The operator has to answer once, where 0.9.1 asked nothing. A partner that runs an earlier release doesn't say that its change is unfinished, so the old outcome remains then.

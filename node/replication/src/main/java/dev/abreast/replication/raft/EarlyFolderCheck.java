@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +114,19 @@ final class EarlyFolderCheck {
   /** Whether a running voter ends the doubt. What it proves, either way, is kept. */
   private boolean learnFromOthers(RaftDisk disk) throws IOException {
     Set<Address> logged = Set.copyOf(Objects.requireNonNull(disk.membership()).everyone());
-    List<VoterStatus> heard = askOthers(logged);
+    Map<Address, VoterStatus> answers = askOthers(logged);
+    Collection<VoterStatus> heard = answers.values();
     boolean isPair = logged.size() > 1;
-    if (isPair
-        && heard.stream().anyMatch(said -> knowsLaterVoters(said, logged, disk.position()))) {
+    List<VoterStatus> ahead =
+        heard.stream().filter(said -> knowsLaterVoters(said, logged, disk.position())).toList();
+    if (isPair && !ahead.isEmpty()) {
+      boolean hasWholeNewcomer =
+          answers.entrySet().stream()
+              .anyMatch(said -> !logged.contains(said.getKey()) && said.getValue().whole());
+      if (!hasWholeNewcomer && ahead.stream().allMatch(said -> isAddingTo(said, logged))) {
+        // A current folder may lack such a change, and too few are left to mend an old one.
+        return false;
+      }
       // Or this voter would vouch for the other of its pair, if that were put back too.
       disk.vote().setWhole(false);
       laterVoters = heard.stream().flatMap(said -> said.voters().stream()).distinct().toList();
@@ -130,18 +142,24 @@ final class EarlyFolderCheck {
             said -> isPair ? said.leads() && logged.containsAll(said.voters()) : said.whole());
   }
 
-  private List<VoterStatus> askOthers(Set<Address> logged) {
+  private Map<Address, VoterStatus> askOthers(Set<Address> logged) {
     Set<Address> others = new HashSet<>(config.others());
     others.addAll(logged);
     others.addAll(callers);
     others.remove(config.self());
-    return RollCall.take(transport, others, RaftMessages.Ask.STATUS).values().stream()
-        .filter(said -> said.clusterId().equals(config.folder().clusterId()))
-        .toList();
+    return RollCall.take(transport, others, RaftMessages.Ask.STATUS).entrySet().stream()
+        .filter(said -> said.getValue().clusterId().equals(config.folder().clusterId()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private static boolean knowsLaterVoters(VoterStatus said, Set<Address> logged, LogPosition end) {
     return said.voters().size() > 1 && !names(said, logged) && end.isBelow(said.position());
+  }
+
+  /** Whether its log has begun to add voters to these, and has not ended that. */
+  private static boolean isAddingTo(VoterStatus said, Set<Address> voters) {
+    Set<Address> before = new HashSet<>(said.voters());
+    return before.removeAll(said.joining()) && before.equals(voters);
   }
 
   private static boolean names(VoterStatus said, Set<Address> voters) {

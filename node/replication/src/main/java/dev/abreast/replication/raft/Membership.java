@@ -32,6 +32,11 @@ record Membership(List<Address> voters, List<Address> outgoing) {
     return outgoing.stream().filter(voter -> !voters.contains(voter)).toList();
   }
 
+  /** Those whom the change that is under way adds. */
+  List<Address> joining() {
+    return voters.stream().filter(voter -> !staying().contains(voter)).toList();
+  }
+
   List<Address> everyone() {
     return Stream.concat(voters.stream(), outgoing.stream()).distinct().toList();
   }

@@ -310,6 +310,7 @@ final class RaftMessages {
     out.writeLong(status.epoch());
     out.writeLong(status.agreedMillis());
     out.writeUTF(Peers.list(status.leaving()));
+    out.writeUTF(Peers.list(status.joining()));
   }
 
   private static VoterStatus readStatus(DataInputStream in) throws IOException {
@@ -332,6 +333,7 @@ final class RaftMessages {
         in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
         in.available() > 0 ? in.readLong() : 0,
         in.available() > 0 ? in.readLong() : 0,
+        in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of(),
         in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of());
   }
 }

@@ -365,7 +365,8 @@ public final class RaftNode implements AutoCloseable {
         Peers.majorityOf(members.staying()),
         config.folder().epoch(),
         clock.agreedMillis(),
-        members.leaving());
+        members.leaving(),
+        members.joining());
   }
 
   /** Tells the operator and the machine what has changed. */

@@ -18,6 +18,7 @@ import java.util.List;
  * @param agreedMillis the present time by the last {@linkplain ClusterClock agreement} that it
  *     knows of, or 0 if it knows of none or doesn't say
  * @param leaving those of its voters whose removal its log has begun and not ended, if it says
+ * @param joining the same for those that are being added
  */
 record VoterStatus(
     long nonce,
@@ -31,7 +32,8 @@ record VoterStatus(
     int quorum,
     long epoch,
     long agreedMillis,
-    List<Address> leaving) {
+    List<Address> leaving,
+    List<Address> joining) {
 
   /**
    * Whether its log names a single voter, though the other has known several since. That voter
@@ -58,7 +60,8 @@ record VoterStatus(
         quorum,
         found,
         agreedMillis,
-        leaving);
+        leaving,
+        joining);
   }
 
   /** Whether it holds commits, or held some and has lost them. */

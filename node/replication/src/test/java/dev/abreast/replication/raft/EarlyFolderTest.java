@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A voter starts on a folder of a release that could grow a cluster without limit. */
 class EarlyFolderTest extends PlayedVotersTestBase {
@@ -98,6 +99,39 @@ class EarlyFolderTest extends PlayedVotersTestBase {
       node.close();
       other.up = false;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeThatHasOnlyBegunLeavesItInDoubtUntilTheNewcomerCanVouch(boolean newcomerComes)
+      throws Exception {
+    crashAtLevel(6, 1);
+    Played other = others.getFirst();
+    Played newcomer = new Played();
+    others.add(newcomer);
+    newcomer.up = false;
+    for (Played played : others) {
+      played.clusterId = folder.clusterId();
+      played.position = new LogPosition(99, 99);
+      played.joining = List.of(newcomer.address);
+    }
+
+    start();
+    other.awaitRounds(3);
+
+    assertThat(asks()).isTrue();
+    if (newcomerComes) {
+      newcomer.up = true;
+    } else {
+      Files.createFile(root.resolve("is-current"));
+    }
+    await(() -> !asks());
+    Transport links = other.newLinks();
+    Object answer = other.send(links, RaftMessages.Ask.STATUS).join();
+    links.close();
+    assertThat(answer)
+        .isInstanceOfSatisfying(
+            VoterStatus.class, said -> assertThat(said.whole()).isEqualTo(!newcomerComes));
   }
 
   @Test

@@ -102,6 +102,7 @@ abstract class PlayedVotersTestBase {
     volatile LogPosition barrier;
     volatile long epoch;
     volatile String clusterId = "id";
+    volatile List<Address> joining = List.of();
 
     /** Whether its log names no other voter. */
     volatile boolean isAlone;
@@ -156,7 +157,8 @@ abstract class PlayedVotersTestBase {
           Peers.majorityOf(voters),
           epoch,
           0,
-          List.of());
+          List.of(),
+          joining);
     }
 
     void awaitRounds(int count) throws InterruptedException {

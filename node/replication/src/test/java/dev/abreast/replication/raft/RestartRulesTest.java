@@ -89,7 +89,8 @@ class RestartRulesTest {
               Peers.majorityOf(members.staying()),
               2,
               0,
-              members.leaving()));
+              members.leaving(),
+              members.joining()));
     }
     return answers;
   }
