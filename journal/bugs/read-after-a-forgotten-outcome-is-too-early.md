@@ -1,0 +1,19 @@
+# The read that the manual advised after `outcome_forgotten` could be too early
+
+## Who found it
+The tester of the fixes to replication, a model.
+
+## How it showed
+A call of a named write was held up on its link. The name was dropped, so the repeat got `outcome_forgotten`, and a read showed nothing. The name was defined again, and the first copy applied.
+
+## Cause
+The clients give that code for any lasting refusal of a commit in doubt, also one that a node gave without the log. Such a refusal does not stop an earlier attempt.
+
+## Fix
+Only the advice changed. It now says that the read is final once the commit's `deadline` has passed.
+
+## Test
+The tester's script, with a deadline and a read after it, was run once by hand, and the first copy did not apply. There is no test of its own.
+
+## Cost
+A caller that gave no deadline still has no moment at which the read is sure.
