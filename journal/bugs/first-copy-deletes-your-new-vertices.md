@@ -19,4 +19,4 @@ A client's vertex that the copy has overwritten is counted as the copy's. An int
 `FollowEdgesTest`: `aFirstCopyKeepsTheVerticesThatCameWhileItWaited`, `aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep` and `aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten`.
 
 ## Cost
-A copy that starts again counts a label once for each 50,000 vertices that it deletes. That was not measured.
+A copy that starts again counts a label once for each page of deletes. The pages were [too small at first](restarted-copy-miscounts-a-second-label.md).

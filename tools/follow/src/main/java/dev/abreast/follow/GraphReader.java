@@ -219,9 +219,9 @@ final class GraphReader {
     }
     forEachPage(
         client,
-        "MATCH (v:%s) WHERE".formatted(quoted(label)),
+        "MATCH (v:%s) WHERE labels(v)[0] = $own AND".formatted(quoted(label)),
         "v.id",
-        Map.of(),
+        Map.of("own", label),
         PAGE_ROWS,
         page -> page.forEach(id -> out.accept(new VertexId(label, id))));
   }

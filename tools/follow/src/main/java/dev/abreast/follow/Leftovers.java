@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -19,7 +20,8 @@ final class Leftovers {
   /** No copy has written under the label, so its vertices are a client's. */
   private static final long NONE = -1;
 
-  private static final int PAGE_VERTICES = 50_000;
+  /** Each page takes a count of its whole label, so pages are as large as the memory allows. */
+  private static final long PAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private final GraphReader graph;
 
@@ -61,12 +63,14 @@ final class Leftovers {
         continue;
       }
       List<VertexId> page = new ArrayList<>();
+      AtomicLong bytes = new AtomicLong();
       Runnable deletePage =
           () -> {
             // A count that follows the listing includes any stranger in it.
             requireNoSurplus(label);
             page.forEach(vertex -> sender.accept(new Change.Delete(vertex)));
             page.clear();
+            bytes.set(0);
             if (inSteps) {
               sender.flush();
             }
@@ -74,7 +78,7 @@ final class Leftovers {
       Consumer<VertexId> out =
           vertex -> {
             page.add(vertex);
-            if (page.size() == PAGE_VERTICES) {
+            if (bytes.addAndGet(Sender.bytesOf(vertex)) >= PAGE_BYTES) {
               deletePage.run();
             }
           };

@@ -13,7 +13,9 @@ import dev.abreast.model.VertexId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +52,7 @@ final class Sender implements Consumer<Change> {
   private long sentNanos;
 
   /** Deletes of vertices with too many edges for one step, until the other ends have gone. */
-  private final List<Change> hubs = new ArrayList<>();
+  private final Set<Change> hubs = new LinkedHashSet<>();
 
   /**
    * @param place where the bookmark is
@@ -244,7 +246,7 @@ final class Sender implements Consumer<Change> {
   }
 
   /** About the size of its JSON. */
-  private static long bytesOf(Object part) {
+  static long bytesOf(Object part) {
     return switch (part) {
       case Change.Put put -> bytesOf(put.vertex()) + bytesOf(put.update());
       case Change.Delete delete -> bytesOf(delete.vertex());
