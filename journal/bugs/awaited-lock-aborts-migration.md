@@ -25,7 +25,7 @@ This, `queue-at-a-partition-starves-follower.md` and `autovacuum-starves-publica
 | `NOWAIT` alone after the first lock | Two tables with queues of even the shortest locks would starve it |
 | A thread that cancels a wait in time | A paused follower would get migrations aborted |
 
-Some waits remain in which a look could fall. A statement that has no `NOWAIT` waits for 1 ms. One statement that meets several locks could wait for each, until [that was bounded](unnamed-partitions-abort-migration.md). And within a copy or an audit, a lock that can't be taken in advance is awaited for 100 ms.
+Some waits remain in which a look could fall. A statement that has no `NOWAIT` waits for 1 ms. One statement that meets several locks could wait for each, until [that was bounded](unnamed-partitions-abort-migration.md). And within a copy or an audit, a lock that can't be taken in advance was awaited for 100 ms, until [that got a migration aborted](first-copy-gets-a-migration-aborted.md).
 
 ## Test
 

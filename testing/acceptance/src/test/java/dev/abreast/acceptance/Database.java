@@ -59,6 +59,10 @@ final class Database {
     server.awaitOutput("ready to accept connections");
   }
 
+  String log() throws IOException {
+    return server.err();
+  }
+
   /** Stops it with no checkpoint, as a crash would. */
   void crash() throws Exception {
     run("pg_ctl", "stop", "--mode=immediate").result();

@@ -57,6 +57,32 @@ class FollowLinkTest extends WithDatabase {
     }
   }
 
+  /** A vacuum may take such a lock, which a reader can neither take in advance nor safely await. */
+  @Test
+  void aCopyGoesOnAfterALockOnLargeValues() throws Exception {
+    database.execute(
+        """
+        INSERT INTO notes SELECT generate_series(2, 3000);
+        INSERT INTO notes SELECT 0, string_agg(md5(i::text), '') FROM generate_series(1, 300) i;
+        INSERT INTO notes SELECT generate_series(3001, 3999)\
+        """);
+    String largeValues =
+        database.value("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'notes'");
+    try (DatabaseLink link = link(READ_NOTES);
+        Connection locking = database.connect();
+        Statement statement = locking.createStatement()) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      statement.execute("BEGIN; REINDEX TABLE " + largeValues);
+      link.resume();
+      Shell.await(() -> database.log().contains("COPY (SELECT"));
+      statement.execute("ROLLBACK");
+      follower.awaitOutput("Following");
+      assertThat(follower.err()).contains("Copied 4,000 rows").doesNotContain("lock timeout");
+      assertThat(rows("MATCH (n:notes) RETURN count(n), count(n.body)")).hasToString("[[4000, 2]]");
+    }
+  }
+
   /** An audit waits for the table, and a look at the catalog for the partition or for itself. */
   @ParameterizedTest
   @ValueSource(strings = {"ONLY trips", "rest", "pg_enum"})

@@ -48,15 +48,8 @@ final class Locks {
       FROM (SELECT setting::int FROM pg_settings WHERE name = 'deadlock_timeout') s(timeout)\
       """;
 
-  /**
-   * What a reader can't lock in advance, such as a table's large values, a vacuum may hold for a
-   * moment. Giving up at once would lose the whole copy.
-   */
-  private static final String WAIT_BRIEFLY =
-      """
-      SELECT set_config('lock_timeout', least(setting::int / 10 + 1, 100)::text, true)
-      FROM pg_settings WHERE name = 'deadlock_timeout'\
-      """;
+  private static final String HOLDS_UP_OTHERS =
+      "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
 
   /** Those partitions of a table that this user may lock by name. */
   private static final String PARTITIONS =
@@ -70,6 +63,9 @@ final class Locks {
   private static final String CANCELLED = "57014";
   private static final Set<String> NO_SUCH_TABLE = Set.of("42P01", "3F000");
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** With their pauses, they last half a minute or more. */
+  private static final int MOST_READS = 200;
 
   /** A statement that is run. */
   interface Attempt<T> {
@@ -141,6 +137,31 @@ final class Locks {
     }
   }
 
+  /**
+   * Repeats a read that met a lock, within its transaction. Some locks can't be taken in advance,
+   * such as that on a table's large values, which a vacuum may hold for a moment. It gives up as
+   * soon as the transaction holds up another session, which may be the one with that lock.
+   */
+  static <T> T rereading(Connection connection, Attempt<T> read) throws SQLException {
+    Postgres.execute(connection, "SAVEPOINT reading");
+    for (int reads = 1; ; reads++) {
+      try {
+        T result = read.run();
+        Postgres.execute(connection, "RELEASE reading");
+        return result;
+      } catch (SQLException e) {
+        if (!isBusy(e) || reads == MOST_READS) {
+          throw e;
+        }
+        Postgres.execute(connection, "ROLLBACK TO reading");
+        LockSupport.parkNanos(PAUSE_NANOS);
+        if (!Postgres.texts(connection, HOLDS_UP_OTHERS).isEmpty()) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** Even this can meet a lock, on the catalog. */
   private static void trySetting(Connection connection, String sql) throws SQLException {
     try {
@@ -192,7 +213,7 @@ final class Locks {
       }
       busy = takeAll(connection, other, steps);
       if (busy == null) {
-        Postgres.execute(connection, WAIT_BRIEFLY);
+        Postgres.execute(connection, "SET LOCAL lock_timeout = 1");
         return;
       }
       connection.rollback();

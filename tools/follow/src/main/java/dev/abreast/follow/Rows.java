@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 import org.postgresql.copy.CopyOut;
 
 /** Reads a table's rows from PostgreSQL, in the form that a {@link Table} takes. */
@@ -23,6 +26,28 @@ final class Rows {
   private static final String ESCAPES = "bfnrtv";
 
   private static final String ESCAPED = "\b\f\n\r\t\013";
+
+  /** The lines that a read has given so far. */
+  private static final class Given {
+    private final Checksum checksum = new CRC32C();
+    private long count;
+
+    void add(byte[] line) {
+      checksum.update(line);
+      count++;
+    }
+
+    /** Reads as many again. The snapshot is the same, but another plan may change their order. */
+    void passOverIn(CopyOut lines) throws SQLException {
+      Given again = new Given();
+      for (byte[] line; again.count < count && (line = lines.readFromCopy()) != null; ) {
+        again.add(line);
+      }
+      if (again.checksum.getValue() != checksum.getValue()) {
+        throw new SQLException("a table's rows came in another order after a lock", "40001");
+      }
+    }
+  }
 
   private Rows() {}
 
@@ -85,22 +110,33 @@ final class Rows {
    */
   private static void copy(Connection connection, String query, Consumer<@Nullable Object[]> out)
       throws SQLException {
-    CopyOut lines =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyOut("COPY (" + query + ") TO STDOUT");
-    for (byte[] line; (line = lines.readFromCopy()) != null; ) {
-      List<@Nullable Object> row = new ArrayList<>();
-      int start = 0;
-      for (int end = 0; end < line.length; end++) {
-        if (line[end] == '\t' || line[end] == '\n') {
-          row.add(field(line, start, end));
-          start = end + 1;
-        }
+    // A second read must begin where the first did.
+    Postgres.execute(connection, "SET LOCAL synchronize_seqscans = off");
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    Given given = new Given();
+    Locks.rereading(
+        connection,
+        () -> {
+          CopyOut lines = copies.copyOut("COPY (" + query + ") TO STDOUT");
+          given.passOverIn(lines);
+          for (byte[] line; (line = lines.readFromCopy()) != null; ) {
+            given.add(line);
+            out.accept(rowOf(line));
+          }
+          return true;
+        });
+  }
+
+  private static @Nullable Object[] rowOf(byte[] line) {
+    List<@Nullable Object> row = new ArrayList<>();
+    int start = 0;
+    for (int end = 0; end < line.length; end++) {
+      if (line[end] == '\t' || line[end] == '\n') {
+        row.add(field(line, start, end));
+        start = end + 1;
       }
-      out.accept(row.toArray());
     }
+    return row.toArray();
   }
 
   /** It undoes the escapes within {@code line}, since a field may have megabytes. */
