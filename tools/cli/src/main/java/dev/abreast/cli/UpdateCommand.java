@@ -73,7 +73,7 @@ final class UpdateCommand implements Callable<Integer> {
   }
 
   /** A node that is not ready may not know its cluster's feature level. */
-  private boolean ordersRows() {
+  boolean ordersRows() {
     List<String> problems = new ArrayList<>();
     for (String url : connection.nodes()) {
       try {
