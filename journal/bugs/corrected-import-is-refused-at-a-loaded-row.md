@@ -15,6 +15,7 @@ At first it changed those rows in every import. A tester, a model, then got half
 A reviewer, a model, read two faults in that. The rows before the refused one had taken values back, so the changed rows could be refused in turn, on every later run. And a new file that claimed a taken value and gave it back was loaded.
 Now the import decides before it loads. It takes the input for a rerun only if all unique values of those vertices are as at that place, and the graph has one of their earlier values at a vertex to which a later row gives it. Those vertices then keep their unique values up to the place, and get only the last of their other values, so no old half of a line is stored.
 A new file can still meet that test, but only if the graph already has the unique values that it ends with.
+A tester, a model, found that it missed a value that a `replace` frees, and 5 passed on as 5.0. Both now count (`aUniqueValueMayBeFreedByAReplaceAndTakenAsAFloat`).
 Going on from the refused row was rejected. It leaves a vertex in the graph, and would skip rows that the user has deleted since.
 The refusal stays for unique values of edges, and if something else has changed the values between the runs.
 

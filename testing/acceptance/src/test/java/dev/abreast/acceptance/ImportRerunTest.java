@@ -678,6 +678,78 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
+  void rowsWhoseKeyIsEmptyMergeHoweverManyValuesTheFileHas() throws Exception {
+    write("ends.csv", 101, i -> i == 0 ? "id" : "" + (i - 1));
+    String names = IntStream.range(0, 100).mapToObj(i -> ",p" + i).collect(joining());
+    IntFunction<String> row = i -> i % 100 + "," + i / 100 + "," + ",1".repeat(100) + ",";
+    // The last row repeats one of an earlier batch.
+    write(
+        "paid.csv",
+        4001,
+        i ->
+            i == 0
+                ? ":START_ID(A),:END_ID(A),:KEY" + names + ",cents"
+                : i < 4000 ? row.apply(i) + 1 : row.apply(3400) + 2);
+    for (int run = 0; run < 2; run++) {
+      Shell.Program load =
+          shell.start(
+              "env",
+              "ABREAST_JAVA_OPTS=-Xmx96m",
+              Shell.LAUNCHER,
+              "import",
+              url,
+              "--nodes=A=ends.csv",
+              "--edges=PAID=paid.csv");
+      load.result();
+      assertThat(load.err().contains("already has")).isEqualTo(run > 0);
+      assertThat(rows("MATCH ()-[p:PAID]->() RETURN sum(p.cents)")).isEqualTo("[[4000]]");
+    }
+  }
+
+  @Test
+  void anIdThatLooksLikeTheNumberOfAParallelEdgeIsAKey() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    for (int cents = 5; cents <= 6; cents++) {
+      var lines = List.of(":START_ID(A),:END_ID(A),id,cents", "1,2,#1001," + cents);
+      write("paid.csv", lines.size(), lines::get);
+      load("--edges=PAID=paid.csv").result();
+    }
+    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents")).isEqualTo("[[6]]");
+  }
+
+  @Test
+  void aNaNAmongManyParallelEdgesIsComparedToo() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    IntFunction<String> line =
+        i -> i == 0 ? ":START_ID(A),:END_ID(A),v:double,w" : i == 1100 ? "1,2,NaN,1" : "1,2,1,1";
+    write("read.csv", 1201, line);
+    for (int run = 0; run < 2; run++) {
+      load("--edges=READ=read.csv").result();
+    }
+    for (var change : Map.of(1100, "1,2,NaN,2", 1101, "1,2,NaN,1").entrySet()) {
+      write("read.csv", 1201, i -> i == change.getKey() ? change.getValue() : line.apply(i));
+      var run = load("--edges=READ=read.csv");
+      assertThat(run.exitCode()).isEqualTo(2);
+      assertThat(run.err()).contains("line " + (change.getKey() + 1), "nothing is loaded");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'replace':true,'set':{'sold':true}", "'set':{'plate':6}"})
+  void aUniqueValueMayBeFreedByAReplaceAndTakenAsAFloat(String freeing) throws Exception {
+    commit("{'cypher':'CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE'}");
+    var puts = List.of("1],'set':{'plate':5}", "1]," + freeing, "2],'set':{'plate':5.0}");
+    write(
+        "plates.jsonl",
+        2201,
+        i -> "{'do':[{'put':['Truck',%s}]}".formatted(i % 1100 == 0 ? puts.get(i / 1100) : "9]"));
+    for (int run = 0; run < 2; run++) {
+      load("plates.jsonl").result();
+      assertThat(rows("MATCH (t:Truck {plate: 5}) RETURN t.id")).isEqualTo("[[2]]");
+    }
+  }
+
+  @Test
   void aRerunTakesNoUniqueValueBack() throws Exception {
     commit("{'cypher':'CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE'}");
     // As written, a rerun gives B to truck 2, and then its batch with trucks 3 and 1 is refused.

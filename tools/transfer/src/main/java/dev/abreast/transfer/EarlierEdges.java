@@ -10,6 +10,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Update;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -22,6 +23,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +40,31 @@ import org.jspecify.annotations.Nullable;
  * on the absence of the edges that it takes for new.
  */
 final class EarlierEdges {
-  /** No key, or just the number of a parallel edge. */
-  private static final Pattern NO_KEY = Pattern.compile("(#\\d{1,18})?");
+  /** The key of a parallel edge whose row has none. A row's own key may look the same. */
+  private static final Pattern NUMBER = Pattern.compile("#\\d{1,18}");
 
   private static final String LAST_QUERIED_KEY = "#9";
 
-  private record Shape(String from, String type, String to) {}
+  /** What follows the end in the element id of the edge {@code e}. */
+  private static final String AFTER_END = "last(split(elementId(e), '->' + elementId(b)))";
+
+  private static final Pattern NUMBER_IN_ID = Pattern.compile("#'(" + NUMBER + ")'");
+
+  private record Shape(String from, String type, String to) {
+    static Shape of(EdgeId edge) {
+      return new Shape(edge.from().label(), edge.type(), edge.to().label());
+    }
+
+    /** Begins a query of the edges between the two ids with which each {@code pair} begins. */
+    String match() {
+      return """
+      UNWIND $pairs AS pair MATCH (a:%1$s {id: pair[0]}), (b:%3$s {id: pair[1]})
+      WHERE labels(a)[0] = $from AND labels(b)[0] = $to
+      MATCH (a)-[e:%2$s]->(b)
+      """
+          .formatted(Loader.quoted(from), Loader.quoted(type), Loader.quoted(to));
+    }
+  }
 
   private record Asked(Change.Link link, long line, LongFunction<String> origin) {
     long pair() {
@@ -61,7 +83,10 @@ final class EarlierEdges {
   }
 
   private final Client client;
+  private final EdgeCensus census;
   private final NamedValues named = new NamedValues();
+  private final NamedValues storedNaNs = new NamedValues();
+  private final LongSet pairsReadForNaNs = new LongOpenHashSet();
 
   /** For each pair of ends with many edges, the number up to which its rows seem to have one. */
   private final Long2LongMap expected = new Long2LongOpenHashMap();
@@ -72,6 +97,12 @@ final class EarlierEdges {
 
   /** The hashes of the edges that have been found and compared. */
   private final LongSet present = new LongOpenHashSet();
+
+  /**
+   * By its hash, the batch of this run that creates an edge with several rows. A later batch
+   * applies only after that one, so it finds the edge with this input's values.
+   */
+  private final Long2LongMap createdBy = new Long2LongOpenHashMap();
 
   private long repeats;
   private String firstRepeat = "";
@@ -85,20 +116,28 @@ final class EarlierEdges {
   EarlierEdges(Client client, List<CsvSource> tables, List<Source> jsonLines, EdgeCensus census)
       throws IOException {
     this.client = client;
+    this.census = census;
     sources = tables.stream().filter(CsvSource::hasUnnamedRows).toList();
     types = census.typesOfUnnamedRows();
     inUse = types.stream().filter(this::mayBeInUse).toList();
-    List<Source> naming = new ArrayList<>();
-    if (!inUse.isEmpty() || types.stream().anyMatch(census::hasMergingRows)) {
-      tables.stream().filter(table -> !table.keepsRowsApart()).forEach(naming::add);
+    if (types.stream().anyMatch(census::hasMergingRows)) {
+      List<Source> merging = new ArrayList<>();
+      tables.stream().filter(table -> !table.keepsRowsApart()).forEach(merging::add);
+      // The only row of an edge can't differ from the values that it sets.
+      addNamed(merging, census::hasSeveralRows);
     }
     if (!inUse.isEmpty()) {
-      naming.addAll(jsonLines);
+      addNamed(jsonLines, _ -> true);
     }
+  }
+
+  private void addNamed(List<Source> naming, Predicate<EdgeId> isWanted) throws IOException {
     Source.forEachRepeatable(
         naming,
         change -> {
-          if (change instanceof Change.Link link && hasNoKey(link.edge(), types)) {
+          if (change instanceof Change.Link link
+              && hasNoKey(link.edge(), types)
+              && isWanted.test(link.edge())) {
             named.add(link);
           }
         });
@@ -107,7 +146,7 @@ final class EarlierEdges {
   /** Throws if a row would change a value. Otherwise it returns a note, if any edge is there. */
   List<String> checkAll() throws IOException {
     for (CsvSource source : inUse.isEmpty() ? List.<CsvSource>of() : sources) {
-      source.read(batch -> compare(batch, inUse));
+      source.read(batch -> compare(batch, edge -> hasNoKey(edge, inUse)));
     }
     hasWarned = repeats > 0;
     return hasWarned ? List.of(warning("%,d".formatted(repeats))) : List.of();
@@ -119,16 +158,27 @@ final class EarlierEdges {
   }
 
   /** What must hold for a batch to overwrite nothing. It throws if that is known not to. */
-  List<Guard> guardsFor(Batch batch) {
+  List<Guard> guardsFor(long number, Batch batch) {
     isLoading = true;
+    Predicate<EdgeId> mayBeAnothers =
+        edge ->
+            hasNoKey(edge, types)
+                && createdBy.getOrDefault(NamedValues.hash(edge), number) >= number;
     if (looksFirst) {
-      compare(batch, types);
+      compare(batch, mayBeAnothers);
     }
-    return batch.commit().changes().stream()
-        .map(change -> ((Change.Link) change).edge())
-        .filter(edge -> hasNoKey(edge, types) && !present.contains(NamedValues.hash(edge)))
-        .<Guard>map(edge -> new Guard.Absent(patternOf(edge)))
-        .toList();
+    List<Guard> guards = new ArrayList<>();
+    for (Change change : batch.commit().changes()) {
+      EdgeId edge = ((Change.Link) change).edge();
+      long hash = NamedValues.hash(edge);
+      if (mayBeAnothers.test(edge) && !present.contains(hash)) {
+        guards.add(new Guard.Absent(patternOf(edge)));
+        if (census.hasSeveralRows(edge)) {
+          createdBy.put(hash, number);
+        }
+      }
+    }
+    return guards;
   }
 
   /** Must come before the batch with that guard is sent again. */
@@ -164,8 +214,9 @@ final class EarlierEdges {
     return new EdgePattern(edge.from(), edge.type(), edge.to(), edge.key());
   }
 
-  private static boolean hasNoKey(EdgeId edge, List<String> ofTypes) {
-    return ofTypes.contains(edge.type()) && NO_KEY.matcher(edge.key()).matches();
+  private boolean hasNoKey(EdgeId edge, List<String> ofTypes) {
+    return ofTypes.contains(edge.type())
+        && (edge.key().isEmpty() || (NUMBER.matcher(edge.key()).matches() && !census.has(edge)));
   }
 
   private boolean mayBeInUse(String type) {
@@ -180,7 +231,7 @@ final class EarlierEdges {
     }
   }
 
-  private void compare(Batch batch, List<String> ofTypes) {
+  private void compare(Batch batch, Predicate<EdgeId> isAsked) {
     if (present.size() > NamedValues.MOST_HASHES) {
       present.clear();
       looksFirst = true;
@@ -191,14 +242,10 @@ final class EarlierEdges {
     for (int i = 0; i < changes.size(); i++) {
       Change.Link link = (Change.Link) changes.get(i);
       EdgeId edge = link.edge();
-      if (hasNoKey(edge, ofTypes)) {
-        Shape shape = new Shape(edge.from().label(), edge.type(), edge.to().label());
+      if (isAsked.test(edge)) {
+        Shape shape = Shape.of(edge);
         Asked row = new Asked(link, batch.lineOf(i), batch.origin());
-        // A guard finds a NaN equal to nothing.
-        boolean isForQuery =
-            row.isAmongFirst()
-                || named.hasAnyOf(edge)
-                || link.update().set().values().stream().anyMatch(EarlierEdges::hasNaN);
+        boolean isForQuery = row.isAmongFirst() || named.hasAnyOf(edge) || hasUnseenNaN(row);
         (isForQuery ? byShape.computeIfAbsent(shape, _ -> new ArrayList<>()) : guarded).add(row);
       }
     }
@@ -246,9 +293,57 @@ final class EarlierEdges {
 
   private Guard guess(Asked row) {
     EdgePattern edge = patternOf(row.link().edge());
-    return isExpected(row)
-        ? new Guard.Exists(edge, row.link().update().set())
-        : new Guard.Absent(edge);
+    Map<String, @Nullable Object> values = new HashMap<>(row.link().update().set());
+    values.values().removeIf(EarlierEdges::hasNaN); // They have been seen on the edge.
+    return isExpected(row) ? new Guard.Exists(edge, values) : new Guard.Absent(edge);
+  }
+
+  /**
+   * A guard finds a NaN equal to nothing. So those between two ends are read once, if their rows
+   * fill more than a batch.
+   */
+  private boolean hasUnseenNaN(Asked row) {
+    EdgeId edge = row.link().edge();
+    for (var property : row.link().update().set().entrySet()) {
+      if (hasNaN(property.getValue())) {
+        if (row.number() > Batch.MAX_CHANGES && pairsReadForNaNs.add(row.pair())) {
+          readNaNs(edge);
+        }
+        if (!storedNaNs.has(edge, property.getKey(), property.getValue())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void readNaNs(EdgeId edge) {
+    Shape shape = Shape.of(edge);
+    String query =
+        shape.match()
+            + "UNWIND [name IN keys(e) WHERE e[name] <> e[name]] AS name RETURN %s, name, e[name]"
+                .formatted(AFTER_END);
+    try {
+      for (var row : rows(shape, query, List.of(List.of(edge.from().id(), edge.to().id())))) {
+        Matcher number = NUMBER_IN_ID.matcher((String) requireNonNull(row.getFirst()));
+        if (number.matches()) {
+          storedNaNs.add(
+              new Change.Link(
+                  new EdgeId(edge.from(), edge.type(), edge.to(), number.group(1)),
+                  Update.setting(
+                      Map.of((String) requireNonNull(row.get(1)), requireNonNull(row.getLast())))));
+        }
+      }
+    } catch (RuntimeException e) {
+      if (!isTooMuch(e)) {
+        throw e;
+      }
+    }
+  }
+
+  private List<List<@Nullable Object>> rows(Shape shape, String query, List<Object> pairs) {
+    return Loader.rows(
+        client, query, Map.of("pairs", pairs, "from", shape.from(), "to", shape.to()));
   }
 
   private static boolean hasNaN(@Nullable Object value) {
@@ -258,7 +353,9 @@ final class EarlierEdges {
   }
 
   private void countRepeat(Asked row) {
-    present.add(NamedValues.hash(row.link().edge()));
+    long hash = NamedValues.hash(row.link().edge());
+    present.add(hash);
+    createdBy.remove(hash);
     if (repeats++ == 0) {
       firstRepeat = row.origin().apply(row.line());
     }
@@ -297,23 +394,16 @@ final class EarlierEdges {
     // A pair has two ids, and its rows by what follows the end in their edges' element ids. A row
     // has its place, and its properties as names and values. Only Java finds two NaNs equal.
     String query =
-        """
-        UNWIND $pairs AS pair MATCH (a:%1$s {id: pair[0]}), (b:%3$s {id: pair[1]})
-        WHERE labels(a)[0] = $from AND labels(b)[0] = $to
-        MATCH (a)-[e:%2$s]->(b)
-        WITH a, b, e, pair[2]['key' + last(split(elementId(e), '->' + elementId(b)))] AS row
-        WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0],
-          [p IN row[1] WHERE e[p[0]] <> p[1] | [p[0], p[1], e[p[0]]]]] END) AS answers
-        UNWIND answers AS answer
-        RETURN answer[1] AS differing, edges, answer[0] AS place ORDER BY place
-        """
-            .formatted(
-                Loader.quoted(shape.from()),
-                Loader.quoted(shape.type()),
-                Loader.quoted(shape.to()));
-    for (var answer :
-        Loader.rows(
-            client, query, Map.of("pairs", pairs, "from", shape.from(), "to", shape.to()))) {
+        shape.match()
+            + """
+            WITH a, b, e, pair[2]['key' + %s] AS row
+            WITH a, b, count(*) AS edges, collect(CASE WHEN row IS NOT NULL THEN [row[0],
+              [p IN row[1] WHERE e[p[0]] <> p[1] | [p[0], p[1], e[p[0]]]]] END) AS answers
+            UNWIND answers AS answer
+            RETURN answer[1] AS differing, edges, answer[0] AS place ORDER BY place
+            """
+                .formatted(AFTER_END);
+    for (var answer : rows(shape, query, pairs)) {
       Asked row = rows.get(((Long) requireNonNull(answer.getLast())).intValue());
       for (Object differing : (List<?>) requireNonNull(answer.getFirst())) {
         List<?> property = (List<?>) differing;

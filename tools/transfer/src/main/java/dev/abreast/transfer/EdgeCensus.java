@@ -21,7 +21,11 @@ final class EdgeCensus {
   static final int MAX_SUFFIX_BYTES = 11;
 
   /** The rows of one type: those that are one edge if they are alike, and those that never are. */
-  private record Rows(HashBag merging, HashBag separate) {}
+  private record Rows(HashBag merging, HashBag separate) {
+    boolean has(long hash) {
+      return merging.contains(hash) || separate.contains(hash);
+    }
+  }
 
   private final VertexCatalog vertices;
   private final Import.Rules rules;
@@ -73,6 +77,21 @@ final class EdgeCensus {
   boolean hasMergingRows(String type) {
     Rows rows = byType.get(type);
     return rows != null && rows.merging().size() > 0;
+  }
+
+  /** Whether a row has these ends, this type and this key before {@link #apart} numbers it. */
+  boolean has(EdgeId edge) {
+    Rows rows = byType.get(edge.type());
+    return rows != null && rows.has(hash(edge));
+  }
+
+  /** Whether several rows stand for this one edge. */
+  boolean hasSeveralRows(EdgeId edge) {
+    Rows rows = byType.get(edge.type());
+    long hash = hash(edge);
+    return rows != null
+        && rows.merging().contains(hash)
+        && (rows.merging().isRepeated(hash) || rows.separate().contains(hash));
   }
 
   /** Counts a row that is skipped, since an end is empty, or in none of several labels. */
@@ -136,7 +155,7 @@ final class EdgeCensus {
         return edge;
       }
       EdgeId numbered = new EdgeId(edge.from(), edge.type(), edge.to(), edge.key() + "#" + number);
-      if (!rows.separate().contains(hash(numbered)) && !rows.merging().contains(hash(numbered))) {
+      if (!rows.has(hash(numbered))) {
         return numbered;
       }
     }

@@ -56,6 +56,16 @@ final class HashBag {
     return Arrays.binarySearch(part.elements(), 0, part.size(), hash) >= 0;
   }
 
+  /** Whether a hash is in the bag more than once. */
+  boolean isRepeated(long hash) {
+    sort();
+    LongArrayList part = partOf(hash);
+    int at = Arrays.binarySearch(part.elements(), 0, part.size(), hash);
+    return at >= 0
+        && ((at > 0 && part.getLong(at - 1) == hash)
+            || (at + 1 < part.size() && part.getLong(at + 1) == hash));
+  }
+
   long duplicates() {
     LongAdder duplicates = new LongAdder();
     forEachDuplicate(_ -> duplicates.increment());

@@ -58,7 +58,7 @@ final class Loader {
       @Nullable LongFunction<List<Change>> atRefusal,
       @Nullable EarlierEdges edges) {
     Commit guarded() {
-      return edges == null ? commit : new Commit(edges.guardsFor(batch), commit.changes());
+      return edges == null ? commit : new Commit(edges.guardsFor(number, batch), commit.changes());
     }
 
     Step from(long line) {

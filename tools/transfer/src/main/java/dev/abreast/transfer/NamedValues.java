@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values that an import sets on edges that it names in full, as a line of JSON does. A row with
- * no key may overwrite such a value, since the input itself holds it.
+ * Values on edges that are named in full, such as those that an import's lines of JSON set. A row
+ * with no key may overwrite one of those, since the input itself holds it.
  */
 final class NamedValues {
   /** Bounds its memory. A value that it misses can only be refused. */

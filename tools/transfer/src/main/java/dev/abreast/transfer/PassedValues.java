@@ -124,8 +124,7 @@ final class PassedValues {
           if (!changing.contains(put.vertex())) {
             return;
           }
-          put.update()
-              .set()
+          valuesOf(put)
               .forEach((name, value) -> {
                 Property property = new Property(put.vertex(), name);
                 if (unique.contains(name) && !Objects.equals(value, stored.get(property))) {
@@ -148,7 +147,12 @@ final class PassedValues {
           if (value == null) {
             return;
           }
-          List<Object> key = List.of(property.name(), value);
+          // A constraint takes 5.0 for 5.
+          Object same =
+              value instanceof Double number && number % 1 == 0
+                  ? (Object) number.longValue()
+                  : value;
+          List<Object> key = List.of(property.name(), same);
           VertexId giver = givers.get(key);
           if (giver != null && !giver.equals(property.vertex()) && taken.size() < MOST_CHANGING) {
             taken.add(Map.entry(property, value));
@@ -181,12 +185,14 @@ final class PassedValues {
   private Change withoutOldValues(Change.Put put) {
     Update own = put.update();
     Map<String, @Nullable Object> set = new LinkedHashMap<>();
-    own.set()
+    valuesOf(put)
         .forEach((name, value) -> {
           Property property = new Property(put.vertex(), name);
           if (stored.containsKey(property)) {
             set.put(name, stored.get(property));
-          } else if (own.replace() || lastPlaces.getOrDefault(property, place) == place) {
+          } else if (own.replace()
+              ? own.set().containsKey(name)
+              : lastPlaces.getOrDefault(property, place) == place) {
             set.put(name, value);
           }
         });
@@ -210,9 +216,20 @@ final class PassedValues {
     forEachPut(
         sources,
         put ->
-            put.update()
-                .set()
+            valuesOf(put)
                 .forEach((name, value) -> out.accept(new Property(put.vertex(), name), value)));
+  }
+
+  /** A put that replaces a vertex's properties also removes the unique values that it lacks. */
+  private Map<String, @Nullable Object> valuesOf(Change.Put put) {
+    if (!put.update().replace()) {
+      return put.update().set();
+    }
+    Map<String, @Nullable Object> values = new LinkedHashMap<>(put.update().set());
+    unique.stream()
+        .filter(name -> !name.equals("id"))
+        .forEach(name -> values.putIfAbsent((String) name, null));
+    return values;
   }
 
   private void forEachPut(List<Source> sources, Consumer<Change.Put> out) throws IOException {
