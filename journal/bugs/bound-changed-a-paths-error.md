@@ -24,21 +24,31 @@ A tester, a model, found that a watched `NOT EXISTS` over `*1..3` took 22 times 
 ## The searched form
 The search has no error that the listing lacks, and where the listing has none, both give the same rows. So a query is listed as before, and only one that fails is checked again with its short chains searched. The outcome of that form counts.
 
-- A view or a read starts over in the searched form before it publishes the error, and stays there. If that form passes a limit, it goes back to the listing and shows its error, so the search ends no group by a view's limit.
+- A view or a read starts over in the searched form before it publishes the error, and stays there. If that form passes a limit in a later advance, the view lists again, as a read would. If the listing fails and the search passes a limit at the same revision, the outcome is `too_expensive`.
 - The leader runs the commit once more, with each of its queries in the searched form. Running only the clause again would have missed a subquery in a written value, and the indexes that a plan needs before the first write.
 
 The second check starts from the text, so permissions and policies enter that form as they enter the one with no bound. Rewriting the planner's tree instead would have let a view and a commit disagree on which chains are searched.
 We did not let a failing path ask an `EXISTS` with the searched form. A view would keep something for that subquery for every path, and the rules that end a walk early would no longer see their condition.
 
 Two corners remain, each with a script among the known issues.
-An error inside a permission rejects its row and fails no query, so there a bounded chain still rejects a row for an error on a longer path, until something else makes the query fail.
+A query whose text reads a claim has no searched form, so an error on a longer path of its bounded chain still fails it, or rejects a row inside a permission.
 Of two chains in one `MATCH` that could share an edge, only one can be searched. That is the one with no bound, or else the first that tests its steps.
 
+## Two mistakes in its first version
+A tester of joins, a model, made a group differ from a read at the same revision in two ways. Neither was released.
+
+A permission turns an error into a rejected row, so there the two forms give different rows though neither fails. A group whose column had failed once stayed in the searched form, and kept rows that a read hid.
+Now a query whose text reads a claim has no searched form. Leaving only the chains inside permissions listed would keep more of the fix. But the checker finds permissions after it has given chains their searches, and we could not show that it finds the same ones in both forms.
+Declared policies are added after that step, so their own chains are listed in both forms.
+
+A view whose search had once passed a limit never searched again, and showed errors that a read lacked. Searching again at every advance would spend a whole limit on work for each commit, for as long as the error lasts.
+So that view now ends with `too_expensive`, as a statement does. The node also gets to build a missing index for it first.
+
 ## Test
-In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the three tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.
+In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the six tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.
 
 ## Cost
 A query that doesn't fail has the plan that it had. One with such a chain that fails, for whatever reason, runs twice. Its view then keeps the search's memory, and shares no part with other views, until it is closed.
-A failing statement whose searched form is too costly gets `too_expensive` in the place of its error, as the spelling with no bound does. We saw that for a chain before another hop of its type, on 20,000 depots.
+A failing query whose searched form is too costly gets `too_expensive` in the place of its error, which ends its group, as the spelling with no bound does. We saw that for a chain before another hop of its type, on 20,000 depots.
 
-We ran 275 bounded queries on real nodes beside release 0.9.1, each as a read, a group, two guards and a statement. 257 had the same outcomes, 17 gave rows where that release failed, and one was that statement.
+With the first version, we ran 275 bounded queries on real nodes beside release 0.9.1, each as a read, a group, two guards and a statement. 257 had the same outcomes, 17 gave rows where that release failed, and one was that statement.

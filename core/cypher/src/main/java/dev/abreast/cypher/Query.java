@@ -42,6 +42,10 @@ public interface Query {
    * ends matter. Listing is cheaper, but meets the errors of paths that a search would never match.
    * So if such a query fails, its outcome is that of its searched form, which treats the chain as
    * one with no bound is treated: see {@link Cypher.Source#searched}.
+   *
+   * <p>Both forms must give the same rows wherever the listed one doesn't fail, since a view stays
+   * in the searched one. A query whose text reads a claim therefore has none: a permission turns an
+   * error into a rejected row.
    */
   boolean hasSearchedForm();
 

@@ -44,7 +44,10 @@ final class PlannedView implements View {
   /** What it runs: the key, or the query's searched form once that query has failed. */
   private ShapeKey form;
 
-  private boolean hasTriedSearchedForm;
+  /**
+   * Whether the listed form has failed in this advance, so that only the searched one can answer.
+   */
+  private boolean needsSearchedForm;
 
   /** What each advance needs of the key, which would cost it a cache miss. */
   private final List<String> columns;
@@ -211,6 +214,7 @@ final class PlannedView implements View {
     }
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
+    needsSearchedForm = false;
     hasSecondTry = hasBegun || pipeline.isHinted() || hasCoarseKeys();
     hasBegun = true;
   }
@@ -257,7 +261,9 @@ final class PlannedView implements View {
         tryAfresh(requireNonNull(pipeline.target()));
         return false;
       }
-      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && !form.equals(key)) {
+      // A read would begin with the listed form, which may no longer fail.
+      boolean mayList = !form.equals(key) && !needsSearchedForm;
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && mayList) {
         changeForm(key, target);
         return false;
       }
@@ -406,10 +412,9 @@ final class PlannedView implements View {
 
   /** Starts over in the searched form if the listed one has failed, and says so. */
   private boolean searchIfFailed(ShapeKey.Searchable query, Pipeline.Target target) {
-    if (hasTriedSearchedForm || !isWhole() || pipeline.output().error() == null) {
+    if (!form.equals(key) || !isWhole() || pipeline.output().error() == null) {
       return false;
     }
-    hasTriedSearchedForm = true;
     ShapeKey searched;
     try {
       searched = planner.searchedKey(query.member());
@@ -419,6 +424,7 @@ final class PlannedView implements View {
     }
     // Its parts would be others than those that the advance was given.
     stopSharing();
+    needsSearchedForm = true;
     changeForm(searched, target);
     return true;
   }

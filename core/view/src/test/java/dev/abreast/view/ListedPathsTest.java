@@ -3,12 +3,16 @@ package dev.abreast.view;
 import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
+import dev.abreast.view.terms.ViewLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -230,6 +234,88 @@ class ListedPathsTest {
       assertThat(watched.catchUp().rows()).hasSize(4).isEqualTo(rows);
       assertThat(watched.view.plan()).isNotSameAs(listing);
     }
+  }
+
+  @Test
+  void aFailureThatHasPassedChangesNoPermission() {
+    Member query =
+        new Member(
+            "MATCH (z:Depot) WHERE EXISTS { (:Depot {id: $auth.home})-[r:ROAD*1..5 WHERE 2 / r.km > 0]->(z) }"
+                + " RETURN z.id, 12 / z.docks",
+            Map.of("auth.home", 0L));
+    List<Commit> commits =
+        List.of(
+            Commit.of(
+                setDocks(0, 1),
+                setDocks(1, 0),
+                setDocks(2, 1),
+                road(0, 2, 1L),
+                road(0, 1, 1L),
+                road(1, 2, 0L)),
+            Commit.of(setDocks(1, 2)));
+    var results = ThreeWays.results(query, commits);
+    assertThat(results).containsOnly(results.getFirst());
+  }
+
+  @Test
+  void aSearchThatPassesALimitEndsAViewAsItDoesARead() {
+    Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
+    var key =
+        planner.key(
+            new Member(
+                "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
+                    + " RETURN DISTINCT 12 / c.docks"));
+    try (Roads roads = new Roads(60, 0)) {
+      roads.commit(
+          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), road(-1, -2, 1L), road(-2, -3, 1L));
+      Watched watched = new Watched(planner, key, roads.graph);
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
+      roads.commit(setDocks(-3, 0));
+      assertThatThrownBy(watched::catchUp)
+          .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
+      assertThatThrownBy(() -> Watched.read(planner, key, roads.graph.pinNewest()))
+          .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
+    }
+  }
+
+  @Test
+  void aViewWhoseSearchOutgrowsALimitListsAgainUntilItFailsAgain() {
+    Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
+    var key =
+        planner.key(
+            new Member(
+                "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
+                    + " RETURN DISTINCT 12 / c.docks"));
+    try (Roads roads = new Roads(1, 0)) {
+      roads.commit(
+          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 0), road(-1, -2, 1L), road(-2, -3, 1L));
+      Watched watched = new Watched(planner, key, roads.graph);
+      assertThat(watched.catchUp().failure()).isNotNull();
+
+      roads.commit(setDocks(-3, 1));
+      int far = 15_000;
+      for (int id = 1; id <= far; id++) {
+        roads.commit(setDocks(id, 1), road(id - 1, id, 1L));
+      }
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
+      for (int id = 1; id <= far; id++) {
+        roads.commit(Warehouse.unlink(depot(id - 1), "ROAD", depot(id)));
+      }
+      roads.commit(setDocks(-4, 1), road(-1, -4, 1L), road(-4, -2, 0L));
+      Result read = Watched.read(planner, key, roads.graph.pinNewest());
+      assertThat(read.failure()).isNull();
+      assertThat(watched.catchUp().toMemberResult()).isEqualTo(read.toMemberResult());
+    }
+  }
+
+  private static void assertTooExpensive(AbreastException failure) {
+    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
+  }
+
+  private static Change setDocks(long id, long docks) {
+    return Warehouse.put(depot(id), Map.of("docks", docks));
   }
 
   @Test

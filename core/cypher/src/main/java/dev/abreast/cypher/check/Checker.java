@@ -142,7 +142,7 @@ public final class Checker {
           requireNonNullElse(
               Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests), shape);
     } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH)) {
-      hasSearchedForm = couldSearchShortChain(shape, writes);
+      hasSearchedForm = !readsClaim() && couldSearchShortChain(shape, writes);
     }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
@@ -153,7 +153,7 @@ public final class Checker {
           policies == null
               ? new Policies.Applied(Policies.NONE, Policies.Use.NAMED)
               : Policies.decode(policies);
-      if (applied.use() != Policies.Use.OWN && names.stream().anyMatch(Query::isClaim)) {
+      if (applied.use() != Policies.Use.OWN && readsClaim()) {
         shape = new PlainForms(this, applied.policies()).protect(shape, writes);
       }
       if (policies != null) {
@@ -175,6 +175,10 @@ public final class Checker {
         edition,
         objections.to(syntax),
         hasSearchedForm);
+  }
+
+  private boolean readsClaim() {
+    return Parameters.names(parameters.sources()).stream().anyMatch(Query::isClaim);
   }
 
   /** It changes nothing, and counts against no limit. */
