@@ -17,3 +17,8 @@ The tester's script, with a deadline and a read after it, was run once by hand, 
 
 ## Cost
 A caller that gave no deadline still has no moment at which the read is sure.
+
+## A second try at the advice
+
+The tester of this change, a model, showed that a read after the deadline is not final either. A commit that was logged in time can wait on slow links, and reads don't wait for it.
+The manual now asks for another commit whose `time` is past the deadline. Whatever was logged before that one is then applied or dropped, and whatever comes after it has expired.
