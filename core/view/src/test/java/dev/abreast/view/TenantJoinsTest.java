@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -24,6 +25,9 @@ final class TenantJoinsTest {
   private static final String JOIN =
       "MATCH (t:Truck {carrier: $auth.carrier}) MATCH (l:Load {carrier: $auth.carrier}) WHERE ";
 
+  private static final String OWNED = "MATCH (u:User {id: $auth.sub})-[:OWNS]->(t:Truck)";
+  private static final String OWN_JOIN = OWNED + " MATCH (l:Load {carrier: $auth.carrier}) WHERE ";
+
   private final Graph graph = new Graph();
   private final Planner planner = CheapPermissionTest.planner();
 
@@ -33,7 +37,8 @@ final class TenantJoinsTest {
         "Load",
         LOADS,
         i -> Map.of("carrier", i % 10 == 0 ? "bolt" : "c" + i / 100, "due", (long) i));
-    put("Truck", TRUCKS, i -> Map.of("carrier", "bolt", "from", 10L * i));
+    put("Truck", TRUCKS, i -> Map.of("carrier", "bolt", "from", 10L * i, "to", 10L * i + 4));
+    put("User", 1, _ -> Map.of("carrier", "bolt"));
   }
 
   @AfterEach
@@ -68,6 +73,27 @@ final class TenantJoinsTest {
     assertThat(watched.catchUp().rows()).containsExactly(List.of(2L * TRUCKS));
   }
 
+  /** The checker makes one condition of each pair of comparisons here. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        OWN_JOIN + "t.from <= l.due < t.to",
+        OWN_JOIN + "l.due = t.from AND l.carrier = t.carrier",
+        OWNED + ", (l:Load) WHERE l.due = t.from AND l.carrier = u.carrier",
+        "MATCH (t:Truck {carrier: $auth.carrier})"
+            + " MATCH (:User {id: $auth.sub})-[:MAY]->(l:Load) WHERE t.from <= l.due < t.to"
+      })
+  void aViewJoinsBySeveralComparisonsWithTheUsersRows(String match) {
+    linkUser("OWNS", "Truck", IntStream.range(0, TRUCKS));
+    linkUser("MAY", "Load", IntStream.range(0, LOADS).filter(i -> i % 10 == 0 || i % 10 > 4));
+    var watched = new Watched(planner, planner.key(member(match)), graph);
+    watched.budget = 10_000;
+    assertThat(watched.catchUp().rows()).containsExactly(List.of((long) TRUCKS));
+
+    put("Load", 2, i -> Map.of("carrier", "acme", "due", i == 0 ? "soon" : (Object) 10L));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(TRUCKS - 1L));
+  }
+
   @Test
   void otherWorkLetsNoIndexFindTheRowsOfOneValue() {
     String filler =
@@ -84,7 +110,15 @@ final class TenantJoinsTest {
   }
 
   private static Member member(String match) {
-    return new Member(match + " RETURN count(l)", Map.of("auth.carrier", "bolt"));
+    return new Member(match + " RETURN count(l)", Map.of("auth.carrier", "bolt", "auth.sub", 0L));
+  }
+
+  private void linkUser(String type, String label, IntStream ids) {
+    List<Change> links =
+        ids.mapToObj(id -> new EdgeId(new VertexId("User", 0), type, new VertexId(label, id)))
+            .<Change>map(edge -> new Change.Link(edge, Update.NONE))
+            .toList();
+    graph.apply(0, new Commit(List.of(), links));
   }
 
   private void put(String label, int count, IntFunction<Map<String, Object>> values) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +34,20 @@ final class Unsealing {
   Clause.Match affordable(Clause.Match match, Draft draft) {
     match.conditions().forEach(this::noteSingle);
     Barrier barrier = match.barrier();
-    if (barrier.sealed().equals(barrier.declared())) {
+    boolean isSealed = !barrier.sealed().equals(barrier.declared());
+    List<Expr> fused = barrier.declared().isEmpty() ? fusedTests(match, draft) : List.of();
+    if (!isSealed && fused.isEmpty()) {
       return match;
     }
     draft.statistics.noteWrittenPermission();
     if (draft.statistics.hasSurprised(Statistics.MANY_SEALED) && draft.hasWorkToSpare()) {
-      Clause.Match joined = joinedByIndex(match, draft);
+      Clause.Match joined = joinedByIndex(match, fused, draft);
       if (joined != null) {
         return joined;
       }
+    }
+    if (!isSealed) {
+      return match;
     }
     double visits = visitsThroughHubs(MoveOrder.of(match, draft), draft);
     if (visits <= MOST_VISITS_FOR_EACH) {
@@ -51,6 +57,20 @@ final class Unsealing {
     MoveOrder.Chosen order = MoveOrder.of(open, draft);
     boolean isTooMuch = visits > MOST_VISITS || order.moves().stream().anyMatch(this::repeats);
     return isTooMuch && visitsThroughHubs(order, draft) < WORTHWHILE_SHARE * visits ? open : match;
+  }
+
+  /**
+   * The comparisons that a match makes only {@linkplain Forms#allOf all at once}, so that no index
+   * answers them. They can't fail, so to make them singly as well changes no row and no error.
+   */
+  private static List<Expr> fusedTests(Clause.Match match, Draft draft) {
+    return match.conditions().stream()
+        .map(Forms::testsOf)
+        .filter(tests -> tests.size() > 1)
+        .flatMap(List::stream)
+        .filter(test -> Syntax.isBoolean(test) && !draft.facts.canFail(test))
+        .filter(test -> !match.conditions().contains(test))
+        .toList();
   }
 
   /**
@@ -98,8 +118,10 @@ final class Unsealing {
    * Estimates can't tell how many rows come to a clause, or how large one tenant is. A view's work
    * can, but its caller may add to that. So a lookup of a single value stays sealed whatever it is.
    */
-  private Clause.@Nullable Match joinedByIndex(Clause.Match match, Draft draft) {
-    Clause.Match open = match.with(match.barrier().unsealed());
+  private Clause.@Nullable Match joinedByIndex(Clause.Match match, List<Expr> fused, Draft draft) {
+    List<Expr> conditions = Stream.concat(match.conditions().stream(), fused.stream()).toList();
+    Clause.Match open =
+        match.with(match.nodes(), match.hops(), conditions).with(match.barrier().unsealed());
     List<Move> moves = new ArrayList<>(MoveOrder.of(open, draft).moves());
     moves.removeAll(MoveOrder.of(match, draft).moves());
     List<Expr> bounds =
@@ -114,7 +136,7 @@ final class Unsealing {
                 .toList();
     if (!bounds.isEmpty() && match.barrier().declared().isEmpty()) {
       // A range is narrowed only by the tests that need not wait.
-      return match.with(open.barrier().withFirst(bounds));
+      return open.with(open.barrier().withFirst(bounds));
     }
     return moves.stream().anyMatch(this::repeats) ? open : null;
   }
