@@ -22,3 +22,13 @@ We also ran 300 consoles with four groups each on 600,000 loads of three tenants
 ## Cost
 Such a view first wastes 4 million steps, and then shares no part. **Its work then tells how many hidden rows have the values or lie in the ranges**, as in 0.9.1. A console that can make the list long or the query costly can bring that about. A policy has no such leak, and such joins under it stay too expensive.
 A join by a range within one `MATCH` can still be refused.
+
+## Joins by several comparisons
+The tester of joins, a model, found that a join from the user's own rows still got `too_expensive`, as in `MATCH (:User {id: $auth.sub})-[:OWNS]->(t) MATCH (l:Load {carrier: $auth.carrier}) WHERE t.from <= l.due < t.to`. So did a join by two equalities. Release 0.9.1 served both.
+`Comparisons` makes one condition of such comparisons, so the plan that started over found nothing for an index to answer.
+
+That plan now also has the single comparisons, if they can't fail. They follow from the one condition, which stays, so no row or error changes. We left the checker alone, since commits and first plans rely on its order to hide their work.
+The cost is the one above, for these joins too. The four new cases of `TenantJoinsTest` failed before.
+
+Two forms stay open, in `tenants/join-by-an-or-or-under-a-pattern-is-too-expensive.js`. By reading, `Alternatives` splits no `OR` behind a barrier, and `MoveOrder` prefers the user's edges to a range unless they lead to about a third of the label.
+A range under such a pattern was also refused beside a filter with a parameter. We did not look for that cause.
