@@ -66,6 +66,9 @@ final class PlannedView implements View {
   /** The fan-outs that this view has met, by which it may have a plan of its own. */
   private Map<Object, Long> fanOuts = Map.of();
 
+  /** Whether it has {@linkplain #returnToIndexes returned} since it last unsealed. */
+  private boolean hasReturnedToIndexes;
+
   private boolean isAlone;
   private boolean hasStoppedSharing;
   private boolean hasBegun;
@@ -239,7 +242,7 @@ final class PlannedView implements View {
             && !plan().hasScreen()
             && pipeline.fullWork() > MOST_UNBOUNDED_COARSE_WORK) {
           tryAfresh(requireNonNull(target));
-        } else if (surprise != null && !shares && !awaitsIndexToUnseal()) {
+        } else if (surprise != null && !shares && !keepsUnsealedPlan()) {
           reconsider(surprise, requireNonNull(pipeline.target()));
         }
         return false;
@@ -253,7 +256,9 @@ final class PlannedView implements View {
         return false;
       }
     } catch (AbreastException failure) {
-      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && unseal(target)) {
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE
+          && target != null
+          && (unseal(target) || returnToIndexes(target))) {
         return false;
       }
       if ((hasSecondTry || pipeline.hasLeapt())
@@ -400,10 +405,32 @@ final class PlannedView implements View {
     if (!planning.hasWrittenPermission || fanOuts.containsKey(Statistics.MANY_SEALED)) {
       return false;
     }
+    hasReturnedToIndexes = false;
     fanOuts = fanOutsWith(Statistics.MANY_SEALED, 1);
     Planning unsealed = planner.planUnsealed(planning, fanOuts, target.graph());
     if (unsealed != null) {
       // Its parts would be others than those that the advance was given.
+      stopSharing();
+      startOver(unsealed, target);
+    }
+    return unsealed != null;
+  }
+
+  /**
+   * One row's large fan-out may have led it away from the indexes that all the others need. So a
+   * plan that then fails gives way to them once, and this says whether it has.
+   */
+  private boolean returnToIndexes(Pipeline.Target target) {
+    Map<Object, Long> unsurprised = Map.of(Statistics.MANY_SEALED, 1L);
+    if (!fanOuts.containsKey(Statistics.MANY_SEALED)
+        || fanOuts.equals(unsurprised)
+        || hasReturnedToIndexes) {
+      return false;
+    }
+    Planning unsealed = planner.planUnsealed(planning, unsurprised, target.graph());
+    if (unsealed != null) {
+      hasReturnedToIndexes = true;
+      fanOuts = unsurprised;
       stopSharing();
       startOver(unsealed, target);
     }
@@ -436,9 +463,10 @@ final class PlannedView implements View {
     hasSecondTry = pipeline.isHinted();
   }
 
-  /** Its scans then tell nothing of what its lookups find. */
-  private boolean awaitsIndexToUnseal() {
-    return fanOuts.containsKey(Statistics.MANY_SEALED) && !pipeline.missedIndexes().isEmpty();
+  /** While it awaits an index, its scans tell nothing of what its lookups find. */
+  private boolean keepsUnsealedPlan() {
+    return fanOuts.containsKey(Statistics.MANY_SEALED)
+        && (hasReturnedToIndexes || !pipeline.missedIndexes().isEmpty());
   }
 
   /** Takes a plan that follows only the order of its hidden sort keys, if that is as good. */

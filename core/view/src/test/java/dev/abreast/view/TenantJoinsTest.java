@@ -95,6 +95,23 @@ final class TenantJoinsTest {
   }
 
   @Test
+  void oneWideRangeDoesNotEndAJoinThatNeedsAnIndex() {
+    put("Job", 30_000, i -> Map.of("carrier", i % 3 > 0 ? "bolt" : "acme", "due", (long) i));
+    put("Van", 1000, i -> Map.of("carrier", "bolt", "from", 30L * i, "to", 30L * i + 4));
+    String match = JOIN.replace("Load", "Job").replace("Truck", "Van") + "t.from <= l.due < t.to";
+    var watched = new Watched(planner, planner.key(member(match)), graph);
+    watched.budget = 1000;
+    watched.buildIndexes();
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(2000L));
+    watched.buildIndexes();
+
+    put("Van", 1, _ -> Map.of("to", 30_000L));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(21_998L));
+    assertThat(Watched.read(planner, planner.key(member(match)), graph.pinNewest()).rows())
+        .containsExactly(List.of(21_998L));
+  }
+
+  @Test
   void otherWorkLetsNoIndexFindTheRowsOfOneValue() {
     String filler =
         "UNWIND range(1, 500 * size($auth.carrier)) AS i UNWIND range(i, 3000) AS j WITH max(i * j) AS n ";
