@@ -32,3 +32,11 @@ The cost is the one above, for these joins too. The four new cases of `TenantJoi
 
 Two forms stay open, in `tenants/join-by-an-or-or-under-a-pattern-is-too-expensive.js`. By reading, `Alternatives` splits no `OR` behind a barrier, and `MoveOrder` prefers the user's edges to a range unless they lead to about a third of the label.
 A range under such a pattern was also refused beside a filter with a parameter. We did not look for that cause.
+
+## One wide range
+The same tester widened one of 1,000 narrow ranges, and the group ended as `too_expensive`. The view took that row's fan-out for that of every row, went back to the permission's rows, and could not start over with the index a second time.
+If such a plan passes a limit, the view now returns to the index once, and ignores further fan-outs. We did not forbid the first change of plan, since that is right where all ranges are wide.
+The push still took 8 s on a busy machine, against 0.1 s on 0.9.1, and a join that is too costly either way takes one more budget of work before it is refused.
+`TenantJoinsTest.oneWideRangeDoesNotEndAJoinThatNeedsAnIndex` failed before. Three drafts of it with other data did not.
+
+We did not try to fix `tenants/small-tenants-join-costs-more-for-each-pair.js` or `tenants/index-ends-a-join-that-fitted.js`.
