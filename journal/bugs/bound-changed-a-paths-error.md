@@ -44,11 +44,19 @@ Declared policies are added after that step, so their own chains are listed in b
 A view whose search had once passed a limit never searched again, and showed errors that a read lacked. Searching again at every advance would spend a whole limit on work for each commit, for as long as the error lasts.
 So that view now ends with `too_expensive`, as a statement does. The node also gets to build a missing index for it first.
 
+## An error in a column ended groups
+The same tester then set a column's divisor to 0 for one revision. No step failed, yet every view turned to the search. Sixty groups took five times the memory, and a group with a chain before a hop of its type ended with `too_expensive`. Release 0.9.1 shows the error and goes on. This was not released either.
+
+Now the searched form is used only if the least error's stage is no later than that of the last chain that it searches. A later error shows that no step has failed, so both forms have the same outcome, and a view that is still in the searched form agrees with a read. The oracle still searches after any error, and so checks that claim.
+Asking whether a step's test can fail at all would not have helped, since `r.open` and `10 / r.km > 1` both can.
+
+An error in the chain's own `MATCH` or before it still starts a search, since a step's error may hide behind it. That search can still end a group, which has a script among the known issues.
+
 ## Test
-In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the six tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.
+In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the seven tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.
 
 ## Cost
-A query that doesn't fail has the plan that it had. One with such a chain that fails, for whatever reason, runs twice. Its view then keeps the search's memory, and shares no part with other views, until it is closed.
+A query that doesn't fail has the plan that it had. One with such a chain that fails in the chain's `MATCH` or before it runs twice. Its view then keeps the search's memory, and shares no part with other views, until it is closed.
 A failing query whose searched form is too costly gets `too_expensive` in the place of its error, which ends its group, as the spelling with no bound does. We saw that for a chain before another hop of its type, on 20,000 depots.
 
 With the first version, we ran 275 bounded queries on real nodes beside release 0.9.1, each as a read, a group, two guards and a statement. 257 had the same outcomes, 17 gave rows where that release failed, and one was that statement.

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A checked query. Immutable, and safe to share between threads. */
 public interface Query {
+  /** A stage before that of any error. */
+  int NOTHING_SEARCHED = -1;
+
   /**
    * The parameter that holds a token's claims. {@code $auth.x} is a parameter of its own, {@code
    * auth.x}.
@@ -40,14 +43,24 @@ public interface Query {
   /**
    * Whether it lists the paths of a bounded chain that tests its steps, though only the chain's
    * ends matter. Listing is cheaper, but meets the errors of paths that a search would never match.
-   * So if such a query fails, its outcome is that of its searched form, which treats the chain as
-   * one with no bound is treated: see {@link Cypher.Source#searched}.
+   * So if such a query fails by its {@link #lastSearchedStage}, its outcome is that of its searched
+   * form, which treats the chain as one with no bound is treated: see {@link
+   * Cypher.Source#searched}.
    *
    * <p>Both forms must give the same rows wherever the listed one doesn't fail, since a view stays
    * in the searched one. A query whose text reads a claim therefore has none: a permission turns an
    * error into a rejected row.
    */
-  boolean hasSearchedForm();
+  default boolean hasSearchedForm() {
+    return lastSearchedStage() != NOTHING_SEARCHED;
+  }
+
+  /**
+   * The stage of the last clause whose chain the searched form searches, or {@link
+   * #NOTHING_SEARCHED}. If the query's least error comes after it, no test of a step has failed, so
+   * a search would only find that error again.
+   */
+  int lastSearchedStage();
 
   /** The parameters that the text names, and the claims that its policies read. */
   List<String> parameterNames();

@@ -136,8 +136,8 @@ final class Programs {
     }
 
     @Override
-    public boolean hasSearchedForm() {
-      return template.hasSearchedForm();
+    public int lastSearchedStage() {
+      return template.lastSearchedStage();
     }
 
     @Override

@@ -158,7 +158,7 @@ public final class Transaction {
       boolean hasRows = guard instanceof Guard.Unchanged ? !rows.isEmpty() : prepared.hasRows(run);
       return objection(guard, hasRows, () -> export(run, rows));
     } catch (QueryError error) {
-      wantsSearchedForms |= prepared.query.hasSearchedForm();
+      wantsSearchedForms |= !error.isAfter(prepared.query.lastSearchedStage());
       String reason = objection(guard, error.failure());
       if (reason == null) {
         throw new AbreastException(error.failure());
@@ -210,7 +210,7 @@ public final class Transaction {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
       return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);
     } catch (QueryError error) {
-      wantsSearchedForms |= prepared.query.hasSearchedForm();
+      wantsSearchedForms |= !error.isAfter(prepared.query.lastSearchedStage());
       throw new AbreastException(error.failure());
     } finally {
       reader.endStatement();

@@ -437,9 +437,13 @@ final class PlannedView implements View {
     return unsealed != null;
   }
 
-  /** Starts over in the searched form if the listed one has failed, and says so. */
+  /** Starts over in the searched form if the test of a step may have failed, and says so. */
   private boolean searchIfFailed(ShapeKey.Searchable query, Pipeline.Target target) {
-    if (!form.equals(key) || !isWhole() || pipeline.output().error() == null) {
+    if (!form.equals(key) || !isWhole()) {
+      return false;
+    }
+    var error = pipeline.output().error();
+    if (error == null || error.isAfter(query.lastSearchedStage())) {
       return false;
     }
     ShapeKey searched;

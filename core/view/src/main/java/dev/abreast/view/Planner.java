@@ -94,7 +94,9 @@ public final class Planner {
         shapes.of(query.shape(), chars, arguments),
         query.columns(),
         arguments,
-        query.hasSearchedForm() ? new ShapeKey.Searchable(member, query.shape()) : null);
+        query.hasSearchedForm()
+            ? new ShapeKey.Searchable(member, query.shape(), query.lastSearchedStage())
+            : null);
   }
 
   /** A view to be kept up to date. The snapshot gives statistics, and isn't kept. */

@@ -25,7 +25,7 @@ final class ShapeKey implements ViewKey {
    *
    * @param tree as it was checked. Unlike the rewritten one, it settles what that form means
    */
-  record Searchable(Member member, Block tree) {}
+  record Searchable(Member member, Block tree, int lastSearchedStage) {}
 
   ShapeKey(Shape shape, List<String> columns, @Nullable Object[] arguments) {
     this(shape, columns, arguments, null);

@@ -10,6 +10,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.view.terms.ViewLimits;
@@ -134,7 +135,16 @@ class ListedPathsTest {
         "MATCH (a {id: 0}) RETURN EXISTS { (a)-[r*1..# WHERE 2 / r.km > 1]->({id: 2}) } AS found",
         "MATCH p = (a {id: 0})-[r*1..#]->(b {id: 2}) WHERE none(e IN r WHERE b.id / e.km < 2) RETURN min(length(p))",
         "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->({id: 2})-[*1..2]->(c) RETURN count(DISTINCT c)",
-        "MATCH (a {id: 0}) (()-[r]->() WHERE 2 / r.km > 1){1,#} (b {id: 2}) RETURN DISTINCT b.id"
+        "MATCH (a {id: 0}) (()-[r]->() WHERE 2 / r.km > 1){1,#} (b {id: 2}) RETURN DISTINCT b.id",
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) RETURN DISTINCT b.id + 9223372036854775807",
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) MATCH (b)-->(c) RETURN DISTINCT c.id",
+        "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) MATCH (c {id: 3}) WHERE 6 / c.id = b.id RETURN DISTINCT c.id",
+        "MATCH (a {id: 0}) MATCH (a)-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) RETURN DISTINCT b.id",
+        "MATCH (a {id: 0}) OPTIONAL MATCH (a)-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) RETURN DISTINCT b.id",
+        "MATCH (a {id: 0}), (b {id: 2}) WHERE EXISTS { (a)-[r*1..# WHERE 2 / r.km > 1]->(b) } RETURN count(*)",
+        "MATCH (a {id: 0}), (b {id: 2}) WHERE NOT EXISTS { (a)-[r*1..# WHERE 2 / r.km > 1]->(b) } RETURN b.id",
+        "MATCH (a {id: 2})-[q*1..# WHERE 2 / q.km > 1]->() MATCH ({id: 0})-[r*1..# WHERE 2 / r.km > 1]->(a) RETURN DISTINCT a.id",
+        "RETURN 1 AS n UNION MATCH ({id: 0})-[r*1..# WHERE 2 / r.km > 1]->(b {id: 2}) RETURN b.id AS n"
       })
   void norDoesItWhereOnlyTheEndsMatter(String query) {
     List<Long> lengths = List.of(1L, 2L, 0L);
@@ -271,11 +281,41 @@ class ListedPathsTest {
       Watched watched = new Watched(planner, key, roads.graph);
       assertThat(watched.catchUp().rows()).hasSize(1);
 
-      roads.commit(setDocks(-3, 0));
+      roads.commit(road(-1, -2, 0L));
       assertThatThrownBy(watched::catchUp)
           .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
       assertThatThrownBy(() -> Watched.read(planner, key, roads.graph.pinNewest()))
           .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN DISTINCT 12 / c.docks",
+        "WITH DISTINCT c WHERE 12 / c.docks > 0 RETURN c.id",
+        "MATCH (d:Depot {id: -3}) WHERE 12 / d.docks > 0 RETURN DISTINCT c.id"
+      })
+  void anErrorAfterTheChainStartsNoSearch(String rest) {
+    Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
+    var key =
+        planner.key(
+            new Member(
+                "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->()-[:ROAD]->(c) "
+                    + rest));
+    try (Roads roads = new Roads(60, 0)) {
+      roads.commit(
+          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), road(-1, -2, 1L), road(-2, -3, 1L));
+      Watched watched = new Watched(planner, key, roads.graph);
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
+      roads.commit(setDocks(-3, 0));
+      assertThat(watched.catchUp().failure())
+          .isEqualTo(new Failure(ErrorCode.QUERY_FAILED, "division by zero"))
+          .isEqualTo(Watched.read(planner, key, roads.graph.pinNewest()).failure());
+
+      roads.commit(setDocks(-3, 2));
+      assertThat(watched.catchUp().rows()).hasSize(1);
     }
   }
 
@@ -289,11 +329,11 @@ class ListedPathsTest {
                     + " RETURN DISTINCT 12 / c.docks"));
     try (Roads roads = new Roads(1, 0)) {
       roads.commit(
-          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 0), road(-1, -2, 1L), road(-2, -3, 1L));
+          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), road(-1, -2, 0L), road(-2, -3, 1L));
       Watched watched = new Watched(planner, key, roads.graph);
       assertThat(watched.catchUp().failure()).isNotNull();
 
-      roads.commit(setDocks(-3, 1));
+      roads.commit(road(-1, -2, 1L));
       int far = 15_000;
       for (int id = 1; id <= far; id++) {
         roads.commit(setDocks(id, 1), road(id - 1, id, 1L));

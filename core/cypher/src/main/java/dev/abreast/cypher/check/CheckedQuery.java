@@ -18,7 +18,7 @@ record CheckedQuery(
     List<Parameters.Source> sources,
     Edition edition,
     @Nullable Objection objection,
-    boolean hasSearchedForm)
+    int lastSearchedStage)
     implements Query {
 
   @Override

@@ -1,7 +1,5 @@
 package dev.abreast.cypher.check;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
@@ -135,14 +133,12 @@ public final class Checker {
     if (!patterns.longChains.isEmpty()) {
       shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
-    boolean hasSearchedForm = false;
+    int lastSearchedStage = Query.NOTHING_SEARCHED;
     if (searchesShortChains) {
       Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
-      shape =
-          requireNonNullElse(
-              Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests), shape);
-    } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH)) {
-      hasSearchedForm = !readsClaim() && couldSearchShortChain(shape, writes);
+      shape = Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests).query();
+    } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH) && !readsClaim()) {
+      lastSearchedStage = lastSearchedStage(shape, writes);
     }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
@@ -174,7 +170,7 @@ public final class Checker {
         parameters.sources(),
         edition,
         objections.to(syntax),
-        hasSearchedForm);
+        lastSearchedStage);
   }
 
   private boolean readsClaim() {
@@ -182,10 +178,10 @@ public final class Checker {
   }
 
   /** It changes nothing, and counts against no limit. */
-  private boolean couldSearchShortChain(Block shape, List<WritingQuery.Step> writes) {
+  private int lastSearchedStage(Block shape, List<WritingQuery.Step> writes) {
     return Reachability.withShortChainsSearched(
             shape, new ArrayList<>(writes), () -> Variable.unnamed(slots), new RepeatedTests())
-        != null;
+        .lastStage();
   }
 
   /** One of the {@link QueryLimits}, as it holds for what is being checked. */

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Barrier;
@@ -44,7 +45,10 @@ public final class Reachability {
   /** Makes a variable for the edge of one step, so that a short chain can avoid other hops. */
   private @Nullable Supplier<Variable> spareEdge;
 
-  private boolean hasSearched;
+  private int lastSearchedStage = Query.NOTHING_SEARCHED;
+
+  /** A query, and the stage of the last clause that has been given a search. */
+  record Searched(Block query, int lastStage) {}
 
   private Reachability(
       BiPredicate<Hop, Search> isWanted,
@@ -79,10 +83,10 @@ public final class Reachability {
   }
 
   /**
-   * The same for the short chains that test their steps, once the long ones have their searches.
-   * Returns null, and leaves the writes alone, if there is no such chain to search.
+   * The same for the short chains that test their steps, once the long ones have their searches. It
+   * leaves the query and the writes alone if there is no such chain to search.
    */
-  static @Nullable Block withShortChainsSearched(
+  static Searched withShortChainsSearched(
       Block query,
       List<WritingQuery.Step> writes,
       Supplier<Variable> spareEdge,
@@ -93,11 +97,11 @@ public final class Reachability {
     searches.spareEdge = spareEdge;
     List<WritingQuery.Step> searching = new ArrayList<>(writes);
     Block searched = searches.statement(query, searching);
-    if (!searches.hasSearched) {
-      return null;
+    if (searches.lastSearchedStage == Query.NOTHING_SEARCHED) {
+      return new Searched(query, Query.NOTHING_SEARCHED);
     }
     Collections.copy(writes, searching);
-    return searched;
+    return new Searched(searched, searches.lastSearchedStage);
   }
 
   /** A slice stands in for each write, since that too counts rows and reads some variables. */
@@ -228,7 +232,7 @@ public final class Reachability {
           hops.add(hop.with(steps.search(goal, null, null)));
           conditions = rest;
           barrier = barrier.withFirst(steps.firstOfStart);
-          hasSearched = true;
+          lastSearchedStage = Math.max(lastSearchedStage, match.stage());
           continue;
         }
       }

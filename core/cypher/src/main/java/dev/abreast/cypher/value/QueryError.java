@@ -64,6 +64,11 @@ public final class QueryError extends RuntimeException implements Comparable<Que
     return stage == NO_STAGE ? new QueryError(clauseStage, text, isOfFilter) : this;
   }
 
+  /** Whether a later stage than this has raised it, or a write, which has none. */
+  public boolean isAfter(int otherStage) {
+    return stage > otherStage;
+  }
+
   /** The lesser of this error and another, if there is another. */
   public QueryError least(@Nullable QueryError other) {
     return other == null || compareTo(other) <= 0 ? this : other;
