@@ -19,3 +19,8 @@ Asking how long no session will look, as the other waits do, is of no use here: 
 
 ## Cost
 Each such lock makes PostgreSQL read the table again up to that row, and log an error.
+
+## What the fix broke
+
+Its tester, a model, found that recurring short locks now starve a copy, and that one lock restarts it while any session waits for it. Both are known issues.
+The fix stays, since those delay only the follower, and the old bug aborted a user's migration.
