@@ -37,8 +37,10 @@ run(async () => {
   );
   log("the copy has begun:", f.last());
   if (!CONTROL) pg.sql("CREATE INDEX CONCURRENTLY ON other.scratch (n)").catch(() => {});
-  for (let i = 0; i < 10 && !/Waiting, since Post|Copied/.test(f.out); i++)
-    await pg.sql(`REINDEX TABLE ${toast}; SELECT pg_sleep(0.04)`), await sleep(400);
+  for (let i = 0; i < 10 && !/Waiting, since Post|Copied/.test(f.out); i++) {
+    await pg.sql(`REINDEX TABLE ${toast}; SELECT pg_sleep(0.04)`);
+    await sleep(400);
+  }
   await f.settled(60000);
   const met =
     require("node:fs").readFileSync(`${pg.top}/log`, "utf8").split("STATEMENT:  COPY").length - 1;

@@ -32,7 +32,11 @@ run(async () => {
     held = 0;
   while (f.up && !/Copied/.test(f.out) && Date.now() - start < setting("MS", 60000)) {
     const t = Date.now();
-    if (!CONTROL) await session.query(`REINDEX TABLE ${toast}`), locks++, (held += Date.now() - t);
+    if (!CONTROL) {
+      await session.query(`REINDEX TABLE ${toast}`);
+      locks++;
+      held += Date.now() - t;
+    }
     await sleep(setting("EVERY", 300));
   }
   const reads = fs.readFileSync(`${pg.top}/log`, "utf8").split("STATEMENT:  COPY").length - 1;
