@@ -59,7 +59,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.9.2
+          image: abreast:0.9.3
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -115,7 +115,7 @@ spec:
       securityContext: {fsGroup: 10001}
       containers:
         - name: abreast
-          image: abreast:0.9.2
+          image: abreast:0.9.3
           env:
             - name: POD
               valueFrom: {fieldRef: {fieldPath: metadata.name}}

@@ -20,8 +20,8 @@ class InstalledTest extends InShell {
 
   @BeforeEach
   void unpack() throws Exception {
-    shell.start("tar", "xzf", Shell.ROOT.resolve("tools/cli/target/abreast-0.9.2.tar.gz")).result();
-    home = shell.folder.resolve("abreast-0.9.2");
+    shell.start("tar", "xzf", Shell.ROOT.resolve("tools/cli/target/abreast-0.9.3.tar.gz")).result();
+    home = shell.folder.resolve("abreast-0.9.3");
   }
 
   @Test
@@ -209,7 +209,7 @@ class InstalledTest extends InShell {
     requireJavaScriptTools();
     Files.writeString(shell.folder.resolve("package.json"), "{}");
     shell.start("npm", "pack", JS).result();
-    shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.9.2.tgz").result();
+    shell.start("npm", "install", "--prefer-offline", "--no-audit", "abreast-0.9.3.tgz").result();
   }
 
   static void requireJavaScriptTools() {

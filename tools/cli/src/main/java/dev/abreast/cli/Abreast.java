@@ -18,7 +18,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "abreast",
     description = "A replicated graph store whose clients watch groups of live Cypher queries.",
-    version = "abreast 0.9.2",
+    version = "abreast 0.9.3",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,

@@ -25,7 +25,7 @@ public record Roster(List<Panel> panels) {
    * Raise this in each release, which may give some query another result, so that no resume spans
    * it. {@code SemanticsTest} holds each number to the answers of a corpus.
    */
-  public static final long SEMANTICS = 10;
+  public static final long SEMANTICS = 11;
 
   private static final int FINGERPRINT_BYTES = 16;
 
