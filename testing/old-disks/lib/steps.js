@@ -86,7 +86,7 @@ async function tryToCommit(n) {
 }
 
 /** A voter that is not back after this long counts as a bug, however busy the machine is. */
-const REJOIN_MS = 180_000;
+const REJOIN_MS = 60_000;
 
 /** Whether each node rejoins, and has so many payments and no commit of tryToCommit's. */
 async function allAgree(ns, count) {
