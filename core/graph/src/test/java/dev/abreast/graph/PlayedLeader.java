@@ -48,8 +48,12 @@ final class PlayedLeader implements Sequencer.Host, AutoCloseable {
   }
 
   List<Outcome> submit(Commit commit, long origin) {
+    return submit(CommitCodec.encode(commit), origin);
+  }
+
+  List<Outcome> submit(byte[] commit, long origin) {
     List<Outcome> answer = new ArrayList<>();
-    byte[] bytes = CommitFormat.withOrigin(CommitCodec.encode(commit), origin, ++submitted);
+    byte[] bytes = CommitFormat.withOrigin(commit, origin, ++submitted);
     sequencer.submit(List.of(bytes), answer::addAll);
     return answer;
   }

@@ -48,7 +48,12 @@ final class LogShare {
   }
 
   boolean isUsedUp() {
-    return debt > mostDebt;
+    return isUsedUpWithout(0);
+  }
+
+  /** The same, if a part of the debt didn't count. */
+  boolean isUsedUpWithout(long part) {
+    return debt - part > mostDebt;
   }
 
   void spend(long steps) {
@@ -57,6 +62,10 @@ final class LogShare {
 
   /** Until a long commit may run again. */
   long waitMillis() {
-    return 1 + Math.max(0, debt - mostDebt) / STEPS_PER_MILLI;
+    return waitMillisWithout(0);
+  }
+
+  long waitMillisWithout(long part) {
+    return 1 + Math.max(0, debt - part - mostDebt) / STEPS_PER_MILLI;
   }
 }

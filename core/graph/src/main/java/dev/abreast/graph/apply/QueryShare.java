@@ -9,7 +9,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * The share of the cluster's time that the long queries of commits get, and each subject's part of
  * it. On a leader, the free steps that commits take earn as many for those that are a little
  * longer. So these may take half of the time at any load, and are held back only when they would
- * take more. Any thread may call it.
+ * take more. A leader also overlooks the largest debt of another subject, so nobody waits for what
+ * one subject has spent. Any thread may call it.
  */
 public final class QueryShare {
   /** What any commit may take. */
@@ -22,23 +23,23 @@ public final class QueryShare {
 
   private static final long MOST_EARNED = 2_000_000;
 
-  private final long mostEarned;
+  private final boolean isLeaders;
   private final AtomicLong earned = new AtomicLong();
   private final LogShare share;
   private final SubjectDebts subjects;
 
   /** A leader's own, which no other node knows of. */
   public QueryShare() {
-    this(new LogShare(new byte[0], MOST_DEBT), new SubjectDebts(), MOST_EARNED);
+    this(new LogShare(new byte[0], MOST_DEBT), new SubjectDebts(), true);
   }
 
   /** The one that all voters count alike. */
   QueryShare(LogShare share, SubjectDebts subjects) {
-    this(share, subjects, 0);
+    this(share, subjects, false);
   }
 
-  private QueryShare(LogShare share, SubjectDebts subjects, long mostEarned) {
-    this.mostEarned = mostEarned;
+  private QueryShare(LogShare share, SubjectDebts subjects, boolean isLeaders) {
+    this.isLeaders = isLeaders;
     this.share = share;
     this.subjects = subjects;
   }
@@ -56,7 +57,7 @@ public final class QueryShare {
     subjects.pay(millis);
   }
 
-  /** Whether no subject's long commit may run now. */
+  /** Whether the long commits of all clients together have had their share for now. */
   public synchronized boolean isUsedUp() {
     return share.isUsedUp();
   }
@@ -72,13 +73,19 @@ public final class QueryShare {
       return false;
     }
     synchronized (this) {
-      return (!isEarned && share.isUsedUp()) || subjects.waitMillis(subject, MOST_DEBT) > 0;
+      return (!isEarned && share.isUsedUp() && share.isUsedUpWithout(overlookedFor(subject)))
+          || subjects.waitMillis(subject, MOST_DEBT) > 0;
     }
+  }
+
+  /** The share is still owed these steps, so in the long run it gives no more. */
+  private long overlookedFor(long subject) {
+    return isLeaders ? subjects.largestBesides(subject) : 0;
   }
 
   public void spend(long subject, long steps) {
     if (steps < FREE_STEPS) {
-      if (earned.get() < mostEarned) {
+      if (isLeaders && earned.get() < MOST_EARNED) {
         earned.addAndGet(steps);
       }
       return;
@@ -98,6 +105,9 @@ public final class QueryShare {
     return overloaded.message().equals(Verdicts.NEEDED.message())
         ? Verdicts.NEEDED
         : new Failure(overloaded.code(), overloaded.message())
-            .retryAfter(Math.max(share.waitMillis(), subjects.waitMillis(subject, MOST_DEBT)));
+            .retryAfter(
+                Math.max(
+                    share.waitMillisWithout(overlookedFor(subject)),
+                    subjects.waitMillis(subject, MOST_DEBT)));
   }
 }

@@ -62,6 +62,10 @@ final class SubjectDebts {
     }
   }
 
+  long largestBesides(long subject) {
+    return debts.largestBesides(subject);
+  }
+
   /** Until its debt is down to {@code mostDebt}, or 0 if it is. */
   long waitMillis(long subject, long mostDebt) {
     long excess = Math.max(0, debts.of(subject) - mostDebt);

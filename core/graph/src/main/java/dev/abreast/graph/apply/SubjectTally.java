@@ -28,6 +28,15 @@ final class SubjectTally {
     return Collections.min(amounts.values());
   }
 
+  /** The largest amount of any other subject, or 0. */
+  long largestBesides(long subject) {
+    long largest = 0;
+    for (Map.Entry<Long, Long> each : amounts.entrySet()) {
+      largest = each.getKey() == subject ? largest : Math.max(largest, each.getValue());
+    }
+    return largest;
+  }
+
   void add(long subject, long amount) {
     if (amount > 0) {
       amounts.merge(subject, amount, Long::sum);

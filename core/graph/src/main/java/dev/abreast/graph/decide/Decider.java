@@ -201,7 +201,10 @@ public final class Decider {
         plain.isExhausted()
             || run.budget.lacksMemory()
             || (run.budget.isExhausted() && !run.isAtGuards());
-    long spent = run.budget.spent() + draft.skimming.spent() + COST_OF_PLAIN_STEP * plain.spent();
+    long spent =
+        payable(
+            run.budget.spent() + draft.skimming.spent() + COST_OF_PLAIN_STEP * plain.spent(),
+            isHeldBack);
     if (isShort && (plain.lacksMemory() || (needsMore && !isHeldBack))) {
       // If it goes on to run in full, that run pays.
       if (shared.share().isHeldBack(own.parts.subject(), false)) {
@@ -217,7 +220,7 @@ public final class Decider {
       racing = next;
       usesSearchedForms |= startsSearching;
       // Paying now could hold back the next run.
-      unpaidSteps += spent;
+      unpaidSteps += isHeldBack ? 0 : spent;
       return null;
     }
     shared.share().spend(own.parts.subject(), spent + unpaidSteps);
@@ -248,6 +251,15 @@ public final class Decider {
         neededTime(timeMillis));
   }
 
+  /**
+   * A run that is held back may take a little more than the free steps, for its slack and its plain
+   * changes. Nothing limits how often it is tried, so paying for those would raise the debt without
+   * end.
+   */
+  private static long payable(long steps, boolean isHeldBack) {
+    return isHeldBack ? Math.min(steps, QueryShare.FREE_STEPS) : steps;
+  }
+
   private static void endGuardsBefore(int guard, Buffers own) {
     while (own.guardEnds.size() < guard) {
       own.guardEnds.add(own.reads.startPart());
@@ -276,7 +288,7 @@ public final class Decider {
     } catch (Refusal | StackOverflowError _) {
       return null;
     } finally {
-      shared.share().spend(own.parts.subject(), run.budget.spent());
+      shared.share().spend(own.parts.subject(), payable(run.budget.spent(), isHeldBack));
       own.release(attempt.sent);
     }
   }
