@@ -36,7 +36,21 @@ final class Priorities {
    * views. The compiler is not here: warming up would take minutes.
    */
   private static final List<String> BACKGROUND =
-      List.of("worker", "slow-lane", "background", "replica-check", "graph-memory", "G1 Conc");
+      List.of("worker", "background", "replica-check", "graph-memory", "G1 Conc");
+
+  private static final String SLOW_LANE = "slow-lane";
+
+  /**
+   * A node's first read loads the code for all reads, which is most of a second's work. At a low
+   * priority, other processes could stretch that past a client's patience. So the slow lane gives
+   * way only once it has worked for this long.
+   */
+  static final long FIRST_READS_MILLIS = 2000;
+
+  /** Where a thread's {@code stat} has its time as user and as system, counted after its name. */
+  private static final int TIMES_AT = 11;
+
+  private static final int MILLIS_PER_TICK = 10;
 
   private static final int PRIO_PROCESS = 0;
   private static final MethodHandle SET_PRIORITY =
@@ -83,10 +97,20 @@ final class Priorities {
 
   private static boolean isBackground(Path thread) {
     try {
-      return BACKGROUND.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith);
+      String name = Files.readString(thread.resolve("comm"));
+      return name.startsWith(SLOW_LANE)
+          ? workedMillis(thread) >= FIRST_READS_MILLIS
+          : BACKGROUND.stream().anyMatch(name::startsWith);
     } catch (IOException ended) {
       return false;
     }
+  }
+
+  private static long workedMillis(Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1);
+    return (Long.parseLong(fields[TIMES_AT]) + Long.parseLong(fields[TIMES_AT + 1]))
+        * MILLIS_PER_TICK;
   }
 
   private static void lower(Path thread, int nice) {

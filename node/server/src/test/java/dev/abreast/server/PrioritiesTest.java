@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
@@ -14,8 +15,29 @@ class PrioritiesTest {
   @Test
   void onlyBackgroundThreadsGiveWay() throws Exception {
     int usual = nice();
-    assertThat(niceAfterASweep("slow-lane-1")).isEqualTo(Math.max(usual, Priorities.ONE_CORE_NICE));
+    assertThat(niceAfterASweep("worker-1")).isEqualTo(Math.max(usual, Priorities.ONE_CORE_NICE));
     assertThat(niceAfterASweep("coordinator-1")).isEqualTo(usual);
+  }
+
+  @Test
+  void theSlowLaneGivesWayOnlyAfterItsFirstReads() throws Exception {
+    int usual = nice();
+    assertThat(niceAfterASweep("slow-lane-1")).isEqualTo(usual);
+
+    ThreadFactory named = Thread.ofPlatform().name("slow-lane-1").factory();
+    ThreadFactory seasoned =
+        task ->
+            named.newThread(() -> {
+              workFor(Priorities.FIRST_READS_MILLIS + 100);
+              task.run();
+            });
+    assertThat(niceAfterASweep(seasoned)).isEqualTo(Math.max(usual, Priorities.ONE_CORE_NICE));
+  }
+
+  private static void workFor(long millis) {
+    while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < millis * 1_000_000) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test
