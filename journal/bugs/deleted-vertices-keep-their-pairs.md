@@ -23,3 +23,7 @@ The rules are prepared again whenever such a first label gets its first vertex o
 
 A tester, a model, later measured it: with 990 constraints, a label that empties and refills got 250 commits a second, against 12,000 on 0.9.1. That is a known issue.
 The cure is to prepare again only the rules of the label that changed. It has not been built, since the count of keys depends on when `Triggers` are renewed, and so a slip would change outcomes.
+
+A fixer, a model, then profiled it. Such a commit took 2.2 ms of the writer's time on a busy machine. Making `Triggers` took 56% of that, in two equal halves: once for the new `StepCheck`, and once in the step.
+The first could wait until it is used, with no change of outcome. Counting the indexes, listing them and finding each of them again took about another quarter. So no small change comes near 0.9.1, and none was made.
+Keeping the rules of a first label that has emptied would be fast, but `Rule.hasKeys` and the count of keys go by the number of homes. That would change outcomes, and a restart would forget those homes.

@@ -16,7 +16,7 @@ With two cores or more, reads have the usual priority. There the same query took
 
 ## Fix
 
-The slow lane gives way only once it has worked for 2 s. It can't be the other way round, since only root may raise a priority again.
+The slow lane gives way only once it has worked for 2 s, and the first query then took 6.7 s. It can't be the other way round, since only root may raise a priority again.
 
 ## Test
 
