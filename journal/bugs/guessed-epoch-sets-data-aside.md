@@ -17,6 +17,8 @@ A voter with no epoch takes 1. The removed voter had 2, which looks like a growt
 An only voter that starts with a history and no epoch first writes the file `epoch-lost`. With that file it halts where it would have set its data aside, and tells the operator both possibilities.
 Nothing in its folder can choose between them. A leader of several voters that sends it entries still makes it give way, since a removed voter can't be elected.
 
+[A later fix](missed-epoch-sets-data-aside.md) has replaced that file with a comparison of the logs.
+
 ## Test
 
 `LoneVoterTest.oneThatHasLostItsEpochHaltsAndKeepsItsData` and `testing/old-disks/voters/lost-epoch.js` failed without the fix.

@@ -21,6 +21,9 @@ A replica with an empty graph doesn't know the level, and took it to be the newe
 What remains can't be held back from here, or only by stopping ordinary work. A node of the old release lets everything in. At level 2, any sum or any component of a stored datetime may differ if its zone's rules have changed.
 A statement's tree differs between editions in the order of its rows, so statements aren't compared.
 
+No complete fix exists for the old node. Let it and the leader run the old release, in a cluster of three whose third voter is upgraded. Those two take the commit, decide it and acknowledge it, and no code of this release has a say.
+The third can only apply the entry as they did, or differ from them. An upgraded leader could check what old nodes pass on, but the leader may change at any time, so users could rely on nothing more. That was not built.
+
 ## Test
 `UpgradeCheckTest`. The testers' two scripts showed the bug before the fix. The unit test needs the new interface, so it was not run without the fix.
 

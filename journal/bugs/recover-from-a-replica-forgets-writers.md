@@ -23,6 +23,8 @@ No rule can single out the first case. Below level 9, a replica's files are the 
 and the recovered cluster sees no difference. A resend may come for a day. To be safe, the cluster would have to answer `unknown_outcome` to every commit with a writer for that whole day.
 That would defeat the recovery, so it was not built. `testing/known-issues/recovery/resend-from-before-level-nine.js` shows the case.
 
+Nor can the second case be closed. The leader answers a refusal before any replica has heard of it, so the voters may be lost in between, whatever blocks carry. The replica's files are then those of a run in which the commit was never sent.
+
 ## Test
 `RecoveredWritersTest` and `ReplicaWritersTest`.
 

@@ -6,8 +6,10 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a voter whose log names only itself was put back to before the cluster grew. It
@@ -28,6 +30,9 @@ final class GrowthCheck {
   private final Consumer<Throwable> onFatal;
   private long nextAskNanos = System.nanoTime();
 
+  /** It is read at the start, before a checkpoint can hide it. Null if it was not alone then. */
+  private volatile @Nullable LogPosition aloneSince;
+
   GrowthCheck(
       RaftConfig config,
       Transport transport,
@@ -46,12 +51,9 @@ final class GrowthCheck {
     return status.whole() && status.voters().equals(List.of(self)) && status.epoch() != 0;
   }
 
-  /** To be called before this voter can lead, and so take an epoch. */
-  void noteLostEpoch() throws IOException {
-    VoterStatus status = own.get();
-    if (status.voters().equals(List.of(self)) && status.showsHistory() && status.epoch() == 0) {
-      folder.noteLostEpoch();
-    }
+  /** To be called before any other voter is heard. */
+  void start(RaftDisk disk) {
+    aloneSince = disk.isWhole() ? disk.aloneSince(self) : null;
   }
 
   void onRequest(Address from) {
@@ -73,25 +75,35 @@ final class GrowthCheck {
     }
   }
 
-  /** Ends this voter if the other has known it in a later cluster of several. */
+  /** Ends this voter if the other may have known it in a later cluster of several. */
   void hear(VoterStatus other) {
     if (applies() && own.get().isOutgrownBy(other) && other.voters().contains(self)) {
-      onFatal.accept(verdictOn(other.voters()));
+      onFatal.accept(verdictOn(other));
     }
   }
 
-  private IOException verdictOn(List<Address> voters) {
-    if (folder.hasLostEpoch()) {
-      return new IOException(
-          ("another node counts this only voter among %s. This one once lost its epoch, so it"
-                  + " can't tell which of them is out of date, and has changed nothing. If the other"
-                  + " was removed, stop it and empty its folder. If the cluster has grown since"
-                  + " this folder was written, move %s elsewhere and start on an empty one")
-              .formatted(Peers.list(voters), folder.path()));
+  private IOException verdictOn(VoterStatus other) {
+    String voters = Peers.list(other.voters());
+    if (provesGrowth(other)) {
+      return new DivergedException(
+          "it is from when this was the only voter, and the cluster has since grown to " + voters,
+          other.voters());
     }
-    return new DivergedException(
-        "it is from when this was the only voter, and the cluster has since grown to "
-            + Peers.list(voters),
-        voters);
+    return new IOException(
+        ("another node counts this only voter among %s. This one can't tell which of them is out"
+                + " of date, and has changed nothing. If the other was removed or never added, stop"
+                + " it and empty its folder. If the cluster has grown since this folder was"
+                + " written, move %s elsewhere and start on an empty one")
+            .formatted(voters, folder.path()));
+  }
+
+  /**
+   * A later epoch is no proof, since this voter may have missed its own, or lost it. The other's
+   * log must go on from where this one was alone, as that of a removed voter can't. It must also
+   * have ended an addition, since one that it has only begun may have come to nothing.
+   */
+  private boolean provesGrowth(VoterStatus other) {
+    LogPosition since = Objects.requireNonNullElse(aloneSince, own.get().position());
+    return since.isBelow(other.position()) && other.quorum() > 1;
   }
 }

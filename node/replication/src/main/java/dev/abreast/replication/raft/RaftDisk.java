@@ -13,6 +13,7 @@ import dev.abreast.replication.storage.KeepReason;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -244,6 +245,26 @@ final class RaftDisk implements Closeable {
       return Membership.of(logged);
     }
     return label == null || label.getPeersCount() == 0 ? null : Membership.of(label);
+  }
+
+  /**
+   * The earliest place from which this disk shows that a voter has been the only one, or null if it
+   * is not. A checkpoint doesn't tell how long its voters had been so.
+   */
+  @Nullable LogPosition aloneSince(Address voter) {
+    LogPosition since = null;
+    for (LogEntry entry : log.configurations().reversed()) {
+      if (entry.getId().getIndex() <= checkpointPosition().index()) {
+        break;
+      } else if (!Membership.of(entry).everyone().equals(List.of(voter))) {
+        return since;
+      }
+      since = LogPosition.of(entry);
+    }
+    SnapshotMeta label = checkpoint;
+    return label != null && Membership.of(label).everyone().equals(List.of(voter))
+        ? LogPosition.of(label)
+        : since;
   }
 
   @Override

@@ -270,6 +270,7 @@ public final class RaftNode implements AutoCloseable {
       opened.requireReleasedLog(machine);
       WitnessedLog.show(opened, machine);
       earlyFolder.start(opened, machine);
+      growthCheck.start(opened);
       disk = opened;
       if (opened.damage() != null) {
         LOG.warn("{}. The other voters will make up for it, if they can.", opened.damage());
@@ -280,7 +281,6 @@ public final class RaftNode implements AutoCloseable {
         }
         report();
       }
-      growthCheck.noteLostEpoch();
       if (growthCheck.applies() && stopped.await(GrowthCheck.LISTEN_MILLIS, MILLISECONDS)) {
         return;
       }

@@ -33,7 +33,6 @@ public final class DataFolder implements Closeable {
   /** It stands in for an identity that the disk can't read. It is never older than that. */
   private static final String IDENTITY_COPY = "identity-copy";
 
-  private static final String EPOCH_LOST = "epoch-lost";
   private static final String LINEAGE = "lineage";
   private static final String PAUSES = "pauses";
   private static final String RESTORING = "restoring";
@@ -244,15 +243,6 @@ public final class DataFolder implements Closeable {
       writeEpoch(heard);
       epoch = heard;
     }
-  }
-
-  /** Durably notes that an only voter has found no epoch, so that any which it takes is a guess. */
-  public void noteLostEpoch() throws IOException {
-    Disk.replace(path.resolve(EPOCH_LOST), ByteBuffer.allocate(0));
-  }
-
-  public boolean hasLostEpoch() {
-    return Files.exists(path.resolve(EPOCH_LOST));
   }
 
   /** Writes again any file of the epoch that is damaged or missing. */

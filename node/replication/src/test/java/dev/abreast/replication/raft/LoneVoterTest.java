@@ -9,6 +9,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,24 +160,67 @@ class LoneVoterTest extends PlayedVotersTestBase {
     Played removed = play(2);
     removed.epoch = 2;
     folder.raiseEpoch(3);
-    leadAloneAgain();
+    shrinkToThisVoter();
     node.close();
     folder.close();
     Files.delete(root.resolve("epoch"));
     Files.delete(root.resolve("epoch-copy"));
     folder = DataFolder.open(root);
-    leadAloneAgain();
+    leadAlone();
     folder.raiseEpoch(Epochs.suiting(0, 1));
     node.close();
     folder.close();
     folder = DataFolder.open(root);
-    leadAloneAgain();
+    leadAlone();
 
     removed.transport.tell(self, Transport.Channel.CONTROL, removed.status());
 
-    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
-        .isNotInstanceOf(DivergedException.class)
-        .hasMessageContaining("was removed");
+    assertHalted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatMissedTheEpochOfAShrinkHaltsAndKeepsItsData(boolean restarts) throws Exception {
+    Played removed = play(2);
+    removed.epoch = 2;
+    shrinkToThisVoter();
+    folder.raiseEpoch(Epochs.suiting(0, 1));
+    if (restarts) {
+      node.close();
+      leadAlone();
+    }
+
+    removed.transport.tell(self, Transport.Channel.CONTROL, removed.status());
+
+    assertHalted();
+  }
+
+  @Test
+  void afterAShrinkItGivesWayToALogThatGoesOnFromThat() throws Exception {
+    Played later = play(2);
+    folder.raiseEpoch(3);
+    shrinkToThisVoter();
+    node.close();
+    leadAlone();
+    later.epoch = 4;
+    later.position = new LogPosition(1, 9);
+
+    later.transport.tell(self, Transport.Channel.CONTROL, later.status());
+
+    assertSetAside();
+  }
+
+  @Test
+  void itKeepsItsDataFromAnAdditionThatNeverEnded() throws Exception {
+    Played newcomer = play(1);
+    newcomer.epoch = 2;
+    newcomer.joining = List.of(newcomer.address);
+    folder.raiseEpoch(1);
+    leadAloneAgain();
+
+    newcomer.transport.tell(self, Transport.Channel.CONTROL, newcomer.status());
+
+    assertHalted();
   }
 
   @Test
@@ -232,11 +277,31 @@ class LoneVoterTest extends PlayedVotersTestBase {
 
   private void leadAloneAgain() throws IOException {
     others.forEach(played -> played.clusterId = "");
-    start(List.of(self));
-    await(node::leads);
+    leadAlone();
     node.close();
+    leadAlone();
+  }
+
+  private void leadAlone() throws IOException {
     start(List.of(self));
     await(node::leads);
+  }
+
+  /** The others' logs end at entry 5. This voter also gets the two entries that remove them. */
+  private void shrinkToThisVoter() throws Exception {
+    startAndAwaitAdmission();
+    List<Entry> entries = new ArrayList<>(List.of(Entry.voters(1, everyone(), List.of())));
+    entries.addAll(Collections.nCopies(4, Entry.of(1, 1)));
+    entries.add(Entry.voters(1, List.of(self), everyone()));
+    entries.add(Entry.voters(1, List.of(self), List.of()));
+    assertThat(others.getFirst().appends(1, LogPosition.NONE, 7, entries)).isTrue();
+    await(() -> node.leads() && node.waitingFor() == null);
+  }
+
+  private void assertHalted() throws InterruptedException {
+    assertThat(machine.failures.poll(TIMEOUT_SECONDS, SECONDS))
+        .isNotInstanceOf(DivergedException.class)
+        .hasMessageContaining("was removed");
   }
 
   private void assertSetAside() throws InterruptedException {

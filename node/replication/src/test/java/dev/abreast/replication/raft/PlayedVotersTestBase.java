@@ -154,7 +154,7 @@ abstract class PlayedVotersTestBase {
           true,
           barrier != null,
           Capabilities.UNREPORTED,
-          Peers.majorityOf(voters),
+          Peers.majorityOf(voters.stream().filter(voter -> !joining.contains(voter)).toList()),
           epoch,
           0,
           List.of(),

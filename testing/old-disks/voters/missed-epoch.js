@@ -1,13 +1,14 @@
 // Release 0.3.0 adds a voter whose feed is held up, so it never hears the cluster's epoch. The other voters are removed, one of them while it is down.
-// After the upgrade that one starts again. Its later epoch looks like a growth that the only voter has missed, which sets the right data aside.
-// Good: the only voter keeps its data. CONTROL=1 doesn't hold the feed up.
-// Depends on timing.
+// After the upgrade that one starts again. Its later epoch looks like a growth that the only voter has missed.
+// Good: the only voter sets nothing aside, and serves both payments once the other is stopped. CONTROL=1 doesn't hold the feed up.
+// Its scene depends on timing.
 // Not in CI: it takes over a minute.
 const {
   addVoter,
   cli,
   CONTROL,
   keptIn,
+  leader,
   log,
   mustBeReady,
   mustCommit,
@@ -17,19 +18,23 @@ const {
   run,
   until,
   upgrade,
-} = require("../lib");
+} = require("../../known-issues/lib");
+const { payments } = require("../lib/steps");
 
 run(async () => {
   const net = await network(3);
-  const [first, second, newcomer] = net.nodes;
+  const [a, b, newcomer] = net.nodes;
   for (const n of net.nodes) n.launcher = release("0.3.0");
-  await mustBeReady(first.start([0, 1]), second.start([0, 1]));
+  await mustBeReady(a.start([0, 1]), b.start([0, 1]));
+  // That release changes the voters only through its leader.
+  const first = await leader([a, b]);
+  const second = first === a ? b : a;
   await mustCommit(first, [{ put: ["Payment", 1] }]);
   if (!CONTROL) net.set(net.linksOf(newcomer), { hold: true, onlyFeed: true });
   await addVoter(newcomer.start([0, 1, 2]), first);
   await second.stop("SIGTERM");
   const remove = async () =>
-    !(await cli("voters", "remove", second.addressOf(1), "--url", first.url)).rc;
+    !(await cli("voters", "remove", second.addressOf(second.i), "--url", first.url)).rc;
   await until(remove, 60000, "the removal");
   await removeVoter(first, first);
   await first.stop();
@@ -42,5 +47,7 @@ run(async () => {
   const setAside = () => keptIn(newcomer).some((name) => name.startsWith("set-aside"));
   await until(() => !newcomer.up || setAside(), 20000);
   log("the only voter keeps", keptIn(newcomer), newcomer.tail(3));
-  return !setAside();
+  await second.stop();
+  await newcomer.stop("SIGTERM");
+  return !setAside() && (await payments(newcomer.start())) === 2;
 });
