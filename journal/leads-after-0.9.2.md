@@ -5,7 +5,6 @@ All of them were models. None of these has a script. They come from reading, unl
 ## Could be a loss, a wrong answer or a leak
 
 - After a long pause, a socket's backlog may take over ten seconds to drain, and a queued `define` may wait for 20. Both would outlast `LongPause`.
-- A `restore` whose first address is silent, and which meets a definition that this release refuses, may stop with the graph closed.
 - A client that deletes one leftover of a copy in steps and adds one vertex defeats the follower's count. A follower of 0.9.1 leaves `_null_` marks stale.
 - Nobody has tried to guess against a commit's slack, or permissions of over two million rows.
 - Not tried: `grow`, workers, the follower and import with tokens that expire, and resends of tiny doubles across releases.

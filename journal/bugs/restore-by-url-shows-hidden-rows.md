@@ -30,5 +30,4 @@ Importing an export into a cluster in use shuts out its consoles until the impor
 
 ## Nodes of earlier releases
 
-They ignore the mark, and no commit can make them refuse a console. So only the loading command could help, by refusing a cluster below level 9 that already has names or policies for consoles.
-That has not been built. It would miss an import with a `write` token, which can't list the definitions, and a `define` during the load. `testing/known-issues/upgrade/old-node-serves-a-half-loaded-graph.js` shows the case.
+They ignore the mark, and no commit can make them refuse a console. So the loading command [refuses such a cluster](old-node-serves-a-half-loaded-graph.md).

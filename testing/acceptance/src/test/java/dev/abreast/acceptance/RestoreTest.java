@@ -27,6 +27,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A restore into a real node, whose answers about definitions are played by the test. */
@@ -42,6 +44,9 @@ class RestoreTest extends InShell implements Http {
       };
 
   private Runnable onListing = () -> {};
+
+  /** The node's feature level, given its revision. The cluster needs a token if this is set. */
+  private @Nullable LongUnaryOperator levelAt;
 
   @Test
   void aRestoreThatAnotherHasOvertakenLoadsNothing() throws Exception {
@@ -139,6 +144,24 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Test
+  void aClusterThatMayHaveANodeWhichCannotCloseGetsNothing() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Graph saved = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      // A replica with no revision takes the level for the newest.
+      levelAt = revision -> revision == 0 ? 9 : 8;
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("level 8");
+      assertThat(rows(client, "MATCH (v) RETURN v")).isEmpty();
+
+      // It hears of a rise only with the next revision.
+      long last = revision();
+      levelAt = revision -> revision > last ? 9 : 8;
+      restore(saved, client, "saved");
+      assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[1]]");
+    }
+  }
+
+  @Test
   void aMissingFileLeavesAFolderAsCutShortAsItWas() throws Exception {
     Path mark = shell.folder.resolve("voter/restoring");
     assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
@@ -162,8 +185,25 @@ class RestoreTest extends InShell implements Http {
     return client.query(Map.of("q", new Member(query))).join().rows("q");
   }
 
+  private long revision() {
+    try (Client client = Client.connect("http://" + at(0))) {
+      return client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
+    }
+  }
+
+  @Override
+  public boolean hasToken() {
+    return levelAt != null;
+  }
+
   @Override
   public byte[] get(String path) {
+    if (levelAt != null && path.equals("/v1/status")) {
+      long revision = revision();
+      return "{\"feature_level\":%d,\"revision\":%d}"
+          .formatted(levelAt.applyAsLong(revision), revision)
+          .getBytes(UTF_8);
+    }
     onListing.run();
     return "{}".getBytes(UTF_8);
   }

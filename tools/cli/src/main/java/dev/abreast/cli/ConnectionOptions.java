@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -75,6 +76,12 @@ final class ConnectionOptions implements Http {
 
   /** The time of day, which goes on while the machine sleeps. */
   InstantSource clock = InstantSource.system();
+
+  /**
+   * The node that gave the last answer, which is asked first. A write that went to a silent node
+   * before it would stay in doubt, even if this one refused it.
+   */
+  private volatile @Nullable String lastAnswering;
 
   /** A client that stays with the nodes that were named. */
   Client client() throws IOException {
@@ -122,6 +129,11 @@ final class ConnectionOptions implements Http {
       throw new IllegalArgumentException("--ca-cert needs an https:// URL, not " + url);
     }
     return whole;
+  }
+
+  @Override
+  public boolean hasToken() throws IOException {
+    return token() != null;
   }
 
   /** The body of an HTTP answer, from the first node that can give one. */
@@ -269,7 +281,7 @@ final class ConnectionOptions implements Http {
     HttpClient http = builder.build();
     long lastMillis = clock.millis() + Protocol.RESEND_MILLIS;
     try {
-      for (String url : nodes) {
+      for (String url : inOrderOfAsking(nodes)) {
         if (mayHaveArrived && clock.millis() > lastMillis) {
           break; // The cluster may have forgotten its retry key.
         }
@@ -277,9 +289,12 @@ final class ConnectionOptions implements Http {
             URI.create(
                 withScheme(url).replaceFirst("(?i)^ws", "http").replaceFirst("(/v1/ws)?/*$", path));
         try {
-          return bodyOf(
-              http.send(
-                  request.uri(HostNames.resolved(node)).build(), BodyHandlers.ofInputStream()));
+          InputStream body =
+              bodyOf(
+                  http.send(
+                      request.uri(HostNames.resolved(node)).build(), BodyHandlers.ofInputStream()));
+          lastAnswering = url;
+          return body;
         } catch (IOException e) {
           mayHaveArrived |=
               !(e instanceof ConnectException
@@ -313,6 +328,11 @@ final class ConnectionOptions implements Http {
           "the request may still take effect; " + String.join("; ", problems));
     }
     throw new AbreastException(ErrorCode.UNAVAILABLE, String.join("; ", problems));
+  }
+
+  private List<String> inOrderOfAsking(List<String> nodes) {
+    String first = lastAnswering;
+    return nodes.stream().sorted(Comparator.comparing(url -> !url.equals(first))).toList();
   }
 
   private static boolean isWrite(HttpRequest.Builder request) {

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -86,5 +90,41 @@ class ConnectionOptionsTest {
     } finally {
       node.stop(0);
     }
+  }
+
+  @Test
+  void aSilentNodeLeavesNoLaterWriteInDoubt() throws Exception {
+    HttpServer mute = serve(HttpExchange::close);
+    HttpServer node =
+        serve(exchange -> {
+          byte[] answer = "{\"code\":\"bad_query\",\"message\":\"no\"}".getBytes(UTF_8);
+          boolean isRead = exchange.getRequestMethod().equals("GET");
+          exchange.sendResponseHeaders(isRead ? 200 : 400, answer.length);
+          exchange.getResponseBody().write(answer);
+          exchange.close();
+        });
+    try {
+      var options = CommandLine.populateCommand(new ConnectionOptions(), urlOf(mute), urlOf(node));
+      var _ = options.get(DefineCommand.PATH);
+
+      assertThatExceptionOfType(AbreastException.class)
+          .isThrownBy(() -> options.post(DefineCommand.PATH, new byte[0]))
+          .returns(ErrorCode.BAD_QUERY, AbreastException::code);
+    } finally {
+      mute.stop(0);
+      node.stop(0);
+    }
+  }
+
+  private static HttpServer serve(HttpHandler definitions) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(DefineCommand.PATH, definitions);
+    server.start();
+    return server;
+  }
+
+  private static String urlOf(HttpServer server) {
+    return "--url=127.0.0.1:" + server.getAddress().getPort();
   }
 }

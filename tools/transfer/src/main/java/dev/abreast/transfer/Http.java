@@ -7,6 +7,9 @@ import java.io.IOException;
  * dev.abreast.model.AbreastException}.
  */
 public interface Http {
+  /** Whether its requests carry a token. A cluster that takes them without one has no consoles. */
+  boolean hasToken() throws IOException;
+
   byte[] get(String path) throws IOException, InterruptedException;
 
   /** The body may be sent to several nodes, and applies at most once. */
