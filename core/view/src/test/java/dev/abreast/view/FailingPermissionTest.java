@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -98,6 +99,79 @@ final class FailingPermissionTest {
         .containsOnly(ErrorCode.QUERY_FAILED);
   }
 
+  /** The claim in the subquery confines its own rows. Something else has allowed the outer one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN WITH l WHERE EXISTS { OTHER WHERE k.price > l.price / l.km }",
+        "OWN WHERE EXISTS { OTHER WHERE k.price > l.price / l.km }",
+        "OWN WHERE NOT EXISTS { OTHER WHERE k.price = l.price / l.km }",
+        "OWN WHERE COUNT { OTHER WHERE k.price = l.price / $least } < 3",
+        "OWN WHERE EXISTS { OTHER WHERE k.price / k.km > 1 AND k.id = l.id }",
+        "OWN WHERE EXISTS { OTHER WHERE k.id = l.id WITH k WHERE toLower(k.price) = 'a' }",
+        "OWN WHERE l.owner = $auth.sub OR EXISTS { OTHER WHERE k.price > l.price / l.km }",
+        "OWN WHERE EXISTS { MATCH (k:Load) WHERE k.carrier IN [$auth.carrier] AND k.price > 1 / l.km }",
+        "OWN WHERE EXISTS { (:User {id: $auth.sub})-->()-[:OWNS]->(k) WHERE k.price > 1 / l.km }",
+        "MATCH (:User {id: $auth.sub})-->()-[:OWNS]->(l) WHERE EXISTS { OTHER WHERE k.price > 1 / l.km }"
+      })
+  void soDoesOneInASubqueryWithAClaim(String clauses) {
+    anErrorOnARowThatIsAllowedStillCounts(spelled(clauses));
+    Member ofGuard = member(Cypher.strictly(spelled(clauses) + " RETURN l"), 0);
+    assertThat(answers(FeatureLevel.SEVEN, ofGuard).getFirst()).isEqualTo(ErrorCode.QUERY_FAILED);
+  }
+
+  private static String spelled(String clauses) {
+    return clauses
+        .replace("OWN ", "MATCH (l:Load {carrier: $auth.carrier}) ")
+        .replace("OTHER", "MATCH (k:Load {carrier: $auth.carrier})");
+  }
+
+  /** The code fails, and no row passes the other filter. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.price < u.zero AND (l.owner = $auth.sub OR l.code = 1 / $least)",
+        "l.price < u.zero AND (l.owner = $auth.sub OR l.code IN $least)",
+        "l.price < u.zero AND (l.owner = $auth.sub OR any(k IN [$least] WHERE l.code = 1 / k))",
+        "l.price < u.zero WITH l WHERE l.owner = $auth.sub OR (l.code IS NULL AND l.km = 1 / $least)",
+        "l.price < $least AND CASE WHEN l.owner = u.id THEN true ELSE l.code = 1 / $least END",
+        "l.price < $least AND CASE WHEN l.owner <> u.id THEN l.code = 1 / $least ELSE true END"
+      })
+  void aParameterThatFailsInAPermissionFailsTheQueryWhateverTheRows(String tests) {
+    assertThat(answers(FeatureLevel.SEVEN, member(besideUser(tests) + " RETURN 1", 0)))
+        .containsOnly(ErrorCode.QUERY_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.owner = $auth.sub OR $least = 0 OR l.km > 1 / $least",
+        "$auth.sub = 'ann' OR l.km > 1 / $least",
+        "l.owner = $auth.sub OR CASE $least WHEN 0 THEN true ELSE l.km > 1 / $least END",
+        "l.owner = $auth.sub OR l.km IN $kind OR l.km = 0 OR l.km IN $auth.sub",
+        "l.owner = $auth.sub OR l.km = 0 OR ($least > 0 AND l.km > 1 / $least)"
+      })
+  void oneThatAnotherTestSparesDoesNot(String permission) {
+    String query = besideUser("l.price > u.zero AND (" + permission + ") RETURN 1");
+    assertThat(answers(FeatureLevel.SEVEN, member(query, 0)).subList(0, 2)).containsOnly(1);
+  }
+
+  @Test
+  void aWriteKeepsItsPlaceBehindSuchAParameter() {
+    String statement =
+        besideUser("l.price > u.zero AND (l.owner = $auth.sub OR l.km < 9 / $least)")
+            + " WITH l WHERE l.km > 0 DETACH DELETE l WITH count(*) AS n MATCH (k:Load) RETURN k";
+    try (Graph graph = new Graph()) {
+      graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE))));
+      assertThat(summary(graph.apply(2000, Commit.of(new Change.Cypher(member(statement, 1))))))
+          .isEqualTo(1);
+    }
+  }
+
+  private static String besideUser(String tests) {
+    return spelled("MATCH (u:User {id: $auth.sub}) OWN WHERE " + tests);
+  }
+
   /** The code may be a second way to be allowed, so its error must not tell of the price. */
   @ParameterizedTest
   @ValueSource(longs = {0, 9})
@@ -146,7 +220,13 @@ final class FailingPermissionTest {
         "any(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
         "single(c IN [$auth.sub] WHERE c = l.owner AND l.price / l.km > 1)",
         "(l.carrier IN $auth.sub AND l.price / l.km > 1) OR $auth.sub = 'root'",
-        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR (l.public AND l.price / l.km > 1))"
+        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR (l.public AND l.price / l.km > 1))",
+        "l.carrier = $auth.carrier AND (l.owner = $auth.sub OR 'public' IN l.km)",
+        "l.carrier = $auth.carrier AND ($auth.sub = 'root' OR toLower(l.km) = 'public')",
+        "EXISTS { MATCH (k:Load {carrier: $auth.carrier}) WHERE k.price > l.price / l.km }",
+        "l.carrier = $auth.carrier AND EXISTS { (:User {id: $auth.sub})-->()-[o]->(l) WHERE 1 / o.zero > 0 }",
+        "l.carrier = $auth.carrier AND EXISTS { (l)-->(r) WHERE $auth.sub IN r.id AND r.id > 1 / l.km }",
+        "l.carrier = $auth.carrier AND EXISTS { (u:User {id: $auth.sub}) WHERE 1 / u.zero > 0 }"
       })
   void anErrorInsideAPermissionDoesNotCountForARowThatNothingHasAllowed(String permission) {
     String query = "MATCH (l:Load) WHERE l.price > $least AND (" + permission + ") RETURN 1";

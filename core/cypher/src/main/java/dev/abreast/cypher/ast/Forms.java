@@ -85,6 +85,11 @@ public final class Forms {
         && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
   }
 
+  /** Whether this very expression computes a value from two others, as a sum does. */
+  public static boolean isArithmetic(Expr part) {
+    return part instanceof Expr.Binary sum && sum.operator().compareTo(BinaryOperator.ADD) >= 0;
+  }
+
   /** The same test, with false in the place of null. */
   public static Expr orFalse(Expr test) {
     Expr no = new Expr.Literal(false);

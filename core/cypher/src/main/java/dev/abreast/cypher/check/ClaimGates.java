@@ -63,7 +63,7 @@ final class ClaimGates {
       }
       nodes.add(goesFirst ? new PatternVertex(node.variable(), true, node.label()) : node);
     }
-    clauses.addAll(tests(risks, stage));
+    clauses.addAll(tests(risks, Handling.REFUSES, stage));
     return rest.with(List.copyOf(nodes), rest.hops(), rest.conditions());
   }
 
@@ -72,24 +72,29 @@ final class ClaimGates {
    * would tell whether a hidden row has passed the filters so far.
    */
   Block putFirst(Block query) {
-    if (constant.isEmpty()) {
+    return putFirst(List.copyOf(constant), Handling.REFUSES, query);
+  }
+
+  /** The same for any values that read no variable, with their errors handled in some way. */
+  static Block putFirst(List<Expr> risks, Handling handling, Block query) {
+    if (risks.isEmpty()) {
       return query;
     }
     List<Clause> clauses = new ArrayList<>(query.clauses());
     if (clauses.getFirst() instanceof Clause.Union(int stage, var branches, var columns)) {
-      clauses.set(
-          0, new Clause.Union(stage, branches.stream().map(this::putFirst).toList(), columns));
+      List<Block> gated = branches.stream().map(each -> putFirst(risks, handling, each)).toList();
+      clauses.set(0, new Clause.Union(stage, gated, columns));
     } else {
-      clauses.addAll(0, tests(List.copyOf(constant), 0));
+      clauses.addAll(0, tests(risks, handling, 0));
     }
     return new Block(query.imports(), List.copyOf(clauses), query.columns(), query.order());
   }
 
   /** A row goes on after its error, so the second test rejects it. */
-  private static List<Clause> tests(List<Expr> risks, int stage) {
+  private static List<Clause> tests(List<Expr> risks, Handling handling, int stage) {
     Expr allRun = new Expr.Unary(UnaryOperator.IS_NOT_NULL, new Expr.ListOf(List.copyOf(risks)));
     return List.of(
-        new Clause.Filter(stage, List.of(new Expr.Handled(allRun, Handling.REFUSES)), Barrier.NONE),
+        new Clause.Filter(stage, List.of(new Expr.Handled(allRun, handling)), Barrier.NONE),
         new Clause.Filter(stage, List.of(Expr.Tentative.orFalse(allRun)), Barrier.NONE));
   }
 

@@ -52,6 +52,11 @@ final class InnerFilters {
         null, List.of(new Expr.When(allHold(permissions), filter)), new Expr.Literal(true));
   }
 
+  /** A filter whose error counts for each row for which some permissions hold. */
+  static Expr countingIf(List<Expr> permissions, Expr filter) {
+    return permissions.isEmpty() ? counting(filter) : unlessFailed(counting(filter), permissions);
+  }
+
   private static Expr allHold(List<Expr> conditions) {
     List<Expr> tests = conditions.stream().<Expr>map(Expr.Tentative::orFalse).toList();
     return tests.size() == 1 ? tests.getFirst() : new Expr.And(tests);
@@ -96,7 +101,11 @@ final class InnerFilters {
 
   private Expr within(Expr part, Set<Expr> allowed) {
     return switch (part) {
-      case Expr.Or _, Expr.Unary _ when takesTests(part) ->
+      // A fact about the row is a second way to be allowed, as a flag is.
+      case Expr.Or _ ->
+          part.mapOperands(each ->
+              origins.readsClaim(each) || !origins.statesFact(each) ? mark(each, allowed) : each);
+      case Expr.Unary(var operator, _) when operator == UnaryOperator.NOT ->
           part.mapOperands(each -> mark(each, allowed));
       case Expr.And(var operands) -> {
         List<Expr> marked = new ArrayList<>();
@@ -119,10 +128,6 @@ final class InnerFilters {
           new Expr.Comprehension(element, list, mark(filter, allowed), result);
       default -> part.mapOperands(each -> within(each, allowed));
     };
-  }
-
-  private static boolean takesTests(Expr part) {
-    return !(part instanceof Expr.Unary unary) || unary.operator() == UnaryOperator.NOT;
   }
 
   private Expr.When branch(Expr.When branch, Set<Expr> allowed) {

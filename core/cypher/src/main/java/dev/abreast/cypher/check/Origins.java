@@ -21,6 +21,9 @@ final class Origins {
   /** Those of them that a permission has accepted. */
   final Set<Variable> accepted = new HashSet<>();
 
+  /** Those of them that a claim names. */
+  final Set<Variable> users = new HashSet<>();
+
   /** Those of them that no declared policy looks after. */
   private final Set<Variable> undeclared = new HashSet<>();
 
@@ -85,7 +88,12 @@ final class Origins {
   }
 
   boolean readsClaim(Expr expr) {
-    return Parts.of(expr).anyMatch(part -> parameters.isClaim(part) || isAmong(part, claimed));
+    return Parts.of(expr).anyMatch(this::isClaimed);
+  }
+
+  /** Whether this very expression is a claim, or a variable that is computed from one. */
+  boolean isClaimed(Expr part) {
+    return parameters.isClaim(part) || isAmong(part, claimed);
   }
 
   /** Whether it reads a claim, or what a permission has accepted, such as the user's vertex. */
@@ -104,6 +112,21 @@ final class Origins {
    */
   boolean mayBeFilter(Expr condition) {
     return Forms.isBound(condition) || isSteered(condition);
+  }
+
+  /**
+   * Whether a test asks what kind of row one is, as {@code 'public' IN l.tags} does. It has no
+   * parameter, no bound and no arithmetic, and reads no other row than the user.
+   */
+  boolean statesFact(Expr test) {
+    return storedIn(test).stream().filter(each -> !users.contains(each)).count() <= 1
+        && !isSteered(test)
+        && Parts.of(test).noneMatch(part -> Forms.isBound(part) || Forms.isArithmetic(part));
+  }
+
+  /** Whether it tries a caller's value, other than an id. */
+  boolean searches(Expr condition) {
+    return isSteered(condition) && namedBy(condition) == null;
   }
 
   /** Such a condition may be a permission though it reads no claim, as a test for a seal is. */

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a {@link Barrier} to each clause that has a permission written into it. That permission is
@@ -46,6 +47,7 @@ final class PlainForms extends Traversal {
   private final PermissionOrder order;
   private final Comparisons comparisons;
   private final TellingErrors tellingErrors;
+  private final ParameterGates gates;
 
   /** How often the whole statement mentions each variable and parameter. */
   private final Map<Expr, Integer> mentions = new HashMap<>();
@@ -61,8 +63,8 @@ final class PlainForms extends Traversal {
   /** Those that the text names by a constant id. A comparison with one is no permission for it. */
   private final Set<Variable> settings = new HashSet<>();
 
-  /** Those that a claim names. */
-  private final Set<Variable> users = new HashSet<>();
+  /** The claims that confine some rows by a comparison, outside any subquery. */
+  private final Set<Expr> confining = new HashSet<>();
 
   /** Those that this block has {@linkplain Origins#probes probed}. */
   private Set<Variable> probed = new HashSet<>();
@@ -78,6 +80,9 @@ final class PlainForms extends Traversal {
   /** Whether one of them is a permission. */
   private boolean isInPermission;
 
+  /** Those of that permission, if others have allowed its rows. */
+  private @Nullable SubqueryFilters subqueryFilters;
+
   PlainForms(Checker checker, Policies policies) {
     this.checker = checker;
     this.policies = policies;
@@ -87,6 +92,7 @@ final class PlainForms extends Traversal {
     this.comparisons = new Comparisons(origins, checker);
     this.objections = checker.objections;
     this.tellingErrors = new TellingErrors(checker, origins, this::unused);
+    this.gates = new ParameterGates(origins);
   }
 
   Block protect(Block shape, List<WritingQuery.Step> writes) {
@@ -113,13 +119,18 @@ final class PlainForms extends Traversal {
     List<WritingQuery.Step> asWritten = new ArrayList<>(writes);
     Block protectedShape = statement(shape, writes);
     tellingErrors.statement(shape, asWritten);
-    return protectedShape;
+    return gates.putFirst(protectedShape, writes);
   }
 
   private static void count(Stream<Expr> parts, Map<Expr, Integer> counts) {
     parts
         .filter(part -> part instanceof Variable || part instanceof Expr.Parameter)
         .forEach(part -> counts.merge(part, 1, Integer::sum));
+  }
+
+  @Override
+  List<Clause> clauses(List<Clause> clauses) {
+    return gates.inBlock(() -> super.clauses(clauses));
   }
 
   @Override
@@ -210,13 +221,49 @@ final class PlainForms extends Traversal {
     return next;
   }
 
-  private Expr permission(Expr condition) {
+  private Expr permission(Expr condition, @Nullable SubqueryFilters filters) {
     objections.checkPermission(condition, origins);
     boolean outer = isInPermission;
+    SubqueryFilters outerFilters = subqueryFilters;
     isInPermission = true;
+    subqueryFilters = filters;
     Expr next = condition(order.ofCondition(condition));
     isInPermission = outer;
+    subqueryFilters = outerFilters;
     return next;
+  }
+
+  private @Nullable SubqueryFilters filtersOf(
+      Expr permission, Clause.Match match, List<Expr> permissions) {
+    Set<Variable> rows = origins.storedIn(permission);
+    rows.removeAll(origins.users);
+    if (rows.isEmpty()
+        || (isInPermission && subqueryFilters == null)
+        || Parts.of(permission)
+            .noneMatch(part -> part instanceof Expr.Subquery && origins.readsClaim(part))
+        || !allowedBeside(permission, match, permissions, outerRows()).containsAll(rows)) {
+      return null;
+    }
+    boolean mayHide = isInPermission || !confining.containsAll(claimsIn(permission));
+    return new SubqueryFilters(rows, mayHide, origins, checker.typing);
+  }
+
+  private Set<Variable> outerRows() {
+    return subqueryFilters == null ? Set.of() : subqueryFilters.outerRows();
+  }
+
+  private List<Expr> claimsIn(Expr expr) {
+    return Parts.of(expr).filter(origins::isClaimed).toList();
+  }
+
+  /** The variables that are allowed without one of a clause's conditions, given some that are. */
+  private Set<Expr> allowedBeside(
+      Expr condition, Clause.Match match, List<Expr> permissions, Set<Variable> given) {
+    Set<Variable> anchors = new HashSet<>(origins.accepted);
+    anchors.addAll(given);
+    List<Expr> others = filter(permissions, each -> !each.equals(condition) && allowsRows(each));
+    filter(others, origins::readsClaim).forEach(each -> anchors.addAll(origins.storedIn(each)));
+    return Reach.around(anchors, match.hops(), others);
   }
 
   @Override
@@ -236,23 +283,28 @@ final class PlainForms extends Traversal {
     List<Expr> written = match.conditions();
     List<Expr> conditions = new ArrayList<>(written);
     List<Expr> wilful = new ArrayList<>();
-    conditions.replaceAll(each ->
-        permissions.contains(each)
-            ? withFilters(permission(each), each, match, permissions, wilful)
-            : each);
+    if (depth == 0) {
+      filter(permissions, each -> Forms.isLookup(each) && Origins.namedBy(each) == null)
+          .forEach(each -> confining.addAll(claimsIn(each)));
+    }
+    for (int i = 0; i < written.size(); i++) {
+      Expr each = written.get(i);
+      if (permissions.contains(each)) {
+        Expr next = permission(each, filtersOf(each, match, permissions));
+        conditions.set(i, withFilters(next, each, match, permissions, wilful));
+      }
+    }
     admitted.stream().filter(probed::contains).forEach(objections::noteLatePermission);
     origins.accepted.addAll(admitted);
     for (int i = 0; i < written.size(); i++) {
       Expr other = written.get(i);
       if (!permissions.contains(other)) {
         noteProbe(other);
-        boolean isInner =
-            isInPermission && origins.isSteered(other) && Origins.namedBy(other) == null;
         Expr next = condition(other);
-        if (isInner) {
+        if (isInPermission && origins.searches(other)) {
           next = withFilters(next, other, match, permissions, wilful);
         } else if (!wilful.isEmpty()
-            && searches(other)
+            && origins.searches(other)
             && !origins.storedIn(other).isEmpty()
             && !readsChain(other, match)) {
           tellingErrors.standingBack.add(other);
@@ -261,13 +313,35 @@ final class PlainForms extends Traversal {
         conditions.set(i, next);
       }
     }
-    return InnerFilters.letThrough(
+    filter(written, each -> !tellingErrors.standingBack.contains(each)).forEach(gates::note);
+    filter(written, each -> mayTellByError(each, permissions)).forEach(gates::add);
+    Clause.Match next =
         new Clause.Match(
                 match.stage(),
                 match.nodes(),
                 match.hops().stream().map(this::withPermissionFirst).toList(),
                 List.copyOf(conditions))
-            .with(barrier.following(written, conditions)));
+            .with(barrier.following(written, conditions));
+    if (subqueryFilters != null) {
+      next =
+          subqueryFilters.mark(
+              next,
+              permissions.stream().map(each -> conditions.get(written.indexOf(each))).toList(),
+              each -> allowedBeside(each, match, permissions, outerRows()));
+    }
+    return InnerFilters.letThrough(next);
+  }
+
+  /**
+   * Whether a condition may be what hides a row, though the errors that a parameter causes in it
+   * count. A CASE on the user's vertex is such a one.
+   */
+  private boolean mayTellByError(Expr condition, List<Expr> permissions) {
+    return tellingErrors.failing.containsKey(condition)
+        || (!isInPermission
+            && !permissions.contains(condition)
+            && !(condition instanceof Expr.Binary)
+            && readsUserVertex(condition));
   }
 
   /**
@@ -282,11 +356,8 @@ final class PlainForms extends Traversal {
         || (!readsClaim && !origins.mayBeFilter(written))) {
       return condition;
     }
-    Set<Variable> anchors = new HashSet<>(origins.accepted);
-    List<Expr> others = filter(permissions, each -> !each.equals(written) && allowsRows(each));
-    filter(others, origins::readsClaim).forEach(each -> anchors.addAll(origins.storedIn(each)));
     var filters = new InnerFilters(origins, checker.typing);
-    Set<Expr> allowed = Reach.around(anchors, match.hops(), others);
+    Set<Expr> allowed = allowedBeside(written, match, permissions, Set.of());
     if (!readsClaim) {
       allowed.addAll(settings);
     }
@@ -323,16 +394,11 @@ final class PlainForms extends Traversal {
         .anyMatch(hop -> hop.length() != null && reads.contains(hop.edge()));
   }
 
-  /** Whether it tries a caller's value, other than an id. */
-  private boolean searches(Expr condition) {
-    return origins.isSteered(condition) && Origins.namedBy(condition) == null;
-  }
-
   /** The subqueries that may hide some of the user's rows from the clause's other conditions. */
   private List<Expr> furtherPermissions(Clause.Match match, Set<Variable> anchors) {
     if (match.conditions().stream()
         .noneMatch(each ->
-            searches(each) || (origins.comparesElements(each) && !origins.isFixedSubquery(each)))) {
+            origins.searches(each) || (origins.comparesElements(each) && !origins.isFixedSubquery(each)))) {
       return List.of();
     }
     Set<Expr> rows = Reach.around(anchors, match.hops(), List.of());
@@ -368,7 +434,7 @@ final class PlainForms extends Traversal {
       if (named != null && origins.isSteered(condition)) {
         picked.add(named);
       } else if (named != null && origins.readsClaim(condition)) {
-        users.add(named);
+        origins.users.add(named);
       } else if (named != null
           && condition.children().stream().anyMatch(checker.parameters::isConstant)) {
         settings.add(named);
@@ -415,7 +481,11 @@ final class PlainForms extends Traversal {
     return condition instanceof Expr.Or
         && Forms.alternatives(condition)
             .anyMatch(each ->
-                !origins.mayBeFilter(each) && !Collections.disjoint(origins.storedIn(each), users));
+                !origins.mayBeFilter(each) && readsUserVertex(each));
+  }
+
+  private boolean readsUserVertex(Expr expr) {
+    return !Collections.disjoint(origins.storedIn(expr), origins.users);
   }
 
   /** The conditions that compare what hops join to some variables with what they don't. */
@@ -480,7 +550,7 @@ final class PlainForms extends Traversal {
                     || leadsToAny(each, filtered, witnesses)
                     || testsEdgeOf(anchors, each, match));
     Set<Variable> searched = new HashSet<>();
-    filter(filters, this::searches).forEach(each -> searched.addAll(origins.storedIn(each)));
+    filter(filters, origins::searches).forEach(each -> searched.addAll(origins.storedIn(each)));
     List<Expr> second = filter(concat(permissions, onTheWay), each -> !first.contains(each));
     return new Barrier(
         filter(
@@ -661,7 +731,7 @@ final class PlainForms extends Traversal {
     search.tests().forEach(origins::deriveWithin);
     List<Expr> tests = new ArrayList<>();
     for (Expr test : filter(search.tests(), origins::readsClaim)) {
-      Expr next = permission(test);
+      Expr next = permission(test, null);
       tests.add(checker.typing.mayFail(next) ? new Expr.Handled(next, Handling.REJECTS) : next);
     }
     filter(search.tests(), each -> !origins.readsClaim(each)).stream()

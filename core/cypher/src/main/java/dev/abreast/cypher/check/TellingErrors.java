@@ -258,7 +258,7 @@ final class TellingErrors extends Traversal {
   private List<Trial> trialsIn(Expr whole) {
     Origins.forEachLoop(whole, this::derive);
     return testsIn(whole)
-        .filter(test -> origins.isSteered(test) && Origins.namedBy(test) == null)
+        .filter(origins::searches)
         .map(test -> new Trial(whole, test, guardedRowsOf(test), errors.causesInCondition(test)))
         .filter(trial -> !trial.rows.isEmpty())
         .toList();
@@ -355,7 +355,7 @@ final class TellingErrors extends Traversal {
   /** Whether the caller chooses a value, or an operand of the arithmetic that gives it. */
   private boolean isFree(Expr value) {
     return switch (value) {
-      case Expr.Binary sum when sum.operator().compareTo(BinaryOperator.ADD) >= 0 ->
+      case Expr.Binary sum when Forms.isArithmetic(sum) ->
           isFree(sum.left()) || isFree(sum.right());
       case Expr.Property property -> isFree(property.subject());
       case Expr.Parameter _, Variable _ -> origins.isSteered(value);

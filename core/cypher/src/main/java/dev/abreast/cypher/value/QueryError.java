@@ -27,8 +27,8 @@ public final class QueryError extends RuntimeException implements Comparable<Que
   private static final Comparator<QueryError> ORDER =
       Comparator.comparingInt((QueryError error) -> error.stage)
           .thenComparing(error -> !error.text.equals(DOUBT.text))
-          .thenComparing(error -> error.text)
-          .thenComparing(QueryError::isOfFilter);
+          .thenComparing(error -> !error.isOfFilter)
+          .thenComparing(error -> error.text);
 
   private final int stage;
   private final String text;
