@@ -258,7 +258,7 @@ final class PlannedView implements View {
     } catch (AbreastException failure) {
       if (failure.code() == ErrorCode.TOO_EXPENSIVE
           && target != null
-          && (unseal(target) || returnToIndexes(target))) {
+          && (unseal(target) || returnToIndexes(target) || giveUpIndexes(target))) {
         return false;
       }
       if ((hasSecondTry || pipeline.hasLeapt())
@@ -407,8 +407,14 @@ final class PlannedView implements View {
     }
     hasReturnedToIndexes = false;
     fanOuts = fanOutsWith(Statistics.MANY_SEALED, 1);
-    Planning unsealed = planner.planUnsealed(planning, fanOuts, target.graph());
+    return startOverUnsealed(fanOuts, target);
+  }
+
+  /** Starts over with the plan for some fan-outs, if that is another plan, and says so. */
+  private boolean startOverUnsealed(Map<Object, Long> met, Pipeline.Target target) {
+    Planning unsealed = planner.planUnsealed(planning, met, target.graph());
     if (unsealed != null) {
+      fanOuts = met;
       // Its parts would be others than those that the advance was given.
       stopSharing();
       startOver(unsealed, target);
@@ -422,19 +428,22 @@ final class PlannedView implements View {
    */
   private boolean returnToIndexes(Pipeline.Target target) {
     Map<Object, Long> unsurprised = Map.of(Statistics.MANY_SEALED, 1L);
-    if (!fanOuts.containsKey(Statistics.MANY_SEALED)
+    if (!Statistics.mayJoinByIndex(fanOuts)
         || fanOuts.equals(unsurprised)
         || hasReturnedToIndexes) {
       return false;
     }
-    Planning unsealed = planner.planUnsealed(planning, unsurprised, target.graph());
-    if (unsealed != null) {
-      hasReturnedToIndexes = true;
-      fanOuts = unsurprised;
-      stopSharing();
-      startOver(unsealed, target);
-    }
-    return unsealed != null;
+    hasReturnedToIndexes = startOverUnsealed(unsurprised, target);
+    return hasReturnedToIndexes;
+  }
+
+  /**
+   * An index finds the rows of all tenants, which may be far more than the permission finds. So a
+   * plan with one that fails gives way to the permission's rows once, and this says whether it has.
+   */
+  private boolean giveUpIndexes(Pipeline.Target target) {
+    return Statistics.mayJoinByIndex(fanOuts)
+        && startOverUnsealed(Map.of(Statistics.MANY_SEALED, 1L, Statistics.WIDE_INDEX, 1L), target);
   }
 
   /** Starts over in the searched form if the test of a step may have failed, and says so. */

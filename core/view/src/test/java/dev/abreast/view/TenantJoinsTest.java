@@ -51,6 +51,7 @@ final class TenantJoinsTest {
       strings = {
         JOIN + "l.due = t.from",
         JOIN + "t.from <= l.due < t.from + 4",
+        JOIN + "l.due = t.from OR l.ref = t.to",
         "UNWIND range(0, 49990, 10) AS due MATCH (l:Load {carrier: $auth.carrier, due: due})"
       })
   void aViewFindsTheRowsAndFollowsThem(String match) {
@@ -109,6 +110,53 @@ final class TenantJoinsTest {
     assertThat(watched.catchUp().rows()).containsExactly(List.of(21_998L));
     assertThat(Watched.read(planner, planner.key(member(match)), graph.pinNewest()).rows())
         .containsExactly(List.of(21_998L));
+  }
+
+  /** No index finds fewer jobs than the permission does. */
+  @ParameterizedTest
+  @ValueSource(strings = {" MATCH ", ", "})
+  void aViewKeepsNoPairThatItsComparisonRejects(String between) {
+    put("Job", 9000, i -> Map.of("carrier", "c" + i % 9, "due", (long) i));
+    put("Van", 1000, i -> Map.of("carrier", "c0", "from", 9L * i));
+    String query =
+        "MATCH (t:Van {carrier: $auth.carrier})%s(l:Job {carrier: $auth.carrier})"
+                .formatted(between)
+            + " WHERE l.due % 9000 = t.from RETURN count(l)";
+    var watched =
+        new Watched(planner, planner.key(new Member(query, Map.of("auth.carrier", "c0"))), graph);
+    watched.budget = 10_000;
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(1000L));
+    assertThat(watched.view.memoryBytes()).isLessThan(4 << 20);
+
+    put("Job", 10, i -> Map.of("carrier", "acme"));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(998L));
+  }
+
+  @Test
+  void aJoinGoesBackToThePermissionIfItsIndexFindsTooMuch() {
+    put("Job", 60_000, i -> Map.of("carrier", i % 60 > 0 ? "c" + i % 3 : "bolt", "due", (long) i));
+    put("Van", 1000, i -> Map.of("carrier", "bolt", "from", (long) i, "to", i + 30_000L));
+    String match = JOIN.replace("Load", "Job").replace("Truck", "Van") + "t.from <= l.due < t.to";
+    var watched = new Watched(planner, planner.key(member(match)), graph);
+    watched.budget = 10_000;
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(500_000L));
+
+    put("Job", 1, _ -> Map.of("carrier", "acme"));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(499_999L));
+  }
+
+  @Test
+  void aViewJoinsByARangeAmongTheRowsOfAPattern() {
+    linkUser("MAY", "Load", IntStream.range(0, LOADS).filter(i -> i % 10 == 0));
+    String match =
+        "MATCH (t:Truck {carrier: $auth.carrier})"
+            + " MATCH (:User {id: $auth.sub})-[:MAY]->(l:Load) WHERE t.from <= l.due < t.to";
+    var watched = new Watched(planner, planner.key(member(match)), graph);
+    watched.budget = 10_000;
+    assertThat(watched.catchUp().rows()).containsExactly(List.of((long) TRUCKS));
+
+    put("Load", 2, i -> Map.of("due", i == 0 ? "soon" : (Object) 10L));
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(TRUCKS - 1L));
   }
 
   @Test

@@ -156,6 +156,14 @@ public record Barrier(
         permissions, policies, first, inTurn, second, witnesses, declared, tied, declared);
   }
 
+  /** The same, but some variables wait for no other. */
+  public Barrier apart(Set<Variable> some) {
+    Map<Variable, Set<Variable>> others = new HashMap<>(witnesses);
+    some.forEach(each -> others.replace(each, Set.of(each)));
+    return new Barrier(
+        permissions, policies, first, inTurn, second, others, sealed, tied, declared);
+  }
+
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();

@@ -398,7 +398,8 @@ final class PlainForms extends Traversal {
   private List<Expr> furtherPermissions(Clause.Match match, Set<Variable> anchors) {
     if (match.conditions().stream()
         .noneMatch(each ->
-            origins.searches(each) || (origins.comparesElements(each) && !origins.isFixedSubquery(each)))) {
+            origins.searches(each)
+                || (origins.comparesElements(each) && !origins.isFixedSubquery(each)))) {
       return List.of();
     }
     Set<Expr> rows = Reach.around(anchors, match.hops(), List.of());
@@ -480,8 +481,7 @@ final class PlainForms extends Traversal {
   private boolean hasAlternativeOfUser(Expr condition) {
     return condition instanceof Expr.Or
         && Forms.alternatives(condition)
-            .anyMatch(each ->
-                !origins.mayBeFilter(each) && readsUserVertex(each));
+            .anyMatch(each -> !origins.mayBeFilter(each) && readsUserVertex(each));
   }
 
   private boolean readsUserVertex(Expr expr) {

@@ -29,6 +29,9 @@ public final class Statistics {
   /** In place of a site: a view has found the rows of its written permissions too many. */
   public static final Object MANY_SEALED = "many sealed rows";
 
+  /** Stands among the fan-outs for a view whose join by such an index has passed a limit too. */
+  public static final Object WIDE_INDEX = "wide index rows";
+
   private static final double FEW = 100;
   private static final double LEAST_PER_VALUE = 4;
   private static final double RARE_SHARE = 0.01;
@@ -281,5 +284,15 @@ public final class Statistics {
   private long count(@Nullable String name, boolean isLabel) {
     var counted = new Counted(name == null ? null : Name.of(name), isLabel);
     return counts.computeIfAbsent(counted, _ -> counted.in(graph));
+  }
+
+  /** Whether indexes may join the rows of a written permission: see {@link Unsealing}. */
+  boolean mayJoinByIndex() {
+    return mayJoinByIndex(fanOuts);
+  }
+
+  /** The same for a view that has met some fan-outs. */
+  public static boolean mayJoinByIndex(Map<Object, Long> fanOuts) {
+    return fanOuts.containsKey(MANY_SEALED) && !fanOuts.containsKey(WIDE_INDEX);
   }
 }

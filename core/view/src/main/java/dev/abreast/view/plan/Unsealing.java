@@ -8,6 +8,7 @@ import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Entities;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,23 +41,61 @@ final class Unsealing {
       return match;
     }
     draft.statistics.noteWrittenPermission();
-    if (draft.statistics.hasSurprised(Statistics.MANY_SEALED) && draft.hasWorkToSpare()) {
+    if (draft.statistics.mayJoinByIndex() && draft.hasWorkToSpare()) {
       Clause.Match joined = joinedByIndex(match, fused, draft);
       if (joined != null) {
         return joined;
       }
     }
-    if (!isSealed) {
-      return match;
-    }
+    Clause.Match chosen = isSealed ? byEstimates(match, draft) : match;
+    boolean isDear = draft.statistics.hasSurprised(Statistics.MANY_SEALED);
+    return isDear ? pairedInLookups(chosen, fused) : chosen;
+  }
+
+  private Clause.Match byEstimates(Clause.Match match, Draft draft) {
     double visits = visitsThroughHubs(MoveOrder.of(match, draft), draft);
     if (visits <= MOST_VISITS_FOR_EACH) {
       return match;
     }
-    Clause.Match open = match.with(barrier.unsealed());
+    Clause.Match open = match.with(match.barrier().unsealed());
     MoveOrder.Chosen order = MoveOrder.of(open, draft);
     boolean isTooMuch = visits > MOST_VISITS || order.moves().stream().anyMatch(this::repeats);
     return isTooMuch && visitsThroughHubs(order, draft) < WORTHWHILE_SHARE * visits ? open : match;
+  }
+
+  /**
+   * Each side of a join waits for the other's permission too, so a view keeps each pair before it
+   * compares them. In the match that this gives, a side that no filter reads by itself doesn't
+   * wait. The other's lookup then makes the comparison, after its own permission.
+   */
+  private Clause.Match pairedInLookups(Clause.Match match, List<Expr> fused) {
+    Barrier barrier = match.barrier();
+    Set<Variable> own = MoveOrder.newVariables(match);
+    Set<Variable> compared = new HashSet<>();
+    Set<Variable> waiting = new HashSet<>(barrier.declared());
+    for (Expr condition : match.conditions()) {
+      if (barrier.rank(condition) > 0 || !barrier.hidesAny()) {
+        Set<Variable> reads = Parts.freeVariables(condition);
+        for (Variable side : reads) {
+          boolean joins = reads.stream().anyMatch(each -> own.contains(each) && !each.equals(side));
+          (joins ? compared : waiting).add(side);
+        }
+      }
+    }
+    match.hops().forEach(hop -> waiting.addAll(hop.variables()));
+    if (own.size() > 2 || !Collections.disjoint(own, singles)) {
+      // A third may be what hides the pair.
+      waiting.addAll(own);
+    }
+    compared.removeAll(waiting);
+    return singles.containsAll(compared)
+        ? match
+        : withTests(match, fused).with(barrier.apart(compared));
+  }
+
+  private static Clause.Match withTests(Clause.Match match, List<Expr> more) {
+    List<Expr> conditions = Stream.concat(match.conditions().stream(), more.stream()).toList();
+    return match.with(match.nodes(), match.hops(), conditions);
   }
 
   /**
@@ -119,9 +158,7 @@ final class Unsealing {
    * can, but its caller may add to that. So a lookup of a single value stays sealed whatever it is.
    */
   private Clause.@Nullable Match joinedByIndex(Clause.Match match, List<Expr> fused, Draft draft) {
-    List<Expr> conditions = Stream.concat(match.conditions().stream(), fused.stream()).toList();
-    Clause.Match open =
-        match.with(match.nodes(), match.hops(), conditions).with(match.barrier().unsealed());
+    Clause.Match open = withTests(match, fused).with(match.barrier().unsealed());
     List<Move> moves = new ArrayList<>(MoveOrder.of(open, draft).moves());
     moves.removeAll(MoveOrder.of(match, draft).moves());
     List<Expr> bounds =

@@ -14,8 +14,9 @@
  *       rows, or computed for more, only if it {@linkplain Facts#canFail cannot fail}. The one
  *       exception is that a list or a map which is no longer built is not too large.
  *   <li>A clause that {@linkplain Trees#isGuarded may come to hidden elements} keeps its pattern,
- *       and nothing moves into it or ahead of it. Any other keeps its barrier's permissions, so
- *       make a match from another with {@code Match.with}.
+ *       and nothing moves into it or ahead of it. Each branch of its OR keeps all its conditions.
+ *       Any other keeps its barrier's permissions, so make a match from another with {@code
+ *       Match.with}.
  *   <li>Tuning leaves the query's own sort keys and their values alone, since the results of two
  *       plans of one shape are compared by those.
  * </ul>
