@@ -30,7 +30,7 @@ The tester of joins, a model, found that a join from the user's own rows still g
 That plan now also has the single comparisons, if they can't fail. They follow from the one condition, which stays, so no row or error changes. We left the checker alone, since commits and first plans rely on its order to hide their work.
 The cost is the one above, for these joins too. The four new cases of `TenantJoinsTest` failed before.
 
-Two forms stay open, in `tenants/join-by-an-or-or-under-a-pattern-is-too-expensive.js`. By reading, `Alternatives` splits no `OR` behind a barrier, and `MoveOrder` prefers the user's edges to a range unless they lead to about a third of the label.
+Two forms stayed open in 0.9.2. By reading, `Alternatives` splits no `OR` behind a barrier, and `MoveOrder` prefers the user's edges to a range unless they lead to about a third of the label.
 A range under such a pattern was also refused beside a filter with a parameter. We did not look for that cause.
 
 ## One wide range
@@ -39,4 +39,14 @@ If such a plan passes a limit, the view now returns to the index once, and ignor
 The push still took 8 s on a busy machine, against 0.1 s on 0.9.1, and a join that is too costly either way takes one more budget of work before it is refused.
 `TenantJoinsTest.oneWideRangeDoesNotEndAJoinThatNeedsAnIndex` failed before. Three drafts of it with other data did not.
 
-We did not try to fix `tenants/small-tenants-join-costs-more-for-each-pair.js` or `tenants/index-ends-a-join-that-fitted.js`.
+## Four joins that 0.9.2 still refused
+The same tester found them. Each fix changes only the plans that follow 4 million steps or a passed limit, so no first plan has changed.
+
+- **A small tenant's pairs.** Each side of a join waited for the other's permission, so the view kept every pair before it compared them, at five times the steps and 75 bytes each. If no index helps, a side that no filter reads by itself
+  now waits for nothing else, and the other's lookup makes the comparison after its own permission. A side with a filter of its own in that clause still waits, since the other may be what hides it.
+- **A range under a pattern.** Our guess about `MoveOrder` was wrong. With parameters the plan is the same, but the node's copy of the hub answers the bounds, and it can't read the one condition that `Comparisons` makes. The second plan now has the single bounds too.
+- **An `OR`.** `Alternatives` now splits it in the second plan. Each branch keeps the whole `OR` in its rank, since that may be a permission which the filters wait for.
+- **An index that finds too much.** If the plan with the index passes a limit, the view goes back to the permission's rows once.
+
+The five new cases of `TenantJoinsTest` failed before.
+The cost is that the work of a join by an `OR` now tells of hidden rows as that of the others does. A join whose index finds too much wastes one budget of work before it is served, and one that is too costly either way takes one more before it is refused.
