@@ -14,21 +14,27 @@ The whole `EXISTS` reads a claim, so it is a permission, whose errors reject the
 
 ## Fix
 
-`SubqueryFilters` has a filter's error count if other permissions have allowed both its own rows and the outer ones. It adds a marked copy of the filter, because no index answers a marked one.
+A subquery whose claims have confined its outer rows already, and whose tests of them can't fail, is a filter as a whole, and all its errors count.
+In any other, `SubqueryFilters` has a filter's error count if other permissions have allowed both its own rows and the outer ones. It adds a marked copy of the filter, because no index answers a marked one.
 Both then fail, so a marked error now goes before an unmarked one.
 
 To count every error would have told a price. In `EXISTS { (:User {id: $auth.sub})-[g:GRANT]->(l) WHERE date(g.until) > date() }`, a malformed grant hides its load, and the error would come only if that load passed the caller's filter.
 So if a subquery names the user or reads a further claim, its conditions on the way from the user stay part of the permission, and so do its tests of a plain fact.
 
+A random comparison of joins with and without claims then found the same silence with no subquery. In `MATCH (t {carrier: $auth.carrier}) MATCH (l {carrier: $auth.carrier}) WHERE 100 / l.km > 0 AND t.tons > $least`, the filter on the loads
+passed for a part of the trucks' permission. It no longer does if the same claims confine both.
+
 ## Test
 
-`FailingPermissionTest.soDoesOneInASubqueryWithAClaim`, and four more cases of the errors that must not count.
+`FailingPermissionTest.soDoesOneInASubqueryWithAClaim`, the test after it, and four more cases of the errors that must not count.
 
 ## Cost
 
-A query that lost such rows now gives `query_failed`. Such a filter runs twice for each row that it accepts.
+A query that lost such rows now gives `query_failed`. A filter with a copy runs twice for each row that it accepts.
 
 ## What is left
 
-An error in a column of the subquery, or in a value that its count is compared with, still rejects the row, since only a condition can be marked. `tenants/filter-in-exists-fails-in-silence.js` among the known issues shows that.
+In a subquery that is no filter as a whole, an error in a column, or in a value that its count is compared with, still rejects the row, since only a condition can be marked. `tenants/filter-in-exists-fails-in-silence.js` among the known issues shows that.
 In a subquery that may be a permission, so does a filter with a parameter, if the outer row's permission is in the same clause and no hop leads to that row. The caller could make it fail at will.
+
+The filter on one side of a join still fails in silence if the other side has another kind of permission. Its text is then that of a real permission, such as a membership with an expiry. `tenants/filter-on-a-join-fails-in-silence.js` shows that.

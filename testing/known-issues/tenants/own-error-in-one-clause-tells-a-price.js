@@ -1,4 +1,4 @@
-// All permissions are first, in one clause. One fails for a colleague's load, whose `tags` is a text, exactly if that load passes the filter.
+// All permissions are first, in one clause. One fails for a colleague's load, whose `tags` is a number, exactly if that load passes the filter.
 // Good: `define` refuses the form, or no answer depends on the hidden price. CONTROL=1 hides the load by a policy. RELEASE=0.9.1 runs that release.
 const H = require("../lib");
 
@@ -6,7 +6,7 @@ const OWN = "MATCH (l:Load {carrier: $auth.carrier})";
 /** Each form, and its parameters for asking whether the price is over x. */
 const FORMS = [
   [
-    `${OWN} WHERE (l.owner = $auth.sub OR 'public' IN l.tags) AND l.price > $least`,
+    `${OWN} WHERE (l.owner = $auth.sub OR size(l.tags) > 0) AND l.price > $least`,
     (x) => ({ least: x }),
   ],
 ];
@@ -19,7 +19,7 @@ H.run(async () => {
   await H.mustCommit(node, [
     {
       cypher: `CREATE (:User {id: 'ann', carrier: 'bolt', dept: 'x'}), (:Court {id: 1})-[:SEALS]->
-        (:Load {id: 1, carrier: 'bolt', dept: 'y', owner: 'bob', code: 'secret', kind: 'a', tags: 'none', price: 737})-[:AT]->(:Depot {id: 1})`,
+        (:Load {id: 1, carrier: 'bolt', dept: 'y', owner: 'bob', code: 'secret', kind: 'a', tags: 0, price: 737})-[:AT]->(:Depot {id: 1})`,
     },
   ]);
   if (H.CONTROL)

@@ -106,6 +106,8 @@ final class FailingPermissionTest {
         "OWN WITH l WHERE EXISTS { OTHER WHERE k.price > l.price / l.km }",
         "OWN WHERE EXISTS { OTHER WHERE k.price > l.price / l.km }",
         "OWN WHERE NOT EXISTS { OTHER WHERE k.price = l.price / l.km }",
+        "OWN WHERE EXISTS { OTHER WITH k, l.price / l.km AS most WHERE k.price > most }",
+        "OWN WHERE COUNT { OTHER WHERE k.id = l.id } > l.price / l.km",
         "OWN WHERE COUNT { OTHER WHERE k.price = l.price / $least } < 3",
         "OWN WHERE EXISTS { OTHER WHERE k.price / k.km > 1 AND k.id = l.id }",
         "OWN WHERE EXISTS { OTHER WHERE k.id = l.id WITH k WHERE toLower(k.price) = 'a' }",
@@ -118,6 +120,12 @@ final class FailingPermissionTest {
     anErrorOnARowThatIsAllowedStillCounts(spelled(clauses));
     Member ofGuard = member(Cypher.strictly(spelled(clauses) + " RETURN l"), 0);
     assertThat(answers(FeatureLevel.SEVEN, ofGuard).getFirst()).isEqualTo(ErrorCode.QUERY_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OWN OTHER", "OWN , (k:Load {carrier: $auth.carrier})"})
+  void soDoesOneOnOneSideOfAJoinWhoseOtherSideHasAFilter(String join) {
+    soDoesOneInASubqueryWithAClaim(join + " WHERE k.id = l.id AND 1 / k.km > 0 AND l.price > $least");
   }
 
   private static String spelled(String clauses) {
@@ -154,6 +162,14 @@ final class FailingPermissionTest {
   void oneThatAnotherTestSparesDoesNot(String permission) {
     String query = besideUser("l.price > u.zero AND (" + permission + ") RETURN 1");
     assertThat(answers(FeatureLevel.SEVEN, member(query, 0)).subList(0, 2)).containsOnly(1);
+  }
+
+  @Test
+  void aParameterAlsoFailsFirstWhereOnlyTheUsersDataAllowTheRow() {
+    String query =
+        "MATCH (u:User {id: $auth.sub}) MATCH (l:Load) WHERE l.km = u.zero AND l.price < $least"
+            + " AND CASE WHEN l.owner = u.id THEN true ELSE l.code = 1 / $least END RETURN 1";
+    assertThat(answers(FeatureLevel.SEVEN, member(query, 0))).containsOnly(ErrorCode.QUERY_FAILED);
   }
 
   @Test

@@ -63,8 +63,8 @@ final class PlainForms extends Traversal {
   /** Those that the text names by a constant id. A comparison with one is no permission for it. */
   private final Set<Variable> settings = new HashSet<>();
 
-  /** The claims that confine some rows by a comparison, outside any subquery. */
-  private final Set<Expr> confining = new HashSet<>();
+  /** The claims that confine each row by a comparison, outside any condition's subquery. */
+  private final Map<Expr, Set<Expr>> confining = new HashMap<>();
 
   /** Those that this block has {@linkplain Origins#probes probed}. */
   private Set<Variable> probed = new HashSet<>();
@@ -244,12 +244,35 @@ final class PlainForms extends Traversal {
         || !allowedBeside(permission, match, permissions, outerRows()).containsAll(rows)) {
       return null;
     }
-    boolean mayHide = isInPermission || !confining.containsAll(claimsIn(permission));
+    Set<Expr> further = new HashSet<>(claimsIn(permission));
+    Reach.around(rows, hops, derivations)
+        .forEach(each -> further.removeAll(confining.getOrDefault(each, Set.of())));
+    boolean mayHide = isInPermission || !further.isEmpty();
     return new SubqueryFilters(rows, mayHide, origins, checker.typing);
   }
 
   private Set<Variable> outerRows() {
     return subqueryFilters == null ? Set.of() : subqueryFilters.outerRows();
+  }
+
+  private void noteConfined(Expr permission) {
+    if (Forms.isLookup(permission) && Origins.namedBy(permission) == null) {
+      for (Variable row : origins.storedIn(permission)) {
+        confining.computeIfAbsent(row, _ -> new HashSet<>()).addAll(claimsIn(permission));
+      }
+    }
+  }
+
+  /**
+   * Whether a condition filters rows that the same claims confine as some others, as with a
+   * tenant's loads and trucks. It is then no part of the others' permission.
+   */
+  private boolean filtersPeersOf(Set<Variable> others, Expr condition) {
+    Set<Variable> all = origins.storedIn(condition);
+    all.addAll(others);
+    List<Set<Expr>> claims =
+        all.stream().map(each -> confining.getOrDefault(each, Set.of())).distinct().toList();
+    return claims.size() == 1 && !claims.getFirst().isEmpty() && !origins.statesFact(condition);
   }
 
   private List<Expr> claimsIn(Expr expr) {
@@ -272,6 +295,7 @@ final class PlainForms extends Traversal {
     Clause.Match match = comparisons.fuse(asWritten);
     Set<Variable> anchors = new HashSet<>();
     List<Expr> permissions = permissionsOf(match, anchors);
+    filter(permissions, _ -> depth == 0).forEach(this::noteConfined);
     Set<Variable> admitted = doubtful();
     admitted.retainAll(Reach.around(anchors, hops, derivations));
     Barrier barrier =
@@ -283,15 +307,15 @@ final class PlainForms extends Traversal {
     List<Expr> written = match.conditions();
     List<Expr> conditions = new ArrayList<>(written);
     List<Expr> wilful = new ArrayList<>();
-    if (depth == 0) {
-      filter(permissions, each -> Forms.isLookup(each) && Origins.namedBy(each) == null)
-          .forEach(each -> confining.addAll(claimsIn(each)));
-    }
     for (int i = 0; i < written.size(); i++) {
       Expr each = written.get(i);
       if (permissions.contains(each)) {
-        Expr next = permission(each, filtersOf(each, match, permissions));
-        conditions.set(i, withFilters(next, each, match, permissions, wilful));
+        SubqueryFilters filters = filtersOf(each, match, permissions);
+        conditions.set(
+            i,
+            filters != null && filters.isAllFilter(each)
+                ? new Expr.Handled(permission(each, null), Handling.COUNTS)
+                : withFilters(permission(each, filters), each, match, permissions, wilful));
       }
     }
     admitted.stream().filter(probed::contains).forEach(objections::noteLatePermission);
@@ -314,7 +338,15 @@ final class PlainForms extends Traversal {
       }
     }
     filter(written, each -> !tellingErrors.standingBack.contains(each)).forEach(gates::note);
-    filter(written, each -> mayTellByError(each, permissions)).forEach(gates::add);
+    for (int i = 0; i < written.size(); i++) {
+      Expr each = written.get(i);
+      boolean counts =
+          InnerFilters.hasMarks(conditions.get(i))
+              || !(isInPermission || permissions.contains(each));
+      if (counts && mayHideRows(each)) {
+        gates.add(each);
+      }
+    }
     Clause.Match next =
         new Clause.Match(
                 match.stage(),
@@ -332,16 +364,10 @@ final class PlainForms extends Traversal {
     return InnerFilters.letThrough(next);
   }
 
-  /**
-   * Whether a condition may be what hides a row, though the errors that a parameter causes in it
-   * count. A CASE on the user's vertex is such a one.
-   */
-  private boolean mayTellByError(Expr condition, List<Expr> permissions) {
+  /** Whether a condition may be what hides a row, as a CASE on the user's vertex may. */
+  private boolean mayHideRows(Expr condition) {
     return tellingErrors.failing.containsKey(condition)
-        || (!isInPermission
-            && !permissions.contains(condition)
-            && !(condition instanceof Expr.Binary)
-            && readsUserVertex(condition));
+        || (!(condition instanceof Expr.Binary) && readsUserVertex(condition));
   }
 
   /**
@@ -554,7 +580,7 @@ final class PlainForms extends Traversal {
     List<Expr> second = filter(concat(permissions, onTheWay), each -> !first.contains(each));
     return new Barrier(
         filter(
-            concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses))),
+            concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses) && !filtersPeersOf(searched, each))),
             rejects),
         List.of(),
         first,

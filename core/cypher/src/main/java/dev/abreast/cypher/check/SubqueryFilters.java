@@ -23,7 +23,7 @@ final class SubqueryFilters {
   /** Those that the permission reads, other than users. */
   private final Set<Variable> outerRows;
 
-  /** Whether it reads a claim that has confined no row yet, and so may hide the outer rows. */
+  /** Whether it reads a claim that has not confined the outer rows, and so may hide them. */
   private final boolean mayHide;
 
   private final Origins origins;
@@ -41,6 +41,24 @@ final class SubqueryFilters {
 
   Set<Variable> outerRows() {
     return outerRows;
+  }
+
+  /**
+   * Whether the permission can fail, but only as a filter. Its claims then only confine its inner
+   * rows, by equalities that can't fail.
+   */
+  boolean isAllFilter(Expr permission) {
+    long safe =
+        Parts.of(permission)
+            .filter(part -> Forms.isEquality(part) && !typing.mayFail(part))
+            .flatMap(test -> test.children().stream())
+            .filter(origins::isClaimed)
+            .count();
+    return !mayHide
+        && !(permission instanceof Expr.Or || permission instanceof Expr.Case)
+        && typing.mayFail(permission)
+        && Collections.disjoint(origins.storedIn(permission), origins.users)
+        && safe == Parts.of(permission).filter(origins::isClaimed).count();
   }
 
   /**
