@@ -125,7 +125,8 @@ final class FailingPermissionTest {
   @ParameterizedTest
   @ValueSource(strings = {"OWN OTHER", "OWN , (k:Load {carrier: $auth.carrier})"})
   void soDoesOneOnOneSideOfAJoinWhoseOtherSideHasAFilter(String join) {
-    soDoesOneInASubqueryWithAClaim(join + " WHERE k.id = l.id AND 1 / k.km > 0 AND l.price > $least");
+    soDoesOneInASubqueryWithAClaim(
+        join + " WHERE k.id = l.id AND 1 / k.km > 0 AND l.price > $least");
   }
 
   private static String spelled(String clauses) {

@@ -580,7 +580,12 @@ final class PlainForms extends Traversal {
     List<Expr> second = filter(concat(permissions, onTheWay), each -> !first.contains(each));
     return new Barrier(
         filter(
-            concat(permissions, filter(fixed, each -> leadsToAny(each, searched, witnesses) && !filtersPeersOf(searched, each))),
+            concat(
+                permissions,
+                filter(
+                    fixed,
+                    each ->
+                        leadsToAny(each, searched, witnesses) && !filtersPeersOf(searched, each))),
             rejects),
         List.of(),
         first,
