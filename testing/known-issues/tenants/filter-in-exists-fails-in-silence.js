@@ -27,7 +27,8 @@ run(async () => {
     { link: [["User", "ann"], "OWNS", ["Truck", 1]] },
     { link: [["User", "ann"], "OWNS", ["Truck", 2]] },
   ]);
-  const loads = "{ MATCH (l:Load {carrier: $auth.carrier}) WITH l, t.tons / t.axles AS most WHERE l.tons > most }";
+  const loads =
+    "{ MATCH (l:Load {carrier: $auth.carrier}) WITH l, t.tons / t.axles AS most WHERE l.tons > most }";
   const trucks = `MATCH (:User {id: $auth.sub})-[:OWNS]->(t:Truck) ${CONTROL ? `WITH t, COUNT ${loads} AS n WHERE n > 0` : `WITH t WHERE EXISTS ${loads}`}`;
   const read = await c.read(`${trucks} RETURN t.id`);
   const write = await settle(() => c.commit([{ cypher: `${trucks} SET t.tooSmall = true` }]));
