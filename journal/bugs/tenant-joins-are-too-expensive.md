@@ -44,6 +44,7 @@ The same tester found them. Each fix changes only the plans that follow 4 millio
 
 - **A small tenant's pairs.** Each side of a join waited for the other's permission, so the view kept every pair before it compared them, at five times the steps and 75 bytes each. If no index helps, a side that no filter reads by itself
   now waits for nothing else, and the other's lookup makes the comparison after its own permission. A side with a filter of its own in that clause still waits, since the other may be what hides it.
+  Release 0.9.1 refuses that form too, and `tenants/small-tenants-join-costs-more-for-each-pair.js` among the known issues shows it.
 - **A range under a pattern.** Our guess about `MoveOrder` was wrong. With parameters the plan is the same, but the node's copy of the hub answers the bounds, and it can't read the one condition that `Comparisons` makes. The second plan now has the single bounds too.
 - **An `OR`.** `Alternatives` now splits it in the second plan. Each branch keeps the whole `OR` in its rank, since that may be a permission which the filters wait for.
 - **An index that finds too much.** If the plan with the index passes a limit, the view goes back to the permission's rows once.
