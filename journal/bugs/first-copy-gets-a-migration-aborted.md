@@ -15,12 +15,11 @@ To outlast a vacuum it goes back to a savepoint and reads the table again, passi
 Asking how long no session will look, as the other waits do, is of no use here: the answer is stale long before a large table has been read.
 
 ## Test
-`FollowLinkTest.aCopyGoesOnAfterALockOnLargeValues` shows the second read. The abort itself takes a timing that no reliable test has, so only the tester's script showed that it is gone.
+`FollowLinkTest.aCopyGoesOnAfterALockOnLargeValues` shows the second read. The abort itself takes a timing that no reliable test has. So `aCopyDoesNotWaitForLargeValuesAndGivesWayToAMigrationThatHasThem` looks in PostgreSQL's log for one read that failed without a wait, and fails with a wait of 100 ms.
 
 ## Cost
 Each such lock makes PostgreSQL read the table again up to that row, and log an error.
 
 ## What the fix broke
 
-Its tester, a model, found that recurring short locks now starve a copy, and that one lock restarts it while any session waits for it. Both are known issues.
-The fix stays, since those delay only the follower, and the old bug aborted a user's migration.
+Its tester, a model, found that recurring short locks now starve a copy, and that one lock restarts it while any session waits for it. [Both were fixed later](short-locks-starve-a-copy.md).

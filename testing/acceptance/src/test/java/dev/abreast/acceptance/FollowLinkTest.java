@@ -5,6 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.acceptance.Shell.Program;
 import java.sql.Connection;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FollowLinkTest extends WithDatabase {
   private static final String NOTES = "MATCH (n:notes) RETURN n.body";
   private static final String READ_NOTES = "FROM ONLY public.notes";
+  private static final String COPY_NOTES = READ_NOTES + ") TO STDOUT";
+  private static final String LARGE_VALUE =
+      "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n";
+  private static final Pattern LOGGED_READ =
+      Pattern.compile(
+          "(?m)^(?<time>\\S+ \\S+) \\S+ \\[(?<session>\\d+)] (?<kind>LOG|STATEMENT):  (statement: )?COPY ");
 
   @BeforeEach
   void startNode() throws Exception {
@@ -66,20 +82,102 @@ class FollowLinkTest extends WithDatabase {
         INSERT INTO notes SELECT 0, string_agg(md5(i::text), '') FROM generate_series(1, 300) i;
         INSERT INTO notes SELECT generate_series(3001, 3999)\
         """);
-    String largeValues =
-        database.value("SELECT reltoastrelid::regclass FROM pg_class WHERE relname = 'notes'");
     try (DatabaseLink link = link(READ_NOTES);
         Connection locking = database.connect();
         Statement statement = locking.createStatement()) {
       Program follower = shell.abreast("follow", link.url, url);
       link.awaitStall();
-      statement.execute("BEGIN; REINDEX TABLE " + largeValues);
+      statement.execute(lockOfLargeValues("notes"));
       link.resume();
       Shell.await(() -> database.log().contains("COPY (SELECT"));
       statement.execute("ROLLBACK");
       follower.awaitOutput("Following");
       assertThat(follower.err()).contains("Copied 4,000 rows").doesNotContain("lock timeout");
       assertThat(rows("MATCH (n:notes) RETURN count(n), count(n.body)")).hasToString("[[4000, 2]]");
+    }
+  }
+
+  @Test
+  void aCopyDoesNotReadAgainTheRowsBeforeALock() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE trips (id int PRIMARY KEY, route text) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF trips FOR VALUES FROM (1) TO (1000);
+        CREATE TABLE middle PARTITION OF trips FOR VALUES FROM (1000) TO (2000);
+        CREATE TABLE late PARTITION OF trips DEFAULT;
+        INSERT INTO trips SELECT i, CASE WHEN i %% 1000 = 500 THEN (%s) END FROM generate_series(1, 3000) i\
+        """
+            .formatted(LARGE_VALUE));
+    try (DatabaseLink link = link("FROM public.trips) TO STDOUT");
+        Connection ahead = database.connect();
+        Connection behind = database.connect();
+        Statement lockingAhead = ahead.createStatement();
+        Statement lockingBehind = behind.createStatement()) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      lockingAhead.execute(lockOfLargeValues("middle"));
+      link.resume();
+      Shell.await(() -> database.log().contains("COPY (SELECT"));
+      lockingBehind.execute(lockOfLargeValues("early"));
+      lockingAhead.execute("ROLLBACK");
+      awaitRows(follower, "MATCH (t:trips) RETURN count(t), count(t.route)", "[[3000, 3]]");
+      assertThat(follower.err()).doesNotContain("lock timeout", "another order");
+    }
+  }
+
+  @Test
+  void aCopyOutlastsALockWhileAnUnrelatedSessionWaitsForIt() throws Exception {
+    database.execute("UPDATE notes SET body = (%s)".formatted(LARGE_VALUE));
+    database.execute("CREATE UNLOGGED TABLE scratch (n int)");
+    database.execute("ALTER ROLE app SET log_statement = 'all'");
+    try (DatabaseLink link = link(COPY_NOTES);
+        Connection locking = database.connect();
+        Statement statement = locking.createStatement()) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      Future<?> index = startWaiting("CREATE INDEX CONCURRENTLY ON scratch (n)");
+      statement.execute(lockOfLargeValues("notes"));
+      link.resume();
+      Shell.await(() -> failedReads().size() > 1 || follower.err().contains("lock timeout"));
+      statement.execute("ROLLBACK");
+      index.get();
+      assertThat(follower.awaitOutput("Following").err()).doesNotContain("lock timeout");
+    }
+  }
+
+  @Test
+  void aCopyOutlastsALockOnTheCatalog() throws Exception {
+    try (DatabaseLink link = link("WHERE relfilenode <> pg_relation_filenode(oid)");
+        Connection locking = database.connect();
+        Statement statement = locking.createStatement()) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      statement.execute("BEGIN; LOCK pg_enum");
+      link.resume();
+      Shell.await(() -> database.log().contains("lock timeout"));
+      statement.execute("ROLLBACK");
+      assertThat(follower.awaitOutput("Following").err()).doesNotContain("lock timeout");
+    }
+  }
+
+  /** PostgreSQL would abort the migration if it looked for a deadlock while the copy waited. */
+  @Test
+  void aCopyDoesNotWaitForLargeValuesAndGivesWayToAMigrationThatHasThem() throws Exception {
+    database.execute("UPDATE notes SET body = (%s)".formatted(LARGE_VALUE));
+    database.execute("ALTER ROLE app SET log_statement = 'all'");
+    try (DatabaseLink link = link(COPY_NOTES);
+        Connection migrating = database.connect();
+        Statement migration = migrating.createStatement()) {
+      Program follower = shell.abreast("follow", link.url, url);
+      link.awaitStall();
+      migration.execute("SET deadlock_timeout = '1h'");
+      migration.execute(lockOfLargeValues("notes"));
+      link.resume();
+      // On a busy machine any read may take long, but one that waits always does.
+      Shell.await(() -> failedReads().stream().anyMatch(read -> read.toMillis() < 50));
+      migration.execute("LOCK notes; COMMIT");
+      assertThat(failedReads()).as("it gave way before its last try").hasSizeLessThan(200);
+      expectFollowing(follower);
     }
   }
 
@@ -166,6 +264,40 @@ class FollowLinkTest extends WithDatabase {
 
   private DatabaseLink link(String stallAt) throws Exception {
     return new DatabaseLink(database, port + 18, stallAt);
+  }
+
+  /** Begins a transaction that holds it. */
+  private String lockOfLargeValues(String table) throws Exception {
+    return "BEGIN; REINDEX TABLE "
+        + database.value(
+            "SELECT reltoastrelid::regclass FROM pg_class WHERE relname = '%s'".formatted(table));
+  }
+
+  /** Returns once the statement waits for a lock. */
+  private Future<?> startWaiting(String sql) throws Exception {
+    var work =
+        new FutureTask<>(() -> {
+          database.execute(sql);
+          return true;
+        });
+    Thread.startVirtualThread(work);
+    Shell.await(() -> database.value("SELECT bool_and(granted) FROM pg_locks").equals("f"));
+    return work;
+  }
+
+  /** How long each read of a table took that failed, by the log of all statements. */
+  private List<Duration> failedReads() throws Exception {
+    Map<String, LocalDateTime> starts = new HashMap<>();
+    List<Duration> reads = new ArrayList<>();
+    for (Matcher line = LOGGED_READ.matcher(database.log()); line.find(); ) {
+      var time = LocalDateTime.parse(line.group("time").replace(' ', 'T'));
+      if (line.group("kind").equals("LOG")) {
+        starts.put(line.group("session"), time);
+      } else {
+        reads.add(Duration.between(starts.get(line.group("session")), time));
+      }
+    }
+    return reads;
   }
 
   private void expectFollowing(Program follower) throws Exception {

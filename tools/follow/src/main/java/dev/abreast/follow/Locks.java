@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,23 @@ final class Locks {
       FROM (SELECT setting::int FROM pg_settings WHERE name = 'deadlock_timeout') s(timeout)\
       """;
 
-  private static final String HOLDS_UP_OTHERS =
-      "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+  /**
+   * The sessions that wait for this one, directly or not, and have or want a lock that could stop
+   * its reads. It has its tables locked already, so that is one on large values or on the catalog.
+   */
+  private static final String RIVALS =
+      """
+      WITH RECURSIVE locks AS MATERIALIZED (TABLE pg_locks),
+      waits AS MATERIALIZED (
+        SELECT pid, unnest(pg_blocking_pids(pid)) blocker FROM locks WHERE NOT granted),
+      held_up AS (
+        SELECT pid FROM waits WHERE blocker = pg_backend_pid()
+        UNION SELECT waits.pid FROM waits JOIN held_up ON blocker = held_up.pid)
+      SELECT pid FROM locks JOIN held_up USING (pid)
+      WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock' AND NOT EXISTS (
+        SELECT FROM pg_class WHERE oid = relation
+          AND relnamespace NOT IN ('pg_toast'::regnamespace, 'pg_catalog'::regnamespace))\
+      """;
 
   /** Those partitions of a table that this user may lock by name. */
   private static final String PARTITIONS =
@@ -64,7 +80,7 @@ final class Locks {
   private static final Set<String> NO_SUCH_TABLE = Set.of("42P01", "3F000");
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** With their pauses, they last half a minute or more. */
+  /** So many that get no further last half a minute or more, with their pauses. */
   private static final int MOST_READS = 200;
 
   /** A statement that is run. */
@@ -140,22 +156,27 @@ final class Locks {
   /**
    * Repeats a read that met a lock, within its transaction. Some locks can't be taken in advance,
    * such as that on a table's large values, which a vacuum may hold for a moment. It gives up as
-   * soon as the transaction holds up another session, which may be the one with that lock.
+   * soon as the transaction holds up a session that may be the one with that lock.
+   *
+   * @param progress rises if the read goes on from where it stopped, and has got further
    */
-  static <T> T rereading(Connection connection, Attempt<T> read) throws SQLException {
+  static <T> T rereading(Connection connection, LongSupplier progress, Attempt<T> read)
+      throws SQLException {
     Postgres.execute(connection, "SAVEPOINT reading");
-    for (int reads = 1; ; reads++) {
+    for (int inVain = 0; ; ) {
+      long before = progress.getAsLong();
       try {
         T result = read.run();
         Postgres.execute(connection, "RELEASE reading");
         return result;
       } catch (SQLException e) {
-        if (!isBusy(e) || reads == MOST_READS) {
+        inVain = progress.getAsLong() > before ? 0 : inVain + 1;
+        if (!isBusy(e) || inVain == MOST_READS) {
           throw e;
         }
         Postgres.execute(connection, "ROLLBACK TO reading");
         LockSupport.parkNanos(PAUSE_NANOS);
-        if (!Postgres.texts(connection, HOLDS_UP_OTHERS).isEmpty()) {
+        if (!Postgres.queryOnce(connection, RIVALS, row -> row.getInt(1)).isEmpty()) {
           throw e;
         }
       }

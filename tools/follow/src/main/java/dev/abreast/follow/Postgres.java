@@ -115,7 +115,10 @@ public final class Postgres {
   static <T> List<T> query(
       Connection connection, String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
-    return Locks.retrying(connection, () -> queryOnce(connection, sql, reader, parameters));
+    Locks.Attempt<List<T>> read = () -> queryOnce(connection, sql, reader, parameters);
+    return connection.getAutoCommit()
+        ? Locks.retrying(connection, read)
+        : Locks.rereading(connection, () -> 0, read);
   }
 
   /** It fails if it meets a lock. */

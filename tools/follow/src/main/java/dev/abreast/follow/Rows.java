@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
-import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
@@ -27,25 +25,42 @@ final class Rows {
 
   private static final String ESCAPED = "\b\f\n\r\t\013";
 
-  /** The lines that a read has given so far. */
-  private static final class Given {
-    private final Checksum checksum = new CRC32C();
-    private long count;
+  /**
+   * How far a read has come. It goes through one partition after another, and through each in the
+   * order of the rows' places in its file, which don't change while the table is locked.
+   */
+  private static final class Position {
+    /** The columns that say where a row is. */
+    static final String COLUMNS = "tableoid, ctid";
 
-    void add(byte[] line) {
-      checksum.update(line);
-      count++;
+    private final List<String> passedPartitions = new ArrayList<>();
+    private @Nullable Object partition;
+    private @Nullable Object place;
+    private long rows;
+
+    /** Takes a row that ends with {@link #COLUMNS}, and returns it without them. */
+    @Nullable Object[] pass(List<@Nullable Object> row) {
+      place = row.removeLast();
+      Object next = row.removeLast();
+      if (partition != null && !partition.equals(next)) {
+        passedPartitions.add(partition.toString());
+      }
+      partition = next;
+      rows++;
+      return row.toArray();
     }
 
-    /** Reads as many again. The snapshot is the same, but another plan may change their order. */
-    void passOverIn(CopyOut lines) throws SQLException {
-      Given again = new Given();
-      for (byte[] line; again.count < count && (line = lines.readFromCopy()) != null; ) {
-        again.add(line);
+    /** The conditions for the rows that are left. */
+    List<String> rest(Table table) {
+      if (rows == 0) {
+        return List.of();
       }
-      if (again.checksum.getValue() != checksum.getValue()) {
-        throw new SQLException("a table's rows came in another order after a lock", "40001");
-      }
+      String isLater = "ctid > '%s'".formatted(place);
+      return table.relation.isPartitioned()
+          ? List.of(
+              "tableoid <> ALL ('{%s}')".formatted(String.join(",", passedPartitions)),
+              "(tableoid <> '%s' OR %s)".formatted(partition, isLater))
+          : List.of(isLater);
     }
   }
 
@@ -57,7 +72,7 @@ final class Rows {
 
   static void read(Connection connection, Table table, Consumer<@Nullable Object[]> out)
       throws SQLException {
-    copy(connection, select(table, List.of()), out);
+    copy(connection, table, List.of(), out);
   }
 
   /** Reads those of these partitions that the table has, or all its rows if none are given. */
@@ -68,7 +83,7 @@ final class Rows {
     if (oids.isEmpty()) {
       read(connection, table, out);
     } else {
-      copy(connection, select(table, List.of("tableoid = ANY ('%s')".formatted(list))), out);
+      copy(connection, table, List.of("tableoid = ANY ('%s')".formatted(list)), out);
     }
   }
 
@@ -80,7 +95,8 @@ final class Rows {
             .map(place -> Postgres.quoted(table.columns.get(place).name()) + " = ?")
             .toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
-    try (PreparedStatement statement = connection.prepareStatement(select(table, conditions))) {
+    String query = "SELECT %s FROM %s".formatted(columns(table), source(table, conditions));
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
       int number = 0;
       for (String text : texts.values()) {
         statement.setObject(++number, text, Types.OTHER);
@@ -98,9 +114,12 @@ final class Rows {
     return rows;
   }
 
-  private static String select(Table table, List<String> conditions) {
-    List<String> names = table.columns.stream().map(c -> Postgres.quoted(c.name())).toList();
-    return "SELECT %s FROM %s".formatted(String.join(", ", names), Slot.only(table.relation))
+  private static String columns(Table table) {
+    return table.columns.stream().map(c -> Postgres.quoted(c.name())).collect(joining(", "));
+  }
+
+  private static String source(Table table, List<String> conditions) {
+    return Slot.only(table.relation)
         + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
   }
 
@@ -108,26 +127,40 @@ final class Rows {
    * Only {@code COPY} gives one row at a time. A cursor fetches by count, however wide the rows
    * are. If {@code out} throws, the connection is fit only to be closed.
    */
-  private static void copy(Connection connection, String query, Consumer<@Nullable Object[]> out)
+  private static void copy(
+      Connection connection, Table table, List<String> conditions, Consumer<@Nullable Object[]> out)
       throws SQLException {
-    // A second read must begin where the first did.
-    Postgres.execute(connection, "SET LOCAL synchronize_seqscans = off");
-    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
-    Given given = new Given();
-    Locks.rereading(
+    // These keep the order that a position relies on.
+    Postgres.execute(
         connection,
-        () -> {
-          CopyOut lines = copies.copyOut("COPY (" + query + ") TO STDOUT");
-          given.passOverIn(lines);
-          for (byte[] line; (line = lines.readFromCopy()) != null; ) {
-            given.add(line);
-            out.accept(rowOf(line));
-          }
-          return true;
-        });
+        "SET LOCAL synchronize_seqscans = off; SET LOCAL max_parallel_workers_per_gather = 0");
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    Position position = new Position();
+    long rowsOfLastRead =
+        Locks.rereading(
+            connection,
+            () -> position.rows,
+            () -> {
+              List<String> left = new ArrayList<>(conditions);
+              left.addAll(position.rest(table));
+              CopyOut lines =
+                  copies.copyOut(
+                      "COPY (SELECT %s, %s FROM %s) TO STDOUT"
+                          .formatted(columns(table), Position.COLUMNS, source(table, left)));
+              long before = position.rows;
+              for (byte[] line; (line = lines.readFromCopy()) != null; ) {
+                out.accept(position.pass(fieldsOf(line)));
+              }
+              return position.rows - before;
+            });
+    // PostgreSQL doesn't promise that order.
+    if (rowsOfLastRead < position.rows
+        && count(connection, source(table, conditions)) != position.rows) {
+      throw new SQLException("a table's rows came in another order after a lock", "40001");
+    }
   }
 
-  private static @Nullable Object[] rowOf(byte[] line) {
+  private static List<@Nullable Object> fieldsOf(byte[] line) {
     List<@Nullable Object> row = new ArrayList<>();
     int start = 0;
     for (int end = 0; end < line.length; end++) {
@@ -136,7 +169,7 @@ final class Rows {
         start = end + 1;
       }
     }
-    return row.toArray();
+    return row;
   }
 
   /** It undoes the escapes within {@code line}, since a field may have megabytes. */
