@@ -5,7 +5,7 @@ All of them were models. None of these has a script. They come from reading, unl
 ## Could be a loss, a wrong answer or a leak
 
 - After a long pause, a socket's backlog may take over ten seconds to drain, and a queued `define` may wait for 20. Both would outlast `LongPause`.
-- A client that deletes one leftover of a copy in steps and adds one vertex defeats the follower's count. A follower of 0.9.1 leaves `_null_` marks stale.
+- A follower of 0.9.1 leaves `_null_` marks stale. A mark that it leaves can only [stop a later follower](bugs/follower-removes-your-own-edge.md), and one that it fails to set is the known issue of an earlier release's copy.
 - Nobody has tried to guess against a commit's slack, or permissions of over two million rows.
 - Not tried: `grow`, workers, the follower and import with tokens that expire, and resends of tiny doubles across releases.
 
@@ -15,7 +15,6 @@ All of them were models. None of these has a script. They come from reading, unl
 - With 24 large `unchanged` guards on 256 MiB, about half got `too_expensive` (seen). Eight runaway guards take 20 s to refuse (seen).
 - A long list fails up to twice as early as it did if a later row's expression fails (seen). `define --check` calls a file of over 1 MiB broken JSON (seen). `CREATE p = (:A), (p:B)` is accepted (seen).
 - An import of a hub with 150,000 rows and 3,000 edge types took over 100 s, also on 0.9.1 (seen). Deleting a vertex costs time for every edge type of each neighbour, and stalled the log for 45 s on an overloaded machine (seen).
-- A copy's lock timeout of 1 ms also covers its reads of the catalog, which are not repeated, so a brief lock there may lose the copy.
 - The client's baseline for late pushes may stay too high after a slow spell.
 - Nodes still name a retired node after 25 s (seen). A node with no room for an uncut list keeps its last rows waiting, and groups turn stale behind one commit that takes over 1.5 s to upload.
 - The two lists of bounds, [for commits](bounds-of-commits-and-links.md) and [for reads](bounds-of-reads-and-sockets.md), end with what was not traced.

@@ -15,6 +15,9 @@ A copy in steps has claimed its labels by then, so its next start still deleted 
 The next attempt keeps the vertices of a label that no step has written. For any other it compares the count with the graph's before each page of deletes, and stops at a surplus. Its claim is guarded on those counts, since a dead process may have a step on its way.
 A client's vertex that the copy has overwritten is counted as the copy's. An interrupted copy of an earlier release has no counts, and is deleted whole.
 
+A client that deletes one of the copy's vertices and adds one of its own leaves the count as it was, and loses its vertex. `testing/known-issues/connectors/swapped-leftover-is-deleted.js` shows that.
+A sum of the ids' hashes in the bookmark would show the swap. It has not been tried. It would also stop the copy after a mere delete, and it needs a listing of the whole label before the first delete, which some labels don't allow.
+
 ## Test
 `FollowEdgesTest`: `aFirstCopyKeepsTheVerticesThatCameWhileItWaited`, `aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep` and `aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten`.
 

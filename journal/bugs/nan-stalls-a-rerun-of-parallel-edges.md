@@ -14,7 +14,7 @@ Past a pair's first thousand rows, its stored NaNs are read once. A row whose Na
 That leaves the old cost for a grown file's new rows with a NaN, and for a pair with more NaNs than one answer holds.
 
 ## Test
-`ImportRerunTest.aNaNAmongManyParallelEdgesIsComparedToo` checks the answers, which were right before too. The tester's rerun of 150,000 rows took 12 s in one run.
+`ImportRerunTest.aNaNAmongManyParallelEdgesIsComparedToo` checks the answers, which were right before too. `aNaNInEveryBatchOfParallelEdgesDoesNotTakeAQueryForEach` counts the queries, and fails without the fix. The tester's rerun of 150,000 rows took 12 s in one run.
 
 ## Cost
 None.

@@ -17,7 +17,7 @@ A page of deletes now fills up to an eighth of the heap, so most labels are coun
 A label whose ids begin too much alike to be listed in order is still counted for each 50,000.
 
 ## Test
-`FollowEdgesTest.aCopyInStepsThatStartsAgainPassesOverASecondLabel`. The time has no test. The tester's restart of 4 million rows took 82 s in one run on a very busy machine.
+`FollowEdgesTest.aCopyInStepsThatStartsAgainPassesOverASecondLabel`. `aCopyInStepsThatStartsAgainCountsALabelOnceIfItsIdsFitInMemory` counts the counts, and fails with pages of 50,000. The tester's restart of 4 million rows took 82 s in one run on a very busy machine.
 
 ## Cost
 A copy that starts again holds more ids in memory.

@@ -547,6 +547,25 @@ class FollowEdgesTest extends WithDatabase {
         "[[0], [5]]");
   }
 
+  /** A count for each page of a fixed size would take time with the square of the table. */
+  @Test
+  void aCopyInStepsThatStartsAgainCountsALabelOnceIfItsIdsFitInMemory() throws Exception {
+    database.execute(
+        """
+        CREATE TABLE scans (id int PRIMARY KEY, note text);
+        INSERT INTO scans SELECT generate_series(1, 160000);
+        INSERT INTO scans VALUES (0, repeat('x', 17000000))\
+        """);
+    expectStop(follow("--in-steps"), "a value takes over");
+    assertThat(rows("MATCH (s:scans) RETURN count(s) > 100000")).hasToString("[[true]]");
+    database.execute("TRUNCATE scans");
+    try (var link = new HoldingLink(port, _ -> false)) {
+      shell.abreast("follow", database.url, link.url(), "--in-steps").awaitOutput("Following");
+      assertThat(link.timesSent("`scans`) WHERE labels(a)[0] = $own RETURN count(*)")).isEqualTo(1);
+    }
+    assertThat(rows("MATCH (s:scans) RETURN count(s)")).hasToString("[[0]]");
+  }
+
   @Test
   void aCopyReadsEveryCharacterOfAKeyAsTheStreamDoes() throws Exception {
     database.execute(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +76,39 @@ class HalfLoadedTest extends WithTenants {
     Path saved = shell.folder.resolve("saved");
     Files.writeString(saved, Files.readString(saved).replace(":15000}", ":-15000}"));
     run("import", "saved").result();
+    assertOpen();
+  }
+
+  @Test
+  void anExportThatGoesOnAtAGuardStaysClosedMeanwhile() throws Exception {
+    saveAndWipe("export");
+    Path saved = shell.folder.resolve("saved");
+    List<String> lines = new ArrayList<>(Files.readAllLines(saved));
+    String guarded =
+        "{'if':[{'some':'MATCH (n {go: true}) RETURN n, $pad','params':{'pad':'%s'}}],'do':[]}"
+            .formatted("x".repeat(50_000));
+    lines.add(3, quoted(guarded));
+    lines.add(3, quoted("{'do':[{'put':['Scan',0],'add':{'runs':1}}]}"));
+    Files.write(saved, lines);
+    assertThat(run("import", "saved").exitCode()).isEqualTo(3);
+    commit("{'put':['Scan',0],'set':{'go':true}}");
+    try (var link = new HoldingLink(port, bytes -> bytes > 20_000)) {
+      var killed = shell.abreast("import", link.url(), "--token", admin, "saved");
+      Shell.await(() -> link.heldBytes() > 0);
+      killed.process().destroyForcibly().waitFor();
+    }
+    assertClosed();
+
+    run("import", "saved").result();
+    assertOpen();
+  }
+
+  @Test
+  void aFileBeforeAnExportMayAskForAnEmptyGraph() throws Exception {
+    saveAndWipe("export");
+    Files.writeString(
+        shell.folder.resolve("empty"), quoted("{'if':[{'none':'MATCH (n) RETURN n'}],'do':[]}"));
+    shell.abreast("import", url, "--token", admin, "empty", "saved").result();
     assertOpen();
   }
 

@@ -2,6 +2,7 @@ package dev.abreast.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.abreast.client.Client;
@@ -24,9 +25,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -156,6 +159,53 @@ class ImportRerunTest extends InShell {
       assertThat(rerun.join().exitCode()).isEqualTo(2);
     }
     assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
+  }
+
+  /** One line has an empty name, and the other leaves no room for the bookmark. */
+  @ParameterizedTest
+  @CsvSource({"'', 50000", "note, " + (Limits.REQUEST_BYTES - 400)})
+  void aLineThatIsSentAloneIsRefusedOnceAnotherRunHasTakenOver(String name, int chars)
+      throws Exception {
+    String mark = "{'if':[{'absent':['_Export','%s']}],'do':[]}";
+    String line =
+        "{'do':[{'put':['Account',1],'set':{'balance':10,'%s':'%s'}}]}"
+            .formatted(name, "x".repeat(chars));
+    var lines = List.of(mark.formatted("begins"), line, mark.formatted("ends"));
+    write("export.jsonl", lines.size(), lines::get);
+    overtake(
+        "export.jsonl",
+        () -> {
+          load("export.jsonl").result();
+          commit("{'put':['Account',1],'add':{'balance':1}}");
+        });
+    assertThat(rows(BALANCES)).isEqualTo("[[11,1]]");
+  }
+
+  @Test
+  void aLineWithItsOwnKeyDoesNotBringBackAReplacedImport() throws Exception {
+    String keyed =
+        "{'writer':'w','seq':1,'do':[{'put':['Note',1],'set':{'text':'%s'}}]}"
+            .formatted("x".repeat(50_000));
+    write("first.jsonl", 2, i -> i == 0 ? keyed : PAY.formatted(1));
+    write("edited.jsonl", 1, _ -> PAY.formatted(1));
+    overtake("first.jsonl", () -> load("edited.jsonl").result());
+    assertThat(rows("MATCH (a:Account) RETURN a.balance")).isEqualTo("[[10]]");
+  }
+
+  /** Stalls an import in its first long line while other work is done, and sees it give up. */
+  private void overtake(String file, ThrowingCallable work) throws Exception {
+    var isStalled = new CompletableFuture<Boolean>();
+    var isDone = new CompletableFuture<Boolean>();
+    try (var link =
+        new HoldingLink(
+            port, bytes -> bytes > 20_000 && isStalled.complete(true) && !isDone.join())) {
+      var late = loadThrough(link.url(), file, "--timeout=300");
+      Shell.await(isStalled::isDone);
+      assertThatCode(work).doesNotThrowAnyException();
+      isDone.complete(true);
+      assertThat(late.exitCode()).isEqualTo(3);
+      assertThat(late.err()).contains("has taken this one's place");
+    }
   }
 
   @Test
@@ -662,6 +712,21 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
+  void twoFilesWithARowForOneEdgeCanBeLoadedAgain() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write("keyed.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),:KEY,cents" : "1,2,,3");
+    write("paid.csv", 3, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2," + 5 * i);
+    String[] input = {"--edges=PAID=keyed.csv", "--edges=PAID=paid.csv"};
+    for (int run = 0; run < 2; run++) {
+      load(input).result();
+      assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents ORDER BY p.cents"))
+          .isEqualTo("[[5],[10]]");
+    }
+    commit("{'link':[['A',1],'PAID',['A',2]],'set':{'cents':10}}");
+    assertThat(load(input).awaitOutput("nothing is loaded").exitCode()).isEqualTo(2);
+  }
+
+  @Test
   void aRowWhoseKeyIsEmptyHasNone() throws Exception {
     commit("{'put':['A',1]},{'put':['A',2]}");
     var may = List.of(":START_ID(A),:END_ID(A),:KEY,cents,day", "1,2,,3,", "1,2,,5,");
@@ -731,6 +796,21 @@ class ImportRerunTest extends InShell {
       var run = load("--edges=READ=read.csv");
       assertThat(run.exitCode()).isEqualTo(2);
       assertThat(run.err()).contains("line " + (change.getKey() + 1), "nothing is loaded");
+    }
+  }
+
+  /** Each such query goes through all the parallel edges. */
+  @Test
+  void aNaNInEveryBatchOfParallelEdgesDoesNotTakeAQueryForEach() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write(
+        "read.csv",
+        10_001,
+        i -> i == 0 ? ":START_ID(A),:END_ID(A),v:double" : i % 1000 == 500 ? "1,2,NaN" : "1,2,1");
+    load("--edges=READ=read.csv").result();
+    try (var link = new HoldingLink(port, _ -> false)) {
+      loadThrough(link.url(), "--edges=READ=read.csv").result();
+      assertThat(link.timesSent("UNWIND $pairs")).isBetween(1L, 5L);
     }
   }
 

@@ -143,6 +143,11 @@ final class Claim {
     return bookmark.part();
   }
 
+  /** Holds until another run claims the bookmark, or it is deleted. */
+  Guard isHeld() {
+    return bookmark.isUnclaimedSince();
+  }
+
   /** The commit as the batch with this number. Its first guard is that it is the batch's turn. */
   Commit chained(long number, Commit commit) {
     return after(
@@ -163,7 +168,7 @@ final class Claim {
 
   /** Takes out all that the claim has written, provided that no batch has applied. */
   Committed withdraw() {
-    return commit(client, new Commit(List.of(isAt(0)), with(closure.open(), bookmark.delete())));
+    return commit(client, new Commit(List.of(isAt(0)), with(closure.undo(), bookmark.delete())));
   }
 
   /** The commit of what is left of the batch with this number before the line {@code part}. */

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param id names the property, and stands for the input
  * @param note its value, which tells a run on other input whether it may take this load's place
  * @param replaced the ids of the loads whose place this one takes
+ * @param hasBegun whether the graph may hold a part of the input from an earlier run
  */
-record Closure(String id, String note, List<String> replaced) {
+record Closure(String id, String note, List<String> replaced, boolean hasBegun) {
   /** For input that leaves the graph open. */
-  static final Closure NONE = new Closure("", "", List.of());
+  static final Closure NONE = new Closure("", "", List.of(), false);
 
   private static final String MARK =
       "MATCH (m:%s {id: '%s'})".formatted(HalfLoaded.MARK.label(), HalfLoaded.MARK.id());
@@ -76,11 +77,16 @@ record Closure(String id, String note, List<String> replaced) {
   }
 
   Closure withNote(String other) {
-    return new Closure(id, other, replaced);
+    return new Closure(id, other, replaced, hasBegun);
   }
 
   List<Change> close() {
     return equals(NONE) ? List.of() : List.of(set(note));
+  }
+
+  /** For a run that has loaded nothing. */
+  List<Change> undo() {
+    return hasBegun ? List.of() : open();
   }
 
   List<Change> open() {

@@ -121,10 +121,14 @@ final class EarlierEdges {
     types = census.typesOfUnnamedRows();
     inUse = types.stream().filter(this::mayBeInUse).toList();
     if (types.stream().anyMatch(census::hasMergingRows)) {
-      List<Source> merging = new ArrayList<>();
-      tables.stream().filter(table -> !table.keepsRowsApart()).forEach(merging::add);
+      // Only a rerun can find the values of a row that is kept apart.
+      List<Source> naming = new ArrayList<>();
+      tables.stream()
+          .filter(table -> !table.keepsRowsApart() || !inUse.isEmpty())
+          .forEach(naming::add);
       // The only row of an edge can't differ from the values that it sets.
-      addNamed(merging, census::hasSeveralRows);
+      addNamed(naming, census::hasSeveralRows);
+      census.numberAnew();
     }
     if (!inUse.isEmpty()) {
       addNamed(jsonLines, _ -> true);

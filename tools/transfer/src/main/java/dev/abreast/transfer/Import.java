@@ -279,7 +279,7 @@ public final class Import {
     List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
     Fence fence = bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look);
     Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
-    Closure closure = hasExport ? closureAmong(unfinished) : Closure.NONE;
+    Closure closure = hasExport ? closureAmong(unfinished, existing) : Closure.NONE;
     boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
     if (hasExport && !wasClosed && start == null && !hasBegun(existing)) {
       OldNodes.requireNone(client, http);
@@ -327,13 +327,17 @@ public final class Import {
   }
 
   /** Corrected input takes the place of a refused load, if it holds all that this has loaded. */
-  private Closure closureAmong(Map<String, String> unfinished) {
+  private Closure closureAmong(Map<String, String> unfinished, List<Bookmark> existing) {
     List<String> corrected =
         unfinished.entrySet().stream()
             .filter(load -> reruns.beginsWith(load.getValue()))
             .map(Map.Entry::getKey)
             .toList();
-    return new Closure(bookmark(null).id(), "", corrected);
+    Bookmark own = bookmark(null);
+    boolean wasOnlyClaimed = own.findIn(existing).filter(Bookmark::isUnused).isPresent();
+    boolean hasBegun =
+        !corrected.isEmpty() || (unfinished.containsKey(own.id()) && !wasOnlyClaimed);
+    return new Closure(own.id(), "", corrected, hasBegun);
   }
 
   /** A refused line leaves the graph closed, unless nothing of an export can have been loaded. */

@@ -12,6 +12,7 @@ import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
@@ -193,12 +194,23 @@ final class Loader {
         : null;
   }
 
-  /** Only HTTP adds nothing to a commit. Returns its refusal, or null. */
+  /**
+   * Sends a commit that has no guard of its own by HTTP, which adds nothing to its size. Returns
+   * its refusal, or null.
+   */
   private @Nullable Failure post(String path, Commit commit) {
+    byte[] guarded =
+        RequestJson.encodeCommit(new Commit(List.of(claim.isHeld()), commit.changes()));
     try {
-      var _ = http.post(path, RequestJson.encodeCommit(commit));
+      var _ =
+          http.post(
+              path,
+              guarded.length <= Limits.REQUEST_BYTES ? guarded : RequestJson.encodeCommit(commit));
       return null;
     } catch (AbreastException refused) {
+      if (refused.code() == ErrorCode.GUARD_FAILED) {
+        throw Claim.lost();
+      }
       return refused.failure();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -263,7 +275,7 @@ final class Loader {
             when failure.code() == ErrorCode.GUARD_FAILED && failure.index() == 0 -> {
           if (oldest.isFirstInFlight()) {
             Commit line = oldest.step().batch().commit();
-            if (line.retryKey() == null) {
+            if (line.retryKey() == null || line.changes().stream().noneMatch(Loader::mayEndClaim)) {
               throw Claim.lost();
             }
             claim.putBack(oldest.step().number(), Receipt.of(line));
@@ -288,6 +300,11 @@ final class Loader {
         }
       }
     }
+  }
+
+  private static boolean mayEndClaim(Change change) {
+    return change instanceof Change.Cypher
+        || (change instanceof Change.Delete(var vertex) && vertex.label().equals(Bookmark.LABEL));
   }
 
   /** Whether it may take the bookmark for the user's data. Only the cluster knows a name's text. */

@@ -67,7 +67,8 @@ public final class Restore {
             : new Closure(
                 bookmark.id(),
                 graph.definitions().policies().isEmpty() ? "" : WITH_POLICIES,
-                others.stream().map(Bookmark::id).toList());
+                others.stream().map(Bookmark::id).toList(),
+                hasBegun);
     Claim claim =
         Claim.take(
             client, bookmark, existing, earlier.isPresent(), others, List.of(), null, closure);
