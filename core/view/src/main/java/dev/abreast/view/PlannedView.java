@@ -2,6 +2,7 @@ package dev.abreast.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
@@ -10,6 +11,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.view.leeway.Leeway;
 import dev.abreast.view.leeway.LeewaySearch;
 import dev.abreast.view.leeway.Remainder;
+import dev.abreast.view.operator.Output;
 import dev.abreast.view.operator.PendingChanges;
 import dev.abreast.view.operator.Surprise;
 import dev.abreast.view.operator.nested.PartJoin;
@@ -44,10 +46,14 @@ final class PlannedView implements View {
   /** What it runs: the key, or the query's searched form once that query has failed. */
   private ShapeKey form;
 
+  /** The error of the listed form, if that has made this advance turn to the searched one. */
+  private @Nullable QueryError searchedError;
+
   /**
-   * Whether the listed form has failed in this advance, so that only the searched one can answer.
+   * An error of the listed form whose search has passed a limit. That took a whole limit's work, so
+   * it is not tried again while this error lasts.
    */
-  private boolean needsSearchedForm;
+  private @Nullable QueryError unsettledError;
 
   /** What each advance needs of the key, which would cost it a cache miss. */
   private final List<String> columns;
@@ -217,7 +223,7 @@ final class PlannedView implements View {
     }
     pipeline.begin(from, to, clockMillis, touches == null ? NO_TOUCHES : touches, outputs(parts));
     touches = null;
-    needsSearchedForm = false;
+    searchedError = null;
     hasSecondTry = hasBegun || pipeline.isHinted() || hasCoarseKeys();
     hasBegun = true;
   }
@@ -266,10 +272,7 @@ final class PlannedView implements View {
         tryAfresh(requireNonNull(pipeline.target()));
         return false;
       }
-      // A read would begin with the listed form, which may no longer fail.
-      boolean mayList = !form.equals(key) && !needsSearchedForm;
-      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && mayList) {
-        changeForm(key, target);
+      if (failure.code() == ErrorCode.TOO_EXPENSIVE && target != null && listAgain(target)) {
         return false;
       }
       pipeline.clear();
@@ -315,7 +318,11 @@ final class PlannedView implements View {
     }
     mayHaveChanged = false;
     int serial = result == null ? 0 : result.serial + 1;
-    SortedResult next = new SortedResult(columns, pipeline.output(), rowLimit, causes, serial);
+    Output output = pipeline.output();
+    if (unsettledError != null) {
+      output = output.failingWith(unsettledError.unsettled());
+    }
+    SortedResult next = new SortedResult(columns, output, rowLimit, causes, serial);
     if (result != null
         && (columns.isEmpty()
             ? next.isSamePartAs(result, key.shape.orderingColumns)
@@ -452,6 +459,10 @@ final class PlannedView implements View {
       return false;
     }
     var error = pipeline.output().error();
+    if (error != null && error.equals(unsettledError)) {
+      return false;
+    }
+    unsettledError = null;
     if (error == null || error.isAfter(query.lastSearchedStage())) {
       return false;
     }
@@ -464,8 +475,21 @@ final class PlannedView implements View {
     }
     // Its parts would be others than those that the advance was given.
     stopSharing();
-    needsSearchedForm = true;
+    searchedError = error;
     changeForm(searched, target);
+    return true;
+  }
+
+  /**
+   * Gives up a searched form that has passed a limit, and says so. The listed one may no longer
+   * fail, and else its error stands. If an index was missing, the caller gets to build that first.
+   */
+  private boolean listAgain(Pipeline.Target target) {
+    if (form.equals(key) || (searchedError != null && !pipeline.missedIndexes().isEmpty())) {
+      return false;
+    }
+    unsettledError = searchedError;
+    changeForm(key, target);
     return true;
   }
 

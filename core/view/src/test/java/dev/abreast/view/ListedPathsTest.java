@@ -3,9 +3,8 @@ package dev.abreast.view;
 import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.abreast.model.AbreastException;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
@@ -268,7 +267,7 @@ class ListedPathsTest {
   }
 
   @Test
-  void aSearchThatPassesALimitEndsAViewAsItDoesARead() {
+  void aSearchThatPassesALimitLeavesTheErrorUntilItIsMended() {
     Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
     var key =
         planner.key(
@@ -282,10 +281,18 @@ class ListedPathsTest {
       assertThat(watched.catchUp().rows()).hasSize(1);
 
       roads.commit(road(-1, -2, 0L));
-      assertThatThrownBy(watched::catchUp)
-          .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
-      assertThatThrownBy(() -> Watched.read(planner, key, roads.graph.pinNewest()))
-          .isInstanceOfSatisfying(AbreastException.class, ListedPathsTest::assertTooExpensive);
+      Failure failure = watched.catchUp().failure();
+      assertThat(failure)
+          .isEqualTo(new QueryError("division by zero").unsettled().failure())
+          .isEqualTo(Watched.read(planner, key, roads.graph.pinNewest()).failure());
+
+      long work = watched.view.work();
+      roads.commit(setDocks(-4, 1), road(-2, -4, 1L));
+      assertThat(watched.catchUp().failure()).isEqualTo(failure);
+      assertThat(watched.view.work() - work).isLessThan(1000);
+
+      roads.commit(road(-1, -2, 1L));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(12L));
     }
   }
 
@@ -340,6 +347,12 @@ class ListedPathsTest {
       }
       assertThat(watched.catchUp().rows()).hasSize(1);
 
+      roads.commit(road(-1, -2, 0L));
+      assertThat(watched.catchUp().failure())
+          .isEqualTo(new QueryError("division by zero").unsettled().failure());
+      roads.commit(road(-1, -2, 1L));
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
       for (int id = 1; id <= far; id++) {
         roads.commit(Warehouse.unlink(depot(id - 1), "ROAD", depot(id)));
       }
@@ -348,10 +361,6 @@ class ListedPathsTest {
       assertThat(read.failure()).isNull();
       assertThat(watched.catchUp().toMemberResult()).isEqualTo(read.toMemberResult());
     }
-  }
-
-  private static void assertTooExpensive(AbreastException failure) {
-    assertThat(failure.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
   }
 
   private static Change setDocks(long id, long docks) {

@@ -45,6 +45,10 @@ public class Output {
     return error;
   }
 
+  public final Output failingWith(QueryError other) {
+    return new Output(other, rows, columns);
+  }
+
   public final RowTree tree() {
     return rows;
   }
