@@ -48,8 +48,8 @@ public interface Query {
    * Cypher.Source#searched}.
    *
    * <p>Both forms must give the same rows wherever the listed one doesn't fail, since a view stays
-   * in the searched one. A query whose text reads a claim therefore has none: a permission turns an
-   * error into a rejected row.
+   * in the searched one. So it searches no chain inside a permission, which turns an error into a
+   * rejected row.
    */
   default boolean hasSearchedForm() {
     return lastSearchedStage() != NOTHING_SEARCHED;

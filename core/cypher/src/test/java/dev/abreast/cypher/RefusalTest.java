@@ -216,6 +216,14 @@ final class RefusalTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE p = (:A), (p:B)", "CREATE p = (:A), (:B)-[p:R]->(:C)"})
+  void aNewPathsNameIsTakenExceptInOldLogs(String statement) {
+    assertThatThrownBy(() -> Cypher.parseWriting(statement))
+        .hasMessageContaining("`p` is already defined");
+    assertThat(Cypher.parseWriting(statement, Edition.FIFTH).reads().columns()).isEmpty();
+  }
+
   @Test
   void aChainThatNeedsNoSearchGetsNoneThatWouldGrowTooLarge() {
     Block query = Cypher.parse(nestedPathTests("(n)-[:R*1..9]->()", 15) + " RETURN n").shape();

@@ -1,8 +1,5 @@
 package dev.abreast.server;
 
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Limits;
 import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.port.Backend;
@@ -34,10 +31,7 @@ record DefinitionEndpoints(Backend backend, Definer definer) {
   CompletableFuture<Reply> define(Route.Body body, Mode mode) {
     byte[] file = body.bytes();
     RetryKey key = body.retryKey();
-    if (file.length > Limits.DEFINITION_BYTES) {
-      throw new AbreastException(
-          ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
-    }
+    DefinitionRules.requireWithinLimit(file);
     long since = body.unchangedSince();
     return CompletableFuture.supplyAsync(() -> DefinitionRules.checked(file), backend.background())
         .thenCompose(given -> definer.define(new DefinitionChange(given, mode), key, since))

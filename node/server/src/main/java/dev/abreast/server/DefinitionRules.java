@@ -11,6 +11,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.protocol.RequestJson;
@@ -33,6 +34,14 @@ public final class DefinitionRules {
   private static final Pattern LIKE_PARAMETER = Pattern.compile("\"(\\$[A-Za-z_][\\w.]*)\"(?!:)");
 
   private DefinitionRules() {}
+
+  /** Throws if a file is too long to be read. */
+  public static void requireWithinLimit(byte[] file) {
+    if (file.length > Limits.DEFINITION_BYTES) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE, "definitions have at most " + Limits.DEFINITION_BYTES + " bytes");
+    }
+  }
 
   /** Reads a file, and throws if one of its definitions is faulty by itself. */
   public static Map<String, @Nullable Definition> checked(byte[] file) {

@@ -142,7 +142,9 @@ final class DefineCommand implements Callable<Integer> {
 
   private static byte[] read(Path file) throws IOException {
     try (InputStream in = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-      return in.readNBytes(Limits.DEFINITION_BYTES + 1);
+      byte[] json = in.readNBytes(Limits.DEFINITION_BYTES + 1);
+      DefinitionRules.requireWithinLimit(json);
+      return json;
     }
   }
 

@@ -134,12 +134,6 @@ public final class Checker {
       shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
     int lastSearchedStage = Query.NOTHING_SEARCHED;
-    if (searchesShortChains) {
-      Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
-      shape = Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests).query();
-    } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH) && !readsClaim()) {
-      lastSearchedStage = lastSearchedStage(shape, writes);
-    }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
       if (names.contains(Policies.PARAMETER)) {
@@ -151,6 +145,17 @@ public final class Checker {
               : Policies.decode(policies);
       if (applied.use() != Policies.Use.OWN && readsClaim()) {
         shape = new PlainForms(this, applied.policies()).protect(shape, writes);
+        if (!isStrict) {
+          shape = new ForbiddenSteps(typing).statement(shape, writes);
+        }
+      }
+      // Both forms have the same permissions. A search would lose the errors of strict ones.
+      if (searchesShortChains) {
+        Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
+        shape =
+            Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests).query();
+      } else if (patterns.hasShortChain && !(isStrict && readsClaim())) {
+        lastSearchedStage = lastSearchedStage(shape, writes);
       }
       if (policies != null) {
         addsPolicies = true;

@@ -60,8 +60,7 @@ final class StepTests {
         tests.add(isPermission ? Expr.Tentative.orFalse(step) : step);
         if (list.equals(vertices())) {
           repeated.add(condition);
-          Expr first = new Expr.ListOf(List.of(hop.left()));
-          Expr start = condition.mapOperands(operand -> operand.equals(list) ? first : operand);
+          Expr start = condition.mapOperands(operand -> operand.equals(list) ? start() : operand);
           rest.add(isPermission ? Expr.Tentative.orFalse(start) : start);
           if (barrier.first().contains(condition)) {
             firstOfStart.add(rest.getLast());
@@ -98,15 +97,32 @@ final class StepTests {
 
   /** An all() or none() of the hop's edges or vertices as what each must pass, or else null. */
   private @Nullable Expr ofEachStep(Expr condition) {
-    if (condition instanceof Expr.Quantified(var quantifier, var element, var list, var test)
-        && quantifier != Quantifier.ANY
-        && quantifier != Quantifier.SINGLE
-        && roleOf(list) != null
-        && !readsChain(List.of(test))) {
-      Expr step = quantifier == Quantifier.NONE ? new Expr.Unary(UnaryOperator.NOT, test) : test;
-      return new Expr.Quantified(Quantifier.EACH, element, list, step);
+    if (condition instanceof Expr.Quantified loop
+        && isOfEach(loop)
+        && roleOf(loop.list()) != null
+        && !readsChain(List.of(loop.test()))) {
+      return new Expr.Quantified(Quantifier.EACH, loop.element(), loop.list(), stepOf(loop));
     }
     return null;
+  }
+
+  /** Whether a condition tests each step, or is what a search has left of one for its start. */
+  boolean isTest(Expr condition) {
+    return ofEachStep(condition) != null
+        || (condition instanceof Expr.Quantified loop
+            && isOfEach(loop)
+            && loop.list().equals(start()));
+  }
+
+  private static boolean isOfEach(Expr.Quantified loop) {
+    return loop.quantifier() != Quantifier.ANY && loop.quantifier() != Quantifier.SINGLE;
+  }
+
+  /** What each element of an all() or a none() must pass. */
+  static Expr stepOf(Expr.Quantified loop) {
+    return loop.quantifier() == Quantifier.NONE
+        ? new Expr.Unary(UnaryOperator.NOT, loop.test())
+        : loop.test();
   }
 
   boolean readsChain(List<Expr> expressions) {
@@ -127,6 +143,10 @@ final class StepTests {
       return Search.Role.RIGHT;
     }
     return list.equals(RepeatedStep.listOf(Search.Role.LEFT, hop)) ? Search.Role.LEFT : null;
+  }
+
+  private Expr start() {
+    return new Expr.ListOf(List.of(hop.left()));
   }
 
   private Expr vertices() {

@@ -201,8 +201,7 @@ final class Writes {
     if (syntax.variable() != null) {
       String name = Literals.name(syntax.variable());
       Variable path = checker.variable(name, Types.PATH, syntax);
-      if (scope.find(name) != null
-          || paths.stream().anyMatch(other -> other.variable().name().equals(name))) {
+      if (scope.find(name) != null || isPath(name)) {
         throw Position.of(syntax).bad(Literals.quote(name) + " is already defined");
       }
       paths.add(
@@ -211,6 +210,11 @@ final class Writes {
               new Expr.Call(
                   ScalarFunction.PATH_OF, List.of(start, new Expr.ListOf(List.copyOf(edges))))));
     }
+  }
+
+  /** Whether a path of this clause has a name, which the scope gets only at its end. */
+  private boolean isPath(String name) {
+    return paths.stream().anyMatch(path -> path.variable().name().equals(name));
   }
 
   private Variable vertex(FillerContext syntax, boolean standsAlone) {
@@ -298,6 +302,9 @@ final class Writes {
 
   private Variable declare(@Nullable VariableContext name, Types types, ParserRuleContext at) {
     Variable variable = checker.variable(name == null ? null : Literals.name(name), types, at);
+    if (name != null && checker.edition.atLeast(Edition.SIXTH) && isPath(variable.name())) {
+      throw Position.of(name).bad(Literals.quote(variable.name()) + " is already defined");
+    }
     scope = name == null ? scope : scope.declare(variable.name(), variable, name);
     added.add(variable);
     return variable;

@@ -71,7 +71,8 @@ public final class QueryError extends RuntimeException implements Comparable<Que
 
   /** This error of a query whose searched form, which might not fail, has passed a limit. */
   public QueryError unsettled() {
-    String doubt = "; that may be only on a longer path, but the search for the shortest is too expensive";
+    String doubt =
+        "; that may be only on a longer path, but the search for the shortest is too expensive";
     return new QueryError(stage, text + doubt, isOfFilter);
   }
 
