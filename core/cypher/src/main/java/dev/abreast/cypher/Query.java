@@ -11,6 +11,15 @@ public interface Query {
   /** A stage before that of any error. */
   int NOTHING_SEARCHED = -1;
 
+  /** The parameter with the key after which a page of a long list begins. */
+  String AFTER = "after";
+
+  /** The parameter with the key at which it ends. */
+  String UNTIL = "until";
+
+  /** The parameter with the ends of all pages: see {@link Cypher#forStrays}. */
+  String PAGE_ENDS = "abreast_ends";
+
   /**
    * The parameter that holds a token's claims. {@code $auth.x} is a parameter of its own, {@code
    * auth.x}.

@@ -14,9 +14,8 @@ import picocli.CommandLine;
 class DefineCommandTest {
   @Test
   void aCheckNamesTheLimitThatAFilePasses(@TempDir Path folder) throws Exception {
-    String json = "{\"long\": {\"query\": \"RETURN 1%s\"}}";
     Path file = folder.resolve("names.json");
-    Files.writeString(file, json.formatted(" ".repeat(Limits.DEFINITION_BYTES)));
+    Files.writeString(file, "{" + " ".repeat(Limits.DEFINITION_BYTES) + "}");
     var command =
         CommandLine.populateCommand(new DefineCommand(), "--check", "--replace", file.toString());
 

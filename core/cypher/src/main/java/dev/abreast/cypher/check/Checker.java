@@ -50,6 +50,7 @@ public final class Checker {
   private int stages;
 
   private boolean addsPolicies;
+  private boolean findsStrays;
 
   /** Whether it makes the {@linkplain Query#hasSearchedForm searched form}. */
   private final boolean searchesShortChains;
@@ -65,6 +66,7 @@ public final class Checker {
    *
    * @param policies as {@link Policies#parameter} gives them
    * @param isStrict whether a permission in the text that fails is an error
+   * @param findsStrays whether it is narrowed to its {@link Strays}
    * @throws AbreastException with the line and column of the first fault
    */
   public static Query check(
@@ -73,11 +75,13 @@ public final class Checker {
       @Nullable String policies,
       boolean isStrict,
       boolean isOfCommit,
+      boolean findsStrays,
       boolean isSearchedForm) {
     Checker checker = new Checker(edition, isSearchedForm);
     checker.isOfCommit = isOfCommit || isStrict;
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
+    checker.findsStrays = findsStrays;
     return checker.finish(syntax, body, new ArrayList<>(), policies, isStrict);
   }
 
@@ -130,6 +134,9 @@ public final class Checker {
       boolean isStrict) {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
+    if (findsStrays) {
+      shape = Strays.of(shape, this, syntax);
+    }
     if (!patterns.longChains.isEmpty()) {
       shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
