@@ -13,7 +13,7 @@ All of them were models. None of these has a script. They come from reading, unl
 
 - Released indexes of constraints may fill the 256 places, and long label names on a small heap may get `graph_full` where level 9 reused names.
 - With 24 large `unchanged` guards on 256 MiB, about half got `too_expensive` (seen). Eight runaway guards take 20 s to refuse (seen).
-- A long list fails up to twice as early as it did if a later row's expression fails (seen). `define --check` calls a file of over 1 MiB broken JSON (seen). `CREATE p = (:A), (p:B)` is accepted (seen).
+- A long list fails up to twice as early as it did if a later row's expression fails (seen).
 - An import of a hub with 150,000 rows and 3,000 edge types took over 100 s, also on 0.9.1 (seen). Deleting a vertex costs time for every edge type of each neighbour, and stalled the log for 45 s on an overloaded machine (seen).
 - The client's baseline for late pushes may stay too high after a slow spell.
 - Nodes still name a retired node after 25 s (seen). A node with no room for an uncut list keeps its last rows waiting, and groups turn stale behind one commit that takes over 1.5 s to upload.

@@ -1,4 +1,4 @@
-// A permission asks for a way from the console's depot, and a test fails on a detour. No path has over two edges,
+// A permission asks under CASE for a way from the console's depot, and a test fails on a detour. No path has over two edges,
 // yet `*1..` shows the row and `*1..5` hides it.
 // Good: both spellings give the same rows. CONTROL=1 gives the detour no edge of 0 km, so that nothing fails.
 const { CONTROL, define, log, run, securedCluster, settle, signIn } = require("../lib");
@@ -12,7 +12,8 @@ run(async () => {
   const reached = (length) => ({
     console: true,
     query: `MATCH (z:Depot)
-      WHERE EXISTS { (:Depot {carrier: $auth.carrier})-[r:ROUTE${length} WHERE 10 / r.km > 1]->(z) } RETURN z.id`,
+      WHERE CASE WHEN EXISTS { (:Depot {carrier: $auth.carrier})-[r:ROUTE${length} WHERE 10 / r.km > 1]->(z) }
+        THEN true ELSE false END RETURN z.id`,
   });
   await define(node, { unbounded: reached("*1.."), bounded: reached("*1..5") });
   const bolt = await signIn(node, "console", "ann", { carrier: "bolt" });

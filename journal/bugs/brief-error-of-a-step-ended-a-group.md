@@ -1,0 +1,23 @@
+# A brief error of a chain's step ended a group
+
+## Who found it
+A tester of joins, a model. Release 0.9.2 has the bug, and 0.9.1 does not.
+
+## How it showed
+One edge had 0 km for one revision, under `-[r*1..3 WHERE 10 / r.km > 1]->(z)-[:ROUTE]->(y)` on 60,000 edges. The group ended with `too_expensive`.
+
+## Cause
+A query that fails turns to its [searched form](bound-changed-a-paths-error.md), to learn whether the error is on a shortest path. That form can cost far more than the listing, and its refusal ended the view.
+
+## Fix
+If the search passes a limit, the view or read lists again and gives the listing's error as `query_failed`. The message adds that the search was too expensive.
+The view searches again once that error has changed or gone, and not at every advance, since each try may take a whole limit's work. A node still gets to build a missing index for the search first.
+
+We considered cheaper exact forms, such as a search for each path that fails. Each can cost more than the listing on some graph, so each would still end some groups.
+
+## Test
+`ListedPathsTest.aSearchThatPassesALimitLeavesTheErrorUntilItIsMended` replaces a test that expected the end. `aViewWhoseSearchOutgrowsALimitListsAgainUntilItFailsAgain` shows that a later error is searched again.
+
+## Cost
+The group is late while it tries the search. While one error lasts, a view doesn't notice that the search has become affordable, so a new read may then give rows. Its message says that a limit is the reason.
+A statement still gets `too_expensive`, and is refused either way.
