@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Quantifier;
@@ -40,6 +41,7 @@ final class ForbiddenSteps extends Traversal {
     List<Expr> permissions = next.barrier().permissions();
     boolean asks =
         next.conditions().stream()
+            .flatMap(Parts::of)
             .anyMatch(
                 each -> each instanceof Expr.Case test && InnerFilters.onlySteersErrors(test));
     return asks

@@ -48,7 +48,9 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
    */
   public Member resolve(Member asked, Definitions definitions) {
     Member list = resolve(asked, definitions, Cypher::parse);
-    if (this == BOUND || !asked.params().containsKey(Query.PAGE_ENDS) || !isCutByCaller(asked, list, definitions)) {
+    if (this == BOUND
+        || !asked.params().containsKey(Query.PAGE_ENDS)
+        || !isCutByCaller(asked, list, definitions)) {
       return list;
     }
     Member strays = new Member(Cypher.forStrays(list.query()), list.params());
