@@ -113,9 +113,14 @@ export class Load {
   /** Sends thousands of commits down one connection at once. */
   async flood() {
     const writer = `flood-${now()}`;
-    const connection = await this.#connect(writer);
-    const send = (seq) => this.#settle(marked(randomBody(), writer, seq + 1), connection);
-    this.#writers.push(...times(3000, send));
+    const connected = this.#connect(writer);
+    const sendAll = (connection) =>
+      Promise.all(
+        times(3000, (seq) => this.#settle(marked(randomBody(), writer, seq + 1), connection)),
+      );
+    // It counts as a writer while it connects, so that the last reads wait for its commits.
+    this.#writers.push(connected.then(sendAll));
+    await connected;
   }
 
   /** Lets the commits and the consoles finish, then reads the whole graph from every node. */

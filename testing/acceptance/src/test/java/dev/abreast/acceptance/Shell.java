@@ -83,7 +83,8 @@ final class Shell implements AutoCloseable {
             .redirectOutput(stdout.toFile())
             .redirectError(stderr.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("ABREAST_"));
-    // A killed program leaves its temporary files, so they go into the folder that the test deletes.
+    // A killed program leaves its temporary files, so they go into the folder that the test
+    // deletes.
     builder.environment().put("ABREAST_JAVA_OPTS", "-Xmx1g -Djava.io.tmpdir=" + folder);
     Process process = builder.start();
     process.getOutputStream().close();

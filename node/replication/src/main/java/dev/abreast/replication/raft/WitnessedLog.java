@@ -32,8 +32,10 @@ public final class WitnessedLog {
   }
 
   private boolean mayBeAmbiguousUpTo(long checkpointIndex, StateMachine machine) {
+    // The log is empty if the checkpoint was copied or restored.
+    long last = Math.min(checkpointIndex, disk.log().getLastLogIndex());
     try {
-      return machine.mayBeAmbiguous(entries(disk.log().getFirstLogIndex(), checkpointIndex));
+      return machine.mayBeAmbiguous(entries(disk.log().getFirstLogIndex(), last));
     } catch (UncheckedIOException _) {
       // This voter doesn't need those entries, so their damage must not stop it.
       return true;

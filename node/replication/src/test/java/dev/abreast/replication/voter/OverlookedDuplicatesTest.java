@@ -72,6 +72,22 @@ class OverlookedDuplicatesTest extends VotersTestBase {
   }
 
   @Test
+  void aFolderWithACheckpointAndNoLogStartsAndCanBeRecovered() throws IOException {
+    Node only = voters.add();
+    Head before = applyAccepting(0b0000, only);
+    for (int recoveries = 0; recoveries < 2; recoveries++) {
+      try (DataFolder folder = DataFolder.open(only.path)) {
+        assertThat(NewCluster.recover(folder).revision()).isEqualTo(before.revision());
+      }
+    }
+
+    only.start().awaitRevision(before.revision());
+
+    assertThat(Voters.submit(only.voter, shipment(8)).join().toString())
+        .contains("as another SHIPS does");
+  }
+
+  @Test
   void itAcceptsNoMoreWhileItsClusterStaysAtLevelEight() throws IOException {
     Node only = voters.add();
     reopen(
