@@ -17,6 +17,8 @@ A commit with `search()` [waits](level-two-guard-disagrees-with-read.md) for lev
 Below level 8, a node hashes those doubles in the old spelling. At any level, it answers `seq_reused` to such a commit only after it has tried the other spelling too.
 Going back to the JDK's spelling was rejected, since it would only have moved the fault to upgrades from 0.9.0 and 0.9.1.
 
+A later tester of the operator's tools, a model, found that this missed such a number as a point's coordinate. `OldSpelling` now looks into points too.
+
 ## Test
 `UpgradeCheckTest`, and `DefinerTest.theLogRefusesWhatItsLevelLacksThoughTheNodesGraphIsEmpty`.
 

@@ -2,6 +2,7 @@ package dev.abreast.protocol;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.abreast.model.Point;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,11 @@ public final class OldSpelling {
 
   private OldSpelling() {}
 
-  /** Whether a value is such a number. */
+  /** Whether a value is such a number, or a point that has one. */
   public static boolean differsFor(@Nullable Object value) {
+    if (value instanceof Point point) {
+      return differsFor(point.x()) || differsFor(point.y()) || differsFor(point.z());
+    }
     return value instanceof Double number
         && Math.abs(number) < Double.MIN_NORMAL
         && NUMBERS.contains(Math.abs(number));

@@ -21,6 +21,7 @@ import dev.abreast.model.Guard;
 import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Point;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -196,6 +197,19 @@ class UpgradeCheckTest {
     assertThat(send(commit)).isInstanceOf(Committed.class).isEqualTo(first);
     assertThat(send(statement("CREATE (:A {n: $n})", Map.of("n", tiny.reversed()))).toString())
         .contains("for another commit");
+  }
+
+  @Test
+  void aPointWithATinyCoordinateHasTheHashOfItsLevelsRelease() {
+    Point place = new Point(false, Double.MIN_VALUE, 1, null);
+    Commit commit = statement("CREATE (:A {n: $n})", Map.of("n", place));
+    graph.raiseLevel(FeatureLevel.SEVEN);
+    assertThat(CommitFormat.hashOf(encode(graph, Grant.UNRESTRICTED, commit).bytes()))
+        .isNotEqualTo(CommitFormat.hashOf(CommitCodec.encode(commit)));
+    Outcome first = send(commit);
+
+    graph.raiseLevel(FeatureLevel.EIGHT);
+    assertThat(send(commit)).isInstanceOf(Committed.class).isEqualTo(first);
   }
 
   private static Commit statement(String text, Map<String, @Nullable Object> params) {
