@@ -2,7 +2,16 @@
 const { sleep, until } = require("./harness");
 const { snapshot } = require("./disks");
 const { network } = require("./network");
-const { release, startNode, mustBeReady, cluster, addVoter } = require("./nodes");
+const {
+  release,
+  startNode,
+  mustBeReady,
+  cluster,
+  leader,
+  cli,
+  addVoter,
+  removeVoter,
+} = require("./nodes");
 const { commit, mustCommit } = require("./requests");
 
 /** Stops a node of an earlier release, and starts this build on its folder. */
@@ -95,4 +104,38 @@ async function grownFromTwo() {
   return { pair, others, putBack, refunds };
 }
 
-module.exports = { upgrade, upgradeInTurn, halfUpgraded, grownFromOne, grownFromTwo };
+/**
+ * Release 0.3.0 adds a third voter, and removes the first two, one of them while it is down. The one that stays has two payments, and is upgraded.
+ * With `missesEpoch`, its feed is held up until it is alone, so it never hears the cluster's epoch.
+ */
+async function leftAloneByOldRelease({ missesEpoch }) {
+  const net = await network(3);
+  const [a, b, only] = net.nodes;
+  for (const n of net.nodes) n.launcher = release("0.3.0");
+  await mustBeReady(a.start([0, 1]), b.start([0, 1]));
+  // That release changes the voters only through its leader.
+  const first = await leader([a, b]);
+  const removed = first === a ? b : a;
+  await mustCommit(first, [{ put: ["Payment", 1] }]);
+  if (missesEpoch) net.set(net.linksOf(only), { hold: true, onlyFeed: true });
+  await addVoter(only.start([0, 1, 2]), first);
+  await removed.stop("SIGTERM");
+  const remove = async () =>
+    !(await cli("voters", "remove", removed.addressOf(removed.i), "--url", first.url)).rc;
+  await until(remove, 60000, "the removal");
+  await removeVoter(first, first);
+  await first.stop();
+  net.heal();
+  await mustCommit(only, [{ put: ["Payment", 2] }]);
+  await mustBeReady(await upgrade(only, [2]));
+  return { only, removed };
+}
+
+module.exports = {
+  upgrade,
+  upgradeInTurn,
+  halfUpgraded,
+  grownFromOne,
+  grownFromTwo,
+  leftAloneByOldRelease,
+};

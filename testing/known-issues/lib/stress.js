@@ -1,4 +1,5 @@
 // Small nodes, and ways to tell whether one has died or stalled.
+const fs = require("node:fs");
 const { sleep, list } = require("./harness");
 const { cluster, jvm } = require("./nodes");
 const { connect, commit, read } = require("./requests");
@@ -8,6 +9,13 @@ async function loneVoter(heap, { cores, ...settings } = {}) {
   const [n] = await cluster({ java: jvm(heap, cores), args: ["--graph-mib", "4000"], ...settings });
   return n;
 }
+
+/** The number of the last core that this process may use. */
+const lastCore = () =>
+  /Cpus_allowed_list:.*?(\d+)\n/.exec(fs.readFileSync("/proc/self/status", "utf8"))[1];
+
+/** The settings of a node that runs on that core alone. */
+const onLastCore = (heap) => ({ java: jvm(heap, 1), shell: `taskset -pc ${lastCore()} $$` });
 
 function fate(n) {
   if (n.up) return "runs";
@@ -42,4 +50,4 @@ function largeWriters(n, { count, bytes, restMs }) {
   return writers;
 }
 
-module.exports = { loneVoter, fate, serves, largeWriters };
+module.exports = { loneVoter, lastCore, onLastCore, fate, serves, largeWriters };
