@@ -3,7 +3,7 @@
 Each file records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time,
 and [the manual](../README.md#manual) describes today's.
 
-[bugs/](bugs/) has a short file for each fixed bug.
+[bugs/](bugs/) has a short file for each bug, fixed or open.
 
 ## The job and its shape
 

@@ -14,6 +14,7 @@ They end with `overloaded`, so their clients subscribe again, [once](runaway-gro
 
 ## Test
 `SharingTest.aViewThatEndsUntriedIsNotCalledTooExpensive` failed before.
+`testing/known-issues/tenants/cheap-view-ends-with-a-shared-part.js` shows what is left.
 
 ## Cost
 A cheap view still ends as `too_expensive` if three more fail before it at its second try.

@@ -21,6 +21,7 @@ The refusal stays for unique values of edges, and if something else has changed 
 
 ## Test
 `ImportRerunTest`: `rowsThatPassOnAUniqueValueCanBeLoadedAgain`, `aRerunTakesNoUniqueValueBack` and `aNewFileThatClaimsATakenValueIsRefusedThoughItGivesItBack`.
+`testing/known-issues/connectors/rerun-is-refused-at-an-edges-unique-value.js` shows what is left.
 
 ## Cost
 In a graph with a unique constraint, an import reads its files of vertices and commits once more, or up to four times if they change a unique value. That was not measured.

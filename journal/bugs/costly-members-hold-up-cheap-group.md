@@ -20,6 +20,7 @@ Letting every view begin whose last advance was cheap was rejected, since all wo
 ## Test
 
 `FullNodeDelayTest` failed before. `HeapAccountTest` guards the other side.
+`testing/known-issues/tenants/costly-members-hold-up-cheap-group.js` shows the wait of a larger result.
 
 ## Cost
 

@@ -21,6 +21,7 @@ Earlier releases count the marks as batches, so the bookmark of such a file has 
 ## Test
 
 `CutExportTest`, and `ImportRerunTest.aCountThatIncludesTheFirstLineOfAnExportIsNotGoneOnFrom`. The audit planted its bug in a backup by dropping the export's last line, which now changes nothing, so it drops the last line that has changes.
+`testing/known-issues/connectors/cut-early-export-loads-as-whole.js` shows what is left.
 
 ## Cost
 

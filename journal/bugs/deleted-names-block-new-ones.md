@@ -19,6 +19,7 @@ A name of up to 64 bytes may always replace an unused one, if the names in use f
 ## Test
 
 `NamesTest.deletedNamesThatOutgrowASmallerHeapDoNotBlockOrdinaryNewOnes`.
+`testing/known-issues/staying-up/unused-names-block-a-long-one.js` shows what is left.
 
 ## Cost
 

@@ -14,6 +14,7 @@ A file cuts only what fits no request. Such a vertex still needs its constraints
 
 ## Test
 `ExportTest.aVertexThatFitsARequestIsOneChange`.
+`testing/known-issues/connectors/export-of-a-huge-vertex-breaks-a-constraint.js` shows what is left.
 
 ## Cost
 None.

@@ -19,6 +19,7 @@ A line that is too long now has whole coordinates without a fraction, which resc
 ## Test
 
 `OmissionsTest`, and `DataTest.aValueThatFitsOnlyAsItsClientSpeltItIsRefused`.
+`testing/known-issues/connectors/export-leaves-out-an-early-value.js` shows what is left.
 
 ## Cost
 

@@ -33,6 +33,7 @@ Work still tells, and so does an error that a hidden row's own values cause, as 
 ## Test
 
 `TenantsTest.aWrittenPermissionHidesValuesAsAPolicyDoes`, the cases of `ObjectionTest` on later clauses, and `FailingPermissionTest.aGuardThatWantsNoRowRefusesWhateverTheBound`.
+`testing/known-issues/tenants/filter-runs-before-a-further-subquery.js` and `testing/known-issues/tenants/later-permission-in-another-spelling-tells-a-price.js` show two forms that are left.
 
 ## Cost
 

@@ -22,6 +22,7 @@ Base64 would hold up to 12 MiB, but queries would then see two encodings in one 
 ## Test
 
 `FollowTest`: `aValueThatFitsNoVertexStopsIt` and `anArrayOfDoublesCountsByItsStoredSize`. They replace the two tests that asked for the cut.
+`testing/known-issues/connectors/value-of-over-16-mib-stops-follower.js` shows the stop.
 
 ## Cost
 

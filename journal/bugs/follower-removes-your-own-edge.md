@@ -31,6 +31,7 @@ One case stayed at first: a client's only keyless edge on a `NULL` foreign key w
 ## Test
 
 `FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge`, `anEdgeThatNothingTellsFromItsOwnStopsIt` and `theUsersOnlyEdgeIsNotTakenForThatOfAKeyThatIsNull`.
+`testing/known-issues/connectors/follower-removes-your-only-edge.js` shows what is left.
 
 ## Cost
 

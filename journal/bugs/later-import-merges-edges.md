@@ -28,6 +28,7 @@ Refusing both would break each job that reloads its files. Refusing only a file 
 
 ## Test
 `ImportRerunTest.aRowOverwritesAnEdgeWithNoKeyOnlyIfAskedTo` and `eachParallelEdgeIsComparedWithItsOwnRow`.
+`testing/known-issues/connectors/two-imports-merge-equal-edges.js` shows what is left.
 
 ## Cost
 A job that reloads edited edges with no key needs the option. If the graph has edges of a type already, the import reads its files once more, and makes a read for each batch. That was not measured.

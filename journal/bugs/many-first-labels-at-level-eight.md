@@ -16,6 +16,7 @@ A unique constraint that is on trial at level 8 still takes an index for each fi
 
 ## Test
 `ManyKeysTest.aCommitOfLevelEightAppliesWhateverTheHeap`, whose second case failed before the fix.
+`testing/known-issues/upgrade/trials-at-level-eight-end-a-voter.js` shows what is left.
 
 ## Cost
 None is known. Speed was not measured.

@@ -22,6 +22,7 @@ Only reminders are rationed, and each 256 bytes of pushes now earn one more. So 
 
 `WatchTest.eachOfManyGroupsOfAFullSocketHearsOfItsLagAtItsNextSweep` and `manyGroupsHearOfTheirLagEachSecondWhileTheirFullSocketCarriesPushes`.
 `aSocketThatCarriesNothingIsNotFilledWithNotices` checks the bound, and passed before too.
+`testing/known-issues/clients/slow-link-spaces-out-reminders.js` shows what is left.
 
 ## Cost
 

@@ -17,6 +17,7 @@ A long name is also [still refused](deleted-names-block-new-ones.md) while unuse
 
 ## Test
 `NamesTest.aLabelOrTypeKeepsItsNumberForAMinuteAfterItsLastUse`, which failed before the fix. Two older tests of reuse there now let time pass.
+`testing/known-issues/staying-up/last-label-ends-history.js` shows what is left.
 
 ## Cost
 After such a burst, up to 49,152 more labels and as many types stay on the heap, at about 200 bytes each.

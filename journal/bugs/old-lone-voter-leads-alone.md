@@ -23,6 +23,7 @@ It skips the question on signs of an ordinary upgrade: `raft/applied` was sealed
 ## Test
 `LoneVoterTest.itListensBeforeItLeads` and `itGivesWayToAVoterThatOnlyAsksForItsStatus`, and `EarlyFolderTest`.
 `founder-is-cut-off.js` and `old-pair-is-cut-off.js` in `testing/old-disks/grown` showed the bug, and now hold.
+`testing/known-issues/recovery/cleanly-stopped-copy-leads-alone.js` and `testing/known-issues/recovery/idle-snapshot-leads-alone.js` show what is left.
 
 ## Cost
 A cluster of one voter takes 1.5 s longer to restart. One or two voters that are upgraded from 0.7.0 or earlier after a crash or a reboot wait for the operator.

@@ -23,6 +23,7 @@ Correcting the first node's time with no deadline was turned down: a machine tha
 ## Test
 
 The protocol case "one node's wrong clock does not make a commit in doubt old", and the three after it. Two cases that demanded no resend now demand the deadline and `unknown_outcome`. `SessionTest.aGreetingHasTheLeadersTime` was written after the fix.
+`testing/known-issues/clients/slow-clock-fails-a-first-commit.js` shows what is left.
 
 ## Cost
 

@@ -16,6 +16,7 @@ With a whole newcomer it marks itself as before, since that cluster comes up una
 
 ## Test
 `EarlyFolderTest.aChangeThatHasOnlyBegunLeavesItInDoubtUntilTheNewcomerCanVouch` failed before.
+`testing/known-issues/upgrade/pair-killed-while-adding-is-called-damaged.js` shows what is left.
 
 ## Cost
 The operator has to answer once, where 0.9.1 asked nothing. A partner that runs an earlier release doesn't say that its change is unfinished, so the old outcome remains then.

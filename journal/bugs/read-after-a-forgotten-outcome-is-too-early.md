@@ -14,6 +14,7 @@ Only the advice changed. It now says that the read is final once the commit's `d
 
 ## Test
 The tester's script, with a deadline and a read after it, was run once by hand, and the first copy did not apply. There is no test of its own.
+`testing/known-issues/clients/forgotten-commit-applies-later.js` shows what is left.
 
 ## Cost
 A caller that gave no deadline still has no moment at which the read is sure.

@@ -17,6 +17,7 @@ To assume it again for a replica's own kept folder would be wrong. A replica who
 
 ## Test
 `ComparedFoldersTest.aCopyProvesThatItHoldsTheFilesThatItReplaces`.
+`testing/known-issues/recovery/copy-brings-too-few-digests.js` shows what is left.
 
 ## Cost
 If the sender's digests don't reach back to the replica's revision, `recover` still asks the operator.

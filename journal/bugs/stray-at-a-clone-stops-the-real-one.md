@@ -20,6 +20,7 @@ A clone that has the slot and the graph's last transaction can't be told from a 
 ## Test
 
 `FollowSchemaTest.aDatabaseWithoutTheSlotIsNotTheOneThatAStopIsKeptFor` and `FollowHistoryTest.aMigrationInACloneWithTheSlotLeavesNoStopForTheRealDatabase`.
+`testing/known-issues/connectors/follower-at-a-clone-stops-the-real-one.js` shows what is left.
 
 ## Cost
 

@@ -16,6 +16,7 @@ We rejected a lower weight for each client. A node that three back ends really o
 
 ## Test
 `SharesTest.theSlowGroupsOfAFewClientsLeaveSomeRoomForOthers` and `aBusyNodeEndsTheLateGroupsOfAFewClientsAndNotTheNewerOnesOfOthers` failed before. `theSlowGroupsOfManySubjectsStillCloseTheNode` and `RoomTest` guard the other side.
+`testing/known-issues/tenants/many-connections-close-a-node.js` shows what is left.
 
 ## Cost
 An overloaded node may hold 100 groups more. Ten late connections still close a node, since it can't tell one program's connections from several people's. So do a few, once others have used those 100 places.

@@ -27,6 +27,7 @@ A lone voter then started without a warning, held 10 of 200 acknowledged commits
 ## Test
 
 `SegmentLogTest.aTextInATornEntryIsNotTakenForTheLog`. `aDamagedHeaderHidesNoFlushedEntry` fails with that attempt.
+`testing/known-issues/recovery/torn-text-is-read-as-a-seal.js` shows what is left.
 
 ## Cost
 

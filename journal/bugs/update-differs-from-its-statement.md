@@ -24,6 +24,7 @@ Text alone would refuse most ordinary updates, since any two labels may share a 
 ## Test
 `RandomUpdatesTest` runs random statements in batches of one to three, against one commit. `BulkStatementTest` has the chains and the indirect writes, and
 `BulkUpdateTest.theGraphDecidesWhetherTwoVerticesMayBeOne` has the folders.
+`testing/known-issues/queries/update-refuses-sound-statements.js` shows a sound statement that is refused.
 
 ## Cost
 Each question scans a label before the first batch. A statement about one vertex, and the manual's examples, ask none. Some statements that would be right on their data are refused,

@@ -15,6 +15,7 @@ The key itself, or a copy of it, could still get the other type, so the command 
 
 ## Test
 `BulkStatementTest.mergesThatBatchesWouldChangeAreRefused` and `anIdThatIsCopiedNeedsNumbersOfOneTypeToo`.
+`testing/known-issues/queries/update-refuses-sound-statements.js` shows a sound statement that is refused.
 
 ## Cost
 Two merges of one label that compute anything else from a key, such as `'City ' + key`, are refused even if all its values have one type.

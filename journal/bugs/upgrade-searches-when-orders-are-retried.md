@@ -22,6 +22,7 @@ Guessing the dependencies from the vertices that commits share was rejected, sin
 
 ## Test
 `OverlookedDuplicatesTest.itFindsThoseOnWhichLaterCommitsDepend` and `itFindsManyIfTheLeadersDecisionsNameTheCommitsBeforeThem`. In the tester's script, the search now takes 9 s on a busy machine.
+`testing/known-issues/upgrade/several-duplicates-keep-a-voter-down.js` shows what is left.
 
 ## Cost
 The record takes up to a third of the heap during the search.

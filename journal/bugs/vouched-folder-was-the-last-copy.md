@@ -27,6 +27,7 @@ A commit is acknowledged before any replica has it. So no rule can make a replic
 ## Test
 
 `ComparedFoldersTest.aCopyFromSuchVotersDoesNotMakeTheReplicasOldFilesSpare` and `testing/old-disks/kept/majority-and-clocks.js` failed without the fix. `KeptHistoriesTest` has the new rule.
+`testing/known-issues/recovery/copy-brings-too-few-digests.js` shows what is left.
 
 ## Cost
 

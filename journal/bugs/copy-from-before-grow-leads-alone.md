@@ -1,0 +1,21 @@
+# A copy of a folder from before `grow` leads alone
+
+## Who found it
+
+[The design of `grow`](../growing-from-one-voter.md), which a model wrote, left it open.
+
+## How it showed
+
+A lone voter's folder was copied, and its cluster was grown. The copy started as the old cluster, and acknowledged a commit that the grown one never got.
+
+## Cause
+
+The copy lacks the mark that `grow` leaves, so it is the very folder that a cluster which never grew would have.
+
+## Fix
+
+**None; it is still a known issue.** [A trial](../old-disks-that-still-lead.md#a-copy-from-before-grow) that recorded a file's inode missed snapshots and refused ordinary moves, so it was dropped.
+
+## Test
+
+`testing/known-issues/recovery/copy-from-before-grow-leads-alone.js` shows it.
