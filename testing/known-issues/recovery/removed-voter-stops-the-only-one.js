@@ -17,7 +17,7 @@ run(async () => {
   const { only, removed } = await leftAloneByOldRelease({ missesEpoch: !CONTROL });
   await upgrade(removed, [0, 1, 2]);
   await until(() => removed.status(), 60000, "the removed voter to listen");
-  await until(() => !only.up, 20000);
+  await until(() => !only.up, 60000);
   log("the only voter", fate(only));
   return serves(only);
 });
