@@ -3,10 +3,16 @@ package dev.abreast.view.tck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.syntax.QueryLimits;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Commit;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.oracle.NaiveStore;
@@ -25,7 +31,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Queries that the checker accepts but nobody would write must still agree three ways. */
 final class OddQueriesTest {
-  private static final long[] SEEDS = Seeds.of(1500).toArray();
+  /** The three that are named list more paths than the limit on work allows. */
+  private static final long[] SEEDS = Seeds.of(1500, 340830039, 940297496, 668258828).toArray();
 
   @Test
   void damagedQueriesAreRefusedOrAgree() {
@@ -99,7 +106,32 @@ final class OddQueriesTest {
       List<MemberResult> results = ThreeWays.results(member, commits);
       assertThat(results).containsOnly(results.getFirst());
     } catch (RuntimeException | AssertionError | BrokenInvariant e) {
-      throw new AssertionError("seed " + seed + ": " + member, e);
+      if (!(e instanceof AbreastException refused
+          && refused.code() == ErrorCode.TOO_EXPENSIVE
+          && listsUnboundedChain(Cypher.parse(member.query()).shape()))) {
+        throw new AssertionError("seed " + seed + ": " + member, e);
+      }
     }
+  }
+
+  /** Even a small graph may have millions of paths. */
+  private static boolean listsUnboundedChain(Block block) {
+    return block.clauses().stream().anyMatch(OddQueriesTest::listsUnboundedChain)
+        || Parts.of(block)
+            .anyMatch(
+                part -> part instanceof Expr.Subquery inner && listsUnboundedChain(inner.body()));
+  }
+
+  private static boolean listsUnboundedChain(Clause clause) {
+    return switch (clause) {
+      case Clause.Match match ->
+          match.hops().stream()
+              .filter(hop -> hop.length() != null && hop.length().isUnbounded())
+              .anyMatch(hop -> hop.search() == null || hop.search().goal() == Search.Goal.EVERY);
+      case Clause.Apply apply -> listsUnboundedChain(apply.body());
+      case Clause.Union union ->
+          union.branches().stream().anyMatch(OddQueriesTest::listsUnboundedChain);
+      default -> false;
+    };
   }
 }
