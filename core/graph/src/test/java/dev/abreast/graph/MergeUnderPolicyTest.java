@@ -76,6 +76,17 @@ final class MergeUnderPolicyTest {
     assertThat(store.run("MATCH (x:Load {owner: 'ann'}) RETURN count(x)")).containsExactly(1001L);
   }
 
+  @Test
+  void aPatternThatRepeatsThePolicyStillUsesAnIndexOnBoth() {
+    store.run("UNWIND range(1, 2000) AS i CREATE (:Load {ref: i, owner: 'ann'})");
+    store.run("CREATE (:Load {ref: 2001, owner: 'bo'})");
+    String merge = "UNWIND range(3002, 4003) AS i MERGE (x:Load {owner: $auth.sub, ref: i / 2})";
+    var onlyLoads = new Policies(Map.of("Load", "this.owner = $auth.sub"), Map.of());
+    Commit commit = asAnn(merge + " RETURN [count(x), count(DISTINCT x)]", onlyLoads);
+    assertThat(Statements.column(store.commit(commit))).containsExactly(List.of(1002L, 501L));
+    assertThat(store.run("MATCH (x:Load {owner: 'ann'}) RETURN count(x)")).containsExactly(2001L);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"CREATE", "MERGE"})
   void aNewEdgesKeyDoesNotTellOfAHiddenEdge(String verb) {
@@ -112,7 +123,11 @@ final class MergeUnderPolicyTest {
   }
 
   private static Commit asAnn(String statement) {
+    return asAnn(statement, POLICIES);
+  }
+
+  private static Commit asAnn(String statement, Policies policies) {
     Member member = new Member(statement, Map.of("auth.sub", "ann"));
-    return Commit.of(new Change.Cypher(POLICIES.applyTo(member, Policies.Use.NAMED)));
+    return Commit.of(new Change.Cypher(policies.applyTo(member, Policies.Use.NAMED)));
   }
 }

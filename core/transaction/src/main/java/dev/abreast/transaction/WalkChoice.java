@@ -132,13 +132,15 @@ final class WalkChoice {
    * The index then finds no vertex that these hide, whatever value the caller gives.
    */
   void addFilters(List<Expr> untested) {
+    // A MERGE may repeat its policy, and only one of the two gives the group.
+    List<Expr> held = grouped.values().stream().map(Exemption::forOthers).toList();
     findsOnlyAllowed =
         barrier.sealed().contains(node.variable())
             && !grouped.values().stream().allMatch(Forms::isFlag)
             && untested.stream()
                 .allMatch(each ->
                     barrier.rank(each) > 0
-                        || grouped.containsValue(each)
+                        || held.contains(Exemption.forOthers(each))
                         || (Forms.isFlag(each) && !barrier.policies().contains(each)));
     if (findsOnlyAllowed) {
       untested.stream()
