@@ -38,3 +38,8 @@ In a subquery that is no filter as a whole, an error in a column, or in a value 
 In a subquery that may be a permission, so does a filter with a parameter, if the outer row's permission is in the same clause and no hop leads to that row. The caller could make it fail at will.
 
 The filter on one side of a join still fails in silence if the other side has another kind of permission. Its text is then that of a real permission, such as a membership with an expiry. `tenants/filter-on-a-join-fails-in-silence.js` shows that.
+
+No rule on the text can give that join its error and leak nothing. Rename its labels and properties, and it is
+`MATCH (:User {id: $auth.sub})-[:WATCHES]->(t) MATCH (m:Membership {carrier: $auth.carrier}) WHERE m.rank < t.rank AND m.credit / m.seats > 1 AND t.price > $least`, where only a paid membership allows `t`.
+A false condition masks another's error, so the join has to fail exactly if `t` passes the filter with `$least`. With a membership that has no seats, `t` is hidden, and a caller would find its price by bisection.
+To fail whatever `$least` is would refuse joins that are right, and lock out each user with one malformed membership. A policy tells the two apart, because it says which part is the permission.
