@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Name;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -57,8 +59,8 @@ final class TenantsTest {
       new Policies(Map.of("Load", "this.carrier = $auth.sub"), Map.of()).whereMixed(Set.of());
 
   static LongStream seeds() {
-    // These found a loop that tested hidden rows before its claim.
-    return Seeds.of(4, 17, 900004, 900005);
+    // Three found a loop that tested hidden rows before its claim. The last builds an index.
+    return Seeds.of(4, 17, 900004, 900005, 235330112);
   }
 
   /** Each query as it is if consoles may run it, and else under a policy for its label. */
@@ -112,7 +114,7 @@ final class TenantsTest {
       for (Member query : served(seed)) {
         if (!query.query().contains(" ANY ")) {
           same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
-          same(query, one, other, world -> world.stepsLeftAfter(query));
+          same(query, one, other, world -> world.stepsLeftAsSeenAfter(query));
         }
       }
     }
@@ -299,23 +301,65 @@ final class TenantsTest {
   @ValueSource(
       strings = {
         "l.price >= saved.n",
+        "CASE l.sealed WHEN saved.late THEN true ELSE false END",
+        "nullIf(l.sealed, saved.late) IS NULL",
+        "toIntegerOrNull(toString(l.price) + saved.n) IS NULL",
+        "[true, false][toIntegerOrNull(l.price) - saved.n]",
         "point.withinBBox(point({x: toFloatOrNull(l.price), y: 0}), point({x: 0, y: 0}), point({x: saved.n, y: 0}))"
       })
   void aBoundThatTheCallerHasStoredWaitsForThePermission(String filter) {
-    String text =
-        "MATCH (saved:Part {id: 'bolt-39'}) MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE %s RETURN count(*)";
+    String clauses =
+        "MATCH (saved:Part {id: 'bolt-39'}) MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN AND ";
     String permission = "EXISTS { (%s)<-[:OWNS]-(c) WHERE c.name CONTAINS $auth.sub }";
-    Map<String, Object> claims = Map.of("auth.sub", "bolt");
-    var written = new Member(text.formatted(permission.formatted("l") + " AND " + filter), claims);
-    Member declared =
-        new Policies(Map.of("Load", permission.formatted("this")), Map.of())
-            .whereMixed(Set.of())
-            .applyTo(new Member(text.formatted(filter), claims), Policies.Use.NAMED);
     try (World one = new World(0, false);
         World other = new World(0, true)) {
-      same(declared, one, other, world -> world.read(declared));
-      same(written, one, other, world -> world.read(written));
+      var saved = World.put("Part", "bolt-39", Map.of("late", true));
+      List.of(one, other).forEach(world -> world.write(List.of(saved)));
+      for (Member query : writtenAndDeclared(clauses + filter, permission)) {
+        same(query, one, other, world -> world.read(query));
+      }
     }
+  }
+
+  /**
+   * A quiet cluster takes a revision when a view's clock asks for one, and all can see its time.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN AND l.eta < timestamp()",
+        "MATCH (:Yard {id: 1})<-[e:IN]-(l:Load) WHERE OWN AND e.eta < timestamp()",
+        "MATCH (l:Load {id: 'acme-1'}) WHERE OWN AND l.eta < timestamp()",
+        "MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN WITH l WHERE l.eta < timestamp()",
+        "WITH timestamp() AS now MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN AND l.eta < now",
+        "MATCH (y:Yard {id: 1}) WHERE EXISTS { (y)<-[:IN]-(l:Load) WHERE OWN AND l.eta < timestamp() }",
+        "MATCH (y:Yard {id: 1}) WITH y, timestamp() AS now"
+            + " WHERE EXISTS { (y)<-[:IN]-(l:Load) WHERE OWN AND l.eta < now }"
+      })
+  void aHiddenTimeSetsNoAlarm(String clauses) {
+    try (World world = new World(0, false)) {
+      Map<String, Object> eta = Map.of("eta", LATER);
+      world.write(
+          List.of(
+              World.put("Load", "acme-1", eta),
+              World.link("Load", "acme-1", "IN", "Yard", 1L, eta)));
+      for (Member query : writtenAndDeclared(clauses, "(%s)<-[:OWNS]-(:Carrier {id: $auth.sub})")) {
+        assertThat(world.nextAlarm(query)).as(query.query()).isEqualTo(Long.MAX_VALUE);
+      }
+    }
+  }
+
+  /**
+   * A query with no parameters, with a permission in the place of {@code OWN} and with a policy.
+   */
+  private static List<Member> writtenAndDeclared(String clauses, String permission) {
+    String text = clauses + " RETURN count(*)";
+    Map<String, Object> claims = Map.of("auth.sub", "bolt");
+    return List.of(
+        new Member(text.replace("OWN ", permission.formatted("l") + " "), claims),
+        new Policies(Map.of("Load", permission.formatted("this")), Map.of())
+            .whereMixed(Set.of())
+            .applyTo(new Member(text.replace("OWN ", "true "), claims), Policies.Use.NAMED));
   }
 
   static Stream<String> storedValuesBesidePermissions() {
@@ -716,6 +760,14 @@ final class TenantsTest {
       return List.of(answer, view.work());
     }
 
+    /** When the clock alone would have the query's view advanced. */
+    long nextAlarm(Member query) {
+      var watched = new Watched(planner, planner.key(query), graph);
+      watched.buildIndexes();
+      var _ = watched.catchUp();
+      return watched.view.nextThresholdMillis();
+    }
+
     /** Why a guard that wants no row refuses a commit, if a view decides it. */
     Object verdictOfView(Member query) {
       var guard = new Guard.None(query);
@@ -758,6 +810,20 @@ final class TenantsTest {
     List<Object> stepsLeftAfter(Member query) {
       return longestRangeBefore(
           query, "MATCH (u:User {id: $auth.sub, carrier: $carrier}) WITH u WHERE %s RETURN 1");
+    }
+
+    /**
+     * The same, unless a costly query has had the prices indexed and this one looks one up under a
+     * written permission. Only the veil hides what that finds, and here its slack is not random.
+     */
+    List<Object> stepsLeftAsSeenAfter(Member query) {
+      List<Object> left = stepsLeftAfter(query);
+      var prices = IndexDefinition.ofValues(Name.of("Load"), Name.of("price"));
+      return Policies.parameterOf(query) == null
+              && query.query().contains("l.price = $least")
+              && graph.pinNewest().indexes().has(prices)
+          ? unveiledStepsLeftAfter(query)
+          : left;
     }
 
     /** What is left of the fixed limit, which the work of a veiled query doesn't count towards. */

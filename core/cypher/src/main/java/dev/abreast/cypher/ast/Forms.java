@@ -4,6 +4,8 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
+import dev.abreast.cypher.value.UnaryOperator;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -130,17 +132,27 @@ public final class Forms {
     return list != null && Parts.of(list).anyMatch(Expr.Property.class::isInstance);
   }
 
-  /** Whether this very expression compares what comes from two variables. */
+  /** Whether this very expression compares what comes from two variables, or decides by both. */
   public static boolean comparesVariables(Expr part) {
-    boolean compares =
+    Expr compared =
         switch (part) {
-          case Expr.Binary test -> test.operator().compareTo(BinaryOperator.IN) <= 0;
-          case Expr.Call call ->
-              call.function() == ScalarFunction.WITHIN_BOX
-                  || call.function() == ScalarFunction.SEARCH;
-          default -> false;
+          case Expr.Binary test when test.operator().compareTo(BinaryOperator.IN) <= 0 -> part;
+          case Expr.Unary(var operator, _)
+              when operator == UnaryOperator.IS_NULL || operator == UnaryOperator.IS_NOT_NULL ->
+              part;
+          case Expr.Call(var function, _) when function.result().fits(Types.BOOLEAN) -> part;
+          case Expr.Case(Expr subject, var branches, _) when subject != null ->
+              new Expr.ListOf(
+                  Stream.concat(Stream.of(subject), branches.stream().map(Expr.When::test))
+                      .toList());
+          default -> null;
         };
-    return compares && Parts.freeVariables(part).size() > 1;
+    return compared != null && Parts.freeVariables(compared).size() > 1;
+  }
+
+  /** How often some parts read the clock. */
+  public static long clocksAmong(Stream<Expr> parts) {
+    return parts.filter(Expr.Timestamp.class::isInstance).count();
   }
 
   private static boolean loops(Expr part) {

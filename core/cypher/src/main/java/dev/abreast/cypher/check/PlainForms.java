@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * every condition that reads a claim or joins a row to the user, with the hops that lead to those.
  *
  * <p>A caller who gives no value has nothing to search with. So a read without parameters hides
- * nothing from its planner where a pattern starts from given vertices, unless a stored value may
- * steer its work.
+ * nothing from its planner where a pattern starts from given vertices, unless a stored value or the
+ * clock may steer its work.
  */
 final class PlainForms extends Traversal {
   private final Checker checker;
@@ -74,6 +74,9 @@ final class PlainForms extends Traversal {
 
   private boolean isSteered;
 
+  /** How often the whole query reads the clock. */
+  private long clocks;
+
   /** How many conditions are around the current clause. */
   private int depth;
 
@@ -97,6 +100,7 @@ final class PlainForms extends Traversal {
 
   Block protect(Block shape, List<WritingQuery.Step> writes) {
     count(Parts.of(shape), mentions);
+    clocks = Forms.clocksAmong(Parts.of(shape));
     var counter =
         new Traversal() {
           @Override
@@ -539,6 +543,7 @@ final class PlainForms extends Traversal {
         && (depth > 0 || Origins.startsFromGiven(match))
         && further.isEmpty()
         && early.isEmpty()
+        && !mayTellTimes(match, others)
         && others.stream().flatMap(Parts::of).noneMatch(Forms::loopsOverData)) {
       return Barrier.rejecting(filter(permissions, rejects));
     }
@@ -597,6 +602,17 @@ final class PlainForms extends Traversal {
         sealed(witnesses.keySet(), permissions, match),
         tied(filter(permissions, first::contains), inTurn, match),
         Set.of());
+  }
+
+  /**
+   * Whether the clock may be compared with a hidden row's time, here or by a clause that a plan
+   * merges with this one. A quiet cluster would take a revision at that time. The expiry of the
+   * user's own edge is no secret.
+   */
+  private boolean mayTellTimes(Clause.Match match, List<Expr> others) {
+    List<Expr> tests = filter(others, each -> !testsEdgeOf(origins.users, each, match));
+    return Forms.clocksAmong(tests.stream().flatMap(Parts::of)) > 0
+        || (depth == 0 && clocks > Forms.clocksAmong(Parts.of(List.of(match))));
   }
 
   /** The variables that one of the comparisons in turn is the first to join to the user. */

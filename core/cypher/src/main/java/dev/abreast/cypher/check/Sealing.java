@@ -85,9 +85,13 @@ final class Sealing extends Traversal {
     isGuard = gainsByHiding || applied.use() == Policies.Use.SOME_GUARD;
   }
 
-  /** A caller may store a value too, for a query to loop over or to compare with a hidden one. */
+  /**
+   * A caller may store a value too, for a query to loop over or to compare with a hidden one. And
+   * the clock tries every time, since a quiet cluster takes a revision when a row falls due.
+   */
   private static boolean maySteer(Expr part, Checker checker) {
     return checker.parameters.isGiven(part)
+        || part instanceof Expr.Timestamp
         || Forms.loopsOverData(part)
         || Forms.comparesVariables(part);
   }
