@@ -43,3 +43,7 @@ No rule on the text can give that join its error and leak nothing. Rename its la
 `MATCH (:User {id: $auth.sub})-[:WATCHES]->(t) MATCH (m:Membership {carrier: $auth.carrier}) WHERE m.rank < t.rank AND m.credit / m.seats > 1 AND t.price > $least`, where only a paid membership allows `t`.
 A false condition masks another's error, so the join has to fail exactly if `t` passes the filter with `$least`. With a membership that has no seats, `t` is hidden, and a caller would find its price by bisection.
 To fail whatever `$least` is would refuse joins that are right, and lock out each user with one malformed membership. A policy tells the two apart, because it says which part is the permission.
+
+An attempt marked the columns of a subquery by the rule for its filters, as `CASE WHEN <marked: value IS NULL> THEN null ELSE value END`. That gave the known issue's form its error, in reads, views and commits. It was undone, because it made a safe query tell a price.
+A `WITH` computes its columns before its `WHERE`. In `EXISTS { MATCH (k:Load {carrier: $auth.carrier}) WHERE k.price > $least WITH k, t.tons / t.axles AS most WHERE k.owner = $auth.sub AND k.tons > most }`, which `define` accepts,
+the caller's own truck with no axles then failed the query exactly if some load passed the filter, a colleague's hidden one too. A right fix has to know that no later clause of the subquery hides its rows.
