@@ -32,4 +32,5 @@ Such a query takes the work and memory that it would with a parameter: its permi
 
 ## What is left
 
-A policy or a permission that itself compares a row's time with the clock may set an alarm for a row that its other parts hide. That was not tried.
+A policy or a permission that itself compares a row's time with the clock still sets an alarm for a row that its other parts hide. `tenants/clock-in-a-policy-tells-a-hidden-time.js` among the known issues shows that.
+A barrier orders a query's conditions after a policy, but not the parts of one policy, nor those of an `OR`. No fix was tried.
