@@ -53,11 +53,11 @@ Asking whether a step's test can fail at all would not have helped, since `r.ope
 An error in the chain's own `MATCH` or before it still starts a search, since a step's error may hide behind it. That search can still end a group, which has a script among the known issues.
 
 ## After 0.9.2
-A search that passes a limit [no longer ends its group](brief-error-of-a-step-ended-a-group.md), and a query that reads a claim [has a searched form](bound-changed-a-permission.md).
+A search that passes a limit [no longer ends its group](brief-error-of-a-step-ended-a-group.md). A searched form for queries that read a claim [was undone](bound-changed-a-permission.md).
 
 No rule for two bounded chains can close the other corner. On the script's graph, the query fails if only the first chain is unbounded, and gives a row if only the second is. With two bounds it must differ from one of those, so searching the second chain too would only move the difference.
 Nor can the unbounded spellings treat both chains alike by searching each for every path of the other, since the paths of an unbounded chain can't be listed.
-One rule would suit all three spellings: an error counts only for a match in which each chain is the shortest that avoids the other. It needs a search whose error waits for a second search, and it changes queries with no bound. We have not built it.
+One rule would suit all three spellings: an error counts only for a match in which each chain is the shortest that avoids the other. It needs a search whose error waits for a second search, and it changes queries with no bound. We have not built it, and `queries/bound-changes-the-second-chains-error.js` shows the bug.
 
 ## Test
 In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the seven tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.

@@ -10,8 +10,6 @@ A test failed on a detour. Inside a permission's `EXISTS`, `*1..` showed the row
 A bounded chain is listed, and meets the errors of all its paths. A search meets only those of the shortest. Such a query had no searched form, since a permission turns an error into a rejected row, and the two forms then differ though neither fails.
 
 ## Fix
-The checker now makes the searched form after it has found the permissions, so both forms have the same ones. It leaves each chain inside a permission listed.
-
 Where a permission asks whether a chain exists, a step whose test fails is forbidden, with or without a bound (`ForbiddenSteps`). That was already the rule for a step's test that reads a claim.
 It holds only under `AND`, `OR` and `EXISTS`, and for clauses that give more rows for more rows. So a row is shown only if the permission holds whatever the failed tests had given, and no failure lifts a ban.
 A plain `NOT EXISTS` needs no change, since a path that fails and one that passes both reject its row.
@@ -20,10 +18,13 @@ We did not give the bounded chain the search's rule there. An earlier attempt sh
 
 ## What is left
 A chain elsewhere in a permission, such as under `CASE WHEN`, still goes by its bound. Forbidding a step there could grant a row through the `ELSE`. The same goes for a clause in which the caller can make a permission's filter fail, since its other filters ask whether the permission has failed.
-A `none` guard that reads a claim has no searched form. A search would test a step's filter before a permission that has to refuse the guard. In both cases the bounded chain hides or refuses more, and never less.
+In both cases the bounded chain hides more, and never less. `tenants/bound-changes-a-permission.js` among the known issues shows it.
+
+Outside a permission, the bound still changes the error (`tenants/bound-changes-an-error-beside-a-claim.js`). We gave such queries a searched form in 25f06690, and undid that.
+Its tester, a model, set one edge to 0 km under 20 consoles. No two of their views are shared, so each searched up to its limit. All were over 30 s late and 13 groups ended, where 0.9.2 showed the error in 0.1 s.
 
 ## Test
-`ChainsUnderClaimsTest`. Of its 32 cases, 14 fail without the fix, and the others check what must stay hidden.
+`ChainsUnderClaimsTest`, which was seen to fail without the fix. It also checks what must stay hidden.
 
 ## Cost
 A permission with an unbounded chain now shows a row whose shortest way fails, if another way passes every test. Release 0.9.2 hid that row.

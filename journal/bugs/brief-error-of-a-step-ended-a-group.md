@@ -21,3 +21,7 @@ We considered cheaper exact forms, such as a search for each path that fails. Ea
 ## Cost
 The group is late while it tries the search. While one error lasts, a view doesn't notice that the search has become affordable, so a new read may then give rows. Its message says that a limit is the reason.
 A statement still gets `too_expensive`, and is refused either way.
+
+## What is left
+The tester of this fix, a model, had 20 groups fail at once. Their searches filled the node's memory before any reached its limit on work, so groups were over 30 s late or ended, as on 0.9.2.
+A budget for the search in proportion to the listing's work might cure that, and has not been tried. `queries/brief-error-of-a-step-stalls-consoles.js` among the known issues shows it.

@@ -27,3 +27,5 @@ The cure is to prepare again only the rules of the label that changed. It has no
 A fixer, a model, then profiled it. Such a commit took 2.2 ms of the writer's time on a busy machine. Making `Triggers` took 56% of that, in two equal halves: once for the new `StepCheck`, and once in the step.
 The first could wait until it is used, with no change of outcome. Counting the indexes, listing them and finding each of them again took about another quarter. So no small change comes near 0.9.1, and none was made.
 Keeping the rules of a first label that has emptied would be fast, but `Rule.hasKeys` and the count of keys go by the number of homes. That would change outcomes, and a restart would forget those homes.
+
+`staying-up/emptying-label-slows-the-log.js` among the known issues shows that cost.

@@ -29,3 +29,5 @@ The third can only apply the entry as they did, or differ from them. An upgraded
 
 ## Cost
 [These commits](../../docs/upgrading.md#commits-that-wait-for-the-upgrade) wait until the upgrade is finished, even if their data would have caused no difference.
+
+`upgrade/old-node-lets-a-wrong-guard-in.js` among the known issues shows what is left.

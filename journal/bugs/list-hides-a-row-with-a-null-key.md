@@ -24,14 +24,14 @@ Testing 110,000 rows against 100 ends proved too expensive in turn, so the list 
 That leaves a list that is refused uncut and can't be rewritten, above all a named one. No choice of parameters helps there. A null first column compares with no end, so only a member with no ends shows that row, and it sorts last, so that member has all rows.
 Refusing such a list at its end would break good ones that 0.9.0 read. The node could do the rewrite, but that needs a new kind of member in the protocol.
 
-Since 0.9.3 the node does it, and the client's rewrite is gone. A member gives the ends in the parameter `abreast_ends`, and the checker adds one condition beside those that read `$after` (`Strays`). That serves named queries and other spellings too.
-It only narrows the rows that the caller could ask for anyway, and the query's permissions are checked as usual. A guard is never narrowed, and nor is a definition that fixes an end.
-An older node ignores the parameter and gives the list's first row, whose key the client finds sound. So a new client on such a node doesn't notice a stray in a costly list.
-What is left is a list whose search is too expensive too, or whose `WHERE` gets `$after` under another name.
+We built that in a8d1b5f0, and undid it. A member gave its ends in a parameter, and the checker added a condition beside those that read `$after`.
+Its tester, a model, found that it was worse than the bug. Ends of the wrong type made that condition fail just for the rows between two keys, hidden ones too, and 21 reads told another team's price.
+It also missed a cut inside `OPTIONAL MATCH` or a subquery, which the client's rewrite covers. A condition that can't fail, added in subqueries too, might work, and has not been tried.
+`clients/costly-named-list-hides-a-null-key.js` among the known issues shows the bug.
 
 ## Test
 
-"a list whose last key is null" and "a list shows no row past one whose key is null" in `clients/js/test/pages.test.js`. `pages-on-a-node.js` has a costly list, by its text and by its name. `StraysTest` and `CallerTest` have the node's part.
+"a list whose last key is null" and "a list shows no row past one whose key is null" in `clients/js/test/pages.test.js`. `pages-on-a-node.js` has a costly list.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
 import { canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
+import { strayQuery } from "./stray-query.js";
 
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
@@ -33,8 +34,8 @@ const MOST_GROWTH = 50;
  *
  * A row whose key doesn't compare with an end is in no page. So a list also watches its start uncut,
  * and no row shows unless that agrees with the pages up to there. A node's limits are for each member,
- * so it may refuse the uncut rows although it takes every page. The list then has the node look for
- * such strays alone.
+ * so it may refuse the uncut rows although it takes every page. The list then asks for such strays
+ * directly, if it can.
  */
 export class PageLayout {
   #member;
@@ -84,10 +85,9 @@ export class PageLayout {
     if (ends.length > 0) {
       want.set("head", this.#memberKey(null, null, size + 1));
       if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
-      else if (check !== "none") {
-        const tested = check === "one end" ? ends.slice(0, 1) : ends;
-        want.set("strays", this.#memberKey(null, null, 1, { abreast_ends: tested }));
-      }
+      const query = (check === "all ends" || check === "one end") && strayQuery(member.query ?? "");
+      const tested = check === "one end" ? ends.slice(0, 1) : ends;
+      if (query) want.set("strays", this.#memberKey(tested, null, 1, { query }));
     }
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
@@ -256,10 +256,10 @@ export class PageLayout {
     );
   }
 
-  /** @type {(after: Value, until: Value, limit: number, more?: Item) => string} */
-  #memberKey(after, until, limit, more) {
-    const params = { ...this.#member.params, ...more, after, until, limit: BigInt(limit) };
-    return JSON.stringify(copy({ ...this.#member, params }));
+  /** @type {(after: Value, until: Value, limit: number, other?: Member) => string} */
+  #memberKey(after, until, limit, other) {
+    const params = { ...this.#member.params, after, until, limit: BigInt(limit) };
+    return JSON.stringify(copy({ ...this.#member, ...other, params }));
   }
 
   /** @param {Item | undefined} row */

@@ -109,15 +109,10 @@ const costly = `MATCH (p:Person)
   ORDER BY city, rank LIMIT $limit`;
 const person = (i) => ({ put: ["Person", i], set: { city: i < 800 ? "A" : "B", rank: i } });
 await client.commit({ do: Array.from({ length: 1000 }, (_, i) => person(i)) });
-await define({ query: costly });
-for (const member of [
-  { query: costly, params: { work: 1n } },
-  { query: costly, params: { work: 30_000n } },
-  { name: "notes", params: { work: 30_000n } },
-]) {
+for (const work of [1n, 30_000n]) {
   let latest;
   const people = client.watchPages(
-    member,
+    { query: costly, params: { work } },
     { by: ["city", "rank"], size: 50 },
     (state) => {
       latest = state;

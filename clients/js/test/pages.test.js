@@ -44,7 +44,7 @@ async function serve(ids) {
   const results = Object.entries(set ?? {}).map(([name, { params }]) => {
     const { after, until, limit } = params;
     const fits = (one) => (!after || one > after[0]) && (!until || one <= until[0]);
-    const asksForStrays = "abreast_ends" in params;
+    const asksForStrays = Array.isArray(after?.[0]);
     const between = ids.filter((one) => (asksForStrays ? one === null : fits(one ?? NaN)));
     const rows = between.slice(0, Number(limit.$int)).map((one) => [one]);
     return [name, { columns: ["id"], rows }];
@@ -171,13 +171,14 @@ test.for(["modify", "subscribe"])(
 test("a list that is too costly to check against all ends still finds a null first column", async () => {
   const codes = [];
   const list = client.watchPages(
-    { query },
+    { query: "($after IS NULL OR [id] > $after) $until $limit" },
     options,
     () => list.loadMore(),
     ({ code }) => codes.push(code),
   );
-  const isCostly = ({ params }) =>
-    params.abreast_ends ? params.abreast_ends.length > 1 : params.limit.$int === "12";
+  const isSearch = ({ query }) => query.includes("any(");
+  const isCostly = (member) =>
+    isSearch(member) ? member.params.after.length > 1 : member.params.limit.$int === "12";
   const ids = [1, 2, 3, 4, 5, 6, 7, 8, 9, null];
 
   do {

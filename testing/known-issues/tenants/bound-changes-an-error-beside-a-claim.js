@@ -1,5 +1,5 @@
-// A `none` guard reads a claim, and a test that is no part of its permission fails on a detour. No path has over two edges,
-// yet it holds with `*1..` and fails with `*1..5`.
+// A query reads a claim, and a test that is no part of its permission fails on a detour. No path has over two edges,
+// yet `*1..` gives rows and `*1..5` fails.
 // Good: both spellings have the same outcome. CONTROL=1 gives the detour no edge of 0 km, so that nothing fails.
 const { CONTROL, define, log, run, securedCluster, settle, signIn } = require("../lib");
 
@@ -9,23 +9,15 @@ run(async () => {
   const cypher = `CREATE (a:Depot {id: 'a', carrier: 'bolt'})-[:ROUTE {km: 1}]->(z:Depot {id: 'z'}),
     (a)-[:ROUTE {km: 1}]->(:Depot {id: 'b'})-[:ROUTE {km: ${CONTROL ? 1 : 0}}]->(z)`;
   await settle(() => writer.commit([{ cypher }]));
-  const unlessClosed = (length) => ({
+  const reached = (length) => ({
     console: true,
-    if: [
-      {
-        none: `MATCH (a:Depot {carrier: $auth.carrier})
-          MATCH (a)-[r:ROUTE${length} WHERE 10 / r.km > 1]->(z) WITH DISTINCT z WHERE z.closed RETURN z`,
-      },
-    ],
-    do: [],
+    query: `MATCH (a:Depot {carrier: $auth.carrier})
+      MATCH (a)-[r:ROUTE${length} WHERE 10 / r.km > 1]->(z) RETURN DISTINCT z.id`,
   });
-  await define(node, { unbounded: unlessClosed("*1.."), bounded: unlessClosed("*1..5") });
+  await define(node, { unbounded: reached("*1.."), bounded: reached("*1..5") });
   const bolt = await signIn(node, "console", "ann", { carrier: "bolt" });
-  const outcomes = [];
-  for (const name of ["unbounded", "bounded"]) {
-    outcomes.push((await bolt.call(name)).code ?? "committed");
-  }
-  log(outcomes);
-  if (outcomes[0] !== "committed") throw Error("the guard with no bound should hold");
-  return outcomes[0] === outcomes[1];
+  const rows = [await bolt.readNamed("unbounded"), await settle(() => bolt.readNamed("bounded"))];
+  log(rows);
+  if (rows[0].length !== 2) throw Error("the unbounded chain should reach two depots");
+  return JSON.stringify(rows[0]) === JSON.stringify(rows[1]);
 });

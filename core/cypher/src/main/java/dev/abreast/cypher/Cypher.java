@@ -21,8 +21,6 @@ public final class Cypher {
 
   private static final String STRICT_ENDING = "\n// A permission that fails is an error.";
 
-  private static final String STRAYS_ENDING = "\n// Only the rows that are in no page.";
-
   /**
    * All that a checked query follows from. It is ordered, so that texts with one hash make a tree
    * in a map, and not a list.
@@ -98,7 +96,6 @@ public final class Cypher {
                   policies,
                   isStrict,
                   isOfCommit,
-                  text.endsWith(STRAYS_ENDING) && edition.atLeast(Edition.SIXTH),
                   isSearchedForm),
               List.of());
     }
@@ -140,14 +137,6 @@ public final class Cypher {
    */
   public static String strictly(String text) {
     return text + STRICT_ENDING;
-  }
-
-  /**
-   * The query of a long list, with only the rows that are on neither side of one of the {@link
-   * Query#PAGE_ENDS}, as a null key is. The other rows then pay for no column.
-   */
-  public static String forStrays(String text) {
-    return text + STRAYS_ENDING;
   }
 
   /**

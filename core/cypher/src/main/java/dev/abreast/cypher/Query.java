@@ -11,15 +11,6 @@ public interface Query {
   /** A stage before that of any error. */
   int NOTHING_SEARCHED = -1;
 
-  /** The parameter with the key after which a page of a long list begins. */
-  String AFTER = "after";
-
-  /** The parameter with the key at which it ends. */
-  String UNTIL = "until";
-
-  /** The parameter with the ends of all pages: see {@link Cypher#forStrays}. */
-  String PAGE_ENDS = "abreast_ends";
-
   /**
    * The parameter that holds a token's claims. {@code $auth.x} is a parameter of its own, {@code
    * auth.x}.
@@ -57,8 +48,8 @@ public interface Query {
    * Cypher.Source#searched}.
    *
    * <p>Both forms must give the same rows wherever the listed one doesn't fail, since a view stays
-   * in the searched one. So it searches no chain inside a permission, which turns an error into a
-   * rejected row.
+   * in the searched one. A query whose text reads a claim therefore has none: a permission turns an
+   * error into a rejected row.
    */
   default boolean hasSearchedForm() {
     return lastSearchedStage() != NOTHING_SEARCHED;

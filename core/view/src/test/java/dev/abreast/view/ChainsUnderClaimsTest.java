@@ -28,11 +28,8 @@ class ChainsUnderClaimsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "MATCH " + WAY + " RETURN DISTINCT z.id",
-        "MATCH (a {id: $auth.home}) MATCH (a)-[r*1..# WHERE 2 / r.km > $one]->(z) RETURN DISTINCT z.id",
         "MATCH (a {id: 0})-[r*1..# WHERE r.km >= $auth.home AND 2 / r.km > $one]->(z) RETURN DISTINCT z.id",
         "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > $auth.home + 1]->(z) RETURN DISTINCT z.id",
-        "MATCH (z:Depot) RETURN z.id, EXISTS { " + WAY + " } AS found",
         "MATCH (z:Depot) WHERE EXISTS { " + WAY + " } RETURN z.id",
         "MATCH (z:Depot) WHERE NOT EXISTS { " + WAY + " } RETURN z.id",
         "MATCH (z:Depot) WITH z WHERE z.id = 1 OR EXISTS { " + WAY + " } RETURN z.id",
@@ -46,10 +43,7 @@ class ChainsUnderClaimsTest {
         "MATCH (z:Depot) WHERE EXISTS { (y) WHERE y = z AND EXISTS { " + WAY + " } } RETURN z.id",
         "MATCH (u {id: $auth.home}), (z:Depot) WHERE EXISTS { (u)-[r*1..# WHERE 2 / r.km > 1]->(z) } RETURN z.id",
         "MATCH (z:Depot) WHERE EXISTS { MATCH p = (a)-[*1..#]->(z) WHERE a.id >= $auth.home"
-            + " AND none(d IN nodes(p) WHERE 2 / d.km < 2) } RETURN z.id",
-        "MATCH (z:Depot) WHERE EXISTS { "
-            + WAY
-            + " } MATCH ({id: 0})-[s*1..# WHERE 2 / s.km > 1]->(y) RETURN DISTINCT z.id, y.id"
+            + " AND none(d IN nodes(p) WHERE 2 / d.km < 2) } RETURN z.id"
       })
   void aBoundThatNoPathReachesChangesNothing(String query) {
     for (long direct : LENGTHS) {

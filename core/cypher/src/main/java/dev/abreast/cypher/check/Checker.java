@@ -50,7 +50,6 @@ public final class Checker {
   private int stages;
 
   private boolean addsPolicies;
-  private boolean findsStrays;
 
   /** Whether it makes the {@linkplain Query#hasSearchedForm searched form}. */
   private final boolean searchesShortChains;
@@ -66,7 +65,6 @@ public final class Checker {
    *
    * @param policies as {@link Policies#parameter} gives them
    * @param isStrict whether a permission in the text that fails is an error
-   * @param findsStrays whether it is narrowed to its {@link Strays}
    * @throws AbreastException with the line and column of the first fault
    */
   public static Query check(
@@ -75,13 +73,11 @@ public final class Checker {
       @Nullable String policies,
       boolean isStrict,
       boolean isOfCommit,
-      boolean findsStrays,
       boolean isSearchedForm) {
     Checker checker = new Checker(edition, isSearchedForm);
     checker.isOfCommit = isOfCommit || isStrict;
     Body body =
         checker.statements.statement(syntax.statement(), Scope.EMPTY, Body.Use.RESULT, true);
-    checker.findsStrays = findsStrays;
     return checker.finish(syntax, body, new ArrayList<>(), policies, isStrict);
   }
 
@@ -134,13 +130,16 @@ public final class Checker {
       boolean isStrict) {
     typing.checkPatternsAreConditions();
     Block shape = body.ordered(0);
-    if (findsStrays) {
-      shape = Strays.of(shape, this, syntax);
-    }
     if (!patterns.longChains.isEmpty()) {
       shape = Reachability.require(shape, writes, patterns.longChains, edition, repeatedTests);
     }
     int lastSearchedStage = Query.NOTHING_SEARCHED;
+    if (searchesShortChains) {
+      Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
+      shape = Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests).query();
+    } else if (patterns.hasShortChain && edition.atLeast(Edition.SIXTH) && !readsClaim()) {
+      lastSearchedStage = lastSearchedStage(shape, writes);
+    }
     if (edition.atLeast(Edition.SIXTH)) {
       List<String> names = Parameters.names(parameters.sources());
       if (names.contains(Policies.PARAMETER)) {
@@ -155,14 +154,6 @@ public final class Checker {
         if (!isStrict) {
           shape = new ForbiddenSteps(typing).statement(shape, writes);
         }
-      }
-      // Both forms have the same permissions. A search would lose the errors of strict ones.
-      if (searchesShortChains) {
-        Supplier<Variable> spareEdge = () -> variable(null, Types.EDGE, syntax);
-        shape =
-            Reachability.withShortChainsSearched(shape, writes, spareEdge, repeatedTests).query();
-      } else if (patterns.hasShortChain && !(isStrict && readsClaim())) {
-        lastSearchedStage = lastSearchedStage(shape, writes);
       }
       if (policies != null) {
         addsPolicies = true;

@@ -170,7 +170,7 @@ public final class Reachability {
       Clause clause, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
     return switch (clause) {
       case Clause.Match match -> match(match, read, lengths, isCounted);
-      case Clause.Filter filter -> filter.mapConditions(each -> condition(each, filter.barrier()));
+      case Clause.Filter filter -> filter.mapConditions(this::expr);
       case Clause.Let(int stage, var bindings) ->
           new Clause.Let(stage, bindings.stream().map(each -> binding(each, read)).toList());
       case Clause.Unwind(int stage, var list, var element, var position) ->
@@ -207,7 +207,7 @@ public final class Reachability {
 
   private Clause match(
       Clause.Match match, Set<Variable> read, LeastLengths lengths, boolean isCounted) {
-    Clause.Match tested = match.mapConditions(each -> condition(each, match.barrier()));
+    Clause.Match tested = match.mapConditions(this::expr);
     Barrier barrier = tested.barrier();
     List<Expr> conditions = tested.conditions();
     List<Hop> hops = new ArrayList<>();
@@ -293,23 +293,8 @@ public final class Reachability {
     return expressions.stream().map(this::expr).toList();
   }
 
-  private Expr condition(Expr condition, Barrier barrier) {
-    return leavesPermissions() && barrier.permissions().contains(condition)
-        ? condition
-        : expr(condition);
-  }
-
-  /**
-   * A permission turns an error into a rejected row. A search inside one would thus give the
-   * searched form other rows than the listed one, though neither fails.
-   */
-  private boolean leavesPermissions() {
-    return spareEdge != null;
-  }
-
   private Expr expr(Expr expr) {
     return switch (expr) {
-      case Expr.Tentative _, Expr.Handled _ when leavesPermissions() -> expr;
       case Expr.Exists(Block body) -> new Expr.Exists(block(body, body.columns(), false));
       case Expr.Count(Block body) -> new Expr.Count(block(body, body.columns(), true));
       case Expr.Collect(Block body) -> new Expr.Collect(block(body, body.columns(), true));

@@ -41,31 +41,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   private static final String CLAIM_PREFIX = Query.AUTH + ".";
 
   /**
-   * What a member runs. Unlike a guard, it may ask for a long list's {@linkplain Cypher#forStrays
-   * strays}.
+   * What a member or a guard runs.
    *
    * @throws AbreastException if this caller may not use it, or its text is faulty
    */
   public Member resolve(Member asked, Definitions definitions) {
-    Member list = resolve(asked, definitions, Cypher::parse);
-    if (this == BOUND
-        || !asked.params().containsKey(Query.PAGE_ENDS)
-        || !isCutByCaller(asked, list, definitions)) {
-      return list;
-    }
-    Member strays = new Member(Cypher.forStrays(list.query()), list.params());
-    return bind(strays, Cypher.parse(strays), asked.params());
-  }
-
-  /** Whether a query takes both ends of a page, and no definition fixes either. */
-  private boolean isCutByCaller(Member asked, Member resolved, Definitions definitions) {
-    List<String> ends = List.of(Query.AFTER, Query.UNTIL);
-    return Cypher.parse(resolved).parameterNames().containsAll(ends)
-        && (asked.name() == null
-            || ends.stream()
-                .noneMatch(
-                    find(asked, Definition.Query.class, definitions).member().params()
-                        ::containsKey));
+    return resolve(asked, definitions, Cypher::parse);
   }
 
   /** Whether a member stands for the constraints that are defined. */
@@ -85,7 +66,6 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
         : definitions.revisionOf(asked.name());
   }
 
-  /** What a guard runs. It throws as for a member. */
   public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
     if (listsConstraints(asked)) {
       return bindText(ConstraintListing.of(asked, definitions.constraints()), parser);

@@ -3,8 +3,6 @@ package dev.abreast.live.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.Query;
 import dev.abreast.graph.Definitions;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.DeclaredType;
@@ -43,27 +41,9 @@ final class CallerTest {
     }
   }
 
-  @Test
-  void onlyAMemberWhoseEndsTheCallerGivesIsNarrowedToItsStrays() {
-    String text = "MATCH (p:Person) WHERE [p.id] > $after AND [p.id] <= $until RETURN p.id";
-    Member call = Member.named("people", Map.of(Query.PAGE_ENDS, List.of(List.of(7L))));
-    Definitions open = defining("people", new Definition.Query(new Member(text), true));
-    Definitions fixed =
-        defining("people", new Definition.Query(new Member(text, Map.of("until", 9L)), true));
-    Caller console = new Caller(Map.of(), true);
-
-    assertThat(console.resolve(call, open))
-        .isEqualTo(new Member(Cypher.forStrays(text), call.params()));
-    assertThat(console.resolve(call, fixed).query()).isEqualTo(text);
-    assertThat(console.resolve(call, open, Cypher::parse).query()).isEqualTo(text);
-  }
-
-  private static Definitions defining(String name, Definition definition) {
-    return new Definitions(1, new TreeMap<>(Map.of(name, new Definitions.Entry(definition, 1))));
-  }
-
   private static Member call(Object end) {
-    Definitions definitions = defining("echo", ECHO);
+    var definitions =
+        new Definitions(1, new TreeMap<>(Map.of("echo", new Definitions.Entry(ECHO, 1))));
     return Caller.ANONYMOUS.resolve(Member.named("echo", Map.of("end", end)), definitions);
   }
 }

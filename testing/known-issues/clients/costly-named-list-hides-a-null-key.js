@@ -1,10 +1,9 @@
-// One row of a long list has a null key. Each page is within the node's limits, but the uncut list, which would show the gap, is too expensive.
-// Its WHERE gets $after under another name, so the node can't look for that row alone.
+// One row of a named long list has a null key. Each page is within the node's limits, but the uncut list, which would show the gap, is too expensive.
 // Good: the list has that row, or gives an error. CONTROL=1 makes the rows cheap.
 const { CONTROL, jsClient, list, log, loneVoter, run } = require("../lib");
 
-const query = `WITH $after AS start MATCH (p:Person)
-  WHERE (start IS NULL OR [p.rank] > start) AND ($until IS NULL OR [p.rank] <= $until)
+const query = `MATCH (p:Person)
+  WHERE ($after IS NULL OR [p.rank] > $after) AND ($until IS NULL OR [p.rank] <= $until)
   WITH p ORDER BY p.rank LIMIT $limit
   RETURN p.rank AS rank, reduce(s = 0, i IN range(1, $work) | s + i * p.id) AS score ORDER BY rank LIMIT $limit`;
 
