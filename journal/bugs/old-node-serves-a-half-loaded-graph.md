@@ -18,14 +18,15 @@ A cluster has such a node in service only below feature level 9, and has console
 A load that has begun may go on, since that is what makes the graph whole. The check is the command's, because the node that takes the commits may be an old one.
 
 A replica learns the level only from a revision. If the node names a low level or has no revision, the command makes an empty commit, and gives the node five seconds to show it.
+The tester of this fix, a model, named a new replica that was cut off as the first address. The command trusted its level after those seconds, and loaded a cluster at level 8. It now refuses if the node still has no revision.
 
 Refusing only a cluster that has names for consoles was rejected. A `write` token can't list them, and one may be defined during the load.
 
 ## Test
 
-`RestoreTest.aClusterThatMayHaveANodeWhichCannotCloseGetsNothing`.
+`RestoreTest.aClusterThatMayHaveANodeWhichCannotCloseGetsNothing` and `aNodeThatGetsNoRevisionIsNotTrustedWithTheLevel`.
 
 ## Cost
 
 With a token, such a load makes one more HTTP request, and one more revision in a cluster that has none. It must wait for the end of an upgrade from 0.9.0 or earlier, even if the cluster has no consoles.
-The commands of earlier releases still load such a cluster. The check also passes if the node that answers it is a replica of a later release that gets no revision in those five seconds, and has never had one.
+The commands of earlier releases still load such a cluster.

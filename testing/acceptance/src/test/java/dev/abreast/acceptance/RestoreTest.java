@@ -48,6 +48,8 @@ class RestoreTest extends InShell implements Http {
   /** The node's feature level, given its revision. The cluster needs a token if this is set. */
   private @Nullable LongUnaryOperator levelAt;
 
+  private boolean isCutOff;
+
   @Test
   void aRestoreThatAnotherHasOvertakenLoadsNothing() throws Exception {
     shell.cluster(port, "--voters", 1);
@@ -162,6 +164,18 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Test
+  void aNodeThatGetsNoRevisionIsNotTrustedWithTheLevel() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    try (Graph saved = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      levelAt = _ -> 9;
+      isCutOff = true;
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("no revision");
+      assertThat(rows(client, "MATCH (v) RETURN v")).isEmpty();
+    }
+  }
+
+  @Test
   void aMissingFileLeavesAFolderAsCutShortAsItWas() throws Exception {
     Path mark = shell.folder.resolve("voter/restoring");
     assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
@@ -199,7 +213,7 @@ class RestoreTest extends InShell implements Http {
   @Override
   public byte[] get(String path) {
     if (levelAt != null && path.equals("/v1/status")) {
-      long revision = revision();
+      long revision = isCutOff ? 0 : revision();
       return "{\"feature_level\":%d,\"revision\":%d}"
           .formatted(levelAt.applyAsLong(revision), revision)
           .getBytes(UTF_8);

@@ -48,6 +48,10 @@ final class OldNodes {
         status = Status.of(http);
       }
     }
+    if (status.revision() == 0) {
+      throw new IllegalArgumentException(
+          "the node that answered has no revision, so it can't tell the cluster's feature level. This has loaded nothing: give only the addresses of ready nodes, and run it again");
+    }
     if (!status.closes()) {
       throw new IllegalArgumentException(
           "the cluster is at feature level %d, so a node of a release before 0.9.1 could show consoles a half-loaded graph. This has loaded nothing: upgrade every node, and run it again"

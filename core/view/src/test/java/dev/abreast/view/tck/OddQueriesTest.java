@@ -31,8 +31,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Queries that the checker accepts but nobody would write must still agree three ways. */
 final class OddQueriesTest {
+  /** No query of these may be too expensive. */
+  private static final long USUAL_SEEDS = 1500;
+
   /** The three that are named list more paths than the limit on work allows. */
-  private static final long[] SEEDS = Seeds.of(1500, 340830039, 940297496, 668258828).toArray();
+  private static final long[] SEEDS =
+      Seeds.of(USUAL_SEEDS, 340830039, 940297496, 668258828).toArray();
 
   @Test
   void damagedQueriesAreRefusedOrAgree() {
@@ -106,7 +110,8 @@ final class OddQueriesTest {
       List<MemberResult> results = ThreeWays.results(member, commits);
       assertThat(results).containsOnly(results.getFirst());
     } catch (RuntimeException | AssertionError | BrokenInvariant e) {
-      if (!(e instanceof AbreastException refused
+      if (!(seed >= USUAL_SEEDS
+          && e instanceof AbreastException refused
           && refused.code() == ErrorCode.TOO_EXPENSIVE
           && listsUnboundedChain(Cypher.parse(member.query()).shape()))) {
         throw new AssertionError("seed " + seed + ": " + member, e);
