@@ -9,6 +9,7 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,7 +105,11 @@ final class SocketLoop extends SingleThreadIoEventLoop {
   }
 
   private void wakeOwnThread() {
-    super.execute(() -> {});
+    try {
+      super.execute(() -> {});
+    } catch (RejectedExecutionException _) {
+      // The loop has ended while the stand-in was on its way, and has run its last tasks itself.
+    }
   }
 
   /** What the wait for the sockets may know of the loop while its thread lacks the turn. */

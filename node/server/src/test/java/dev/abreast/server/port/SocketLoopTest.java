@@ -2,7 +2,9 @@ package dev.abreast.server.port;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -17,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -87,6 +90,24 @@ class SocketLoopTest {
     sockets.loop.execute(() -> {});
 
     assertThat(sockets.wouldSleep.join()).isFalse();
+  }
+
+  @Test
+  void aStandInThatComesAfterTheShutdownDoesNothing() throws Exception {
+    var calls = new LinkedBlockingQueue<Runnable>();
+    var ending =
+        new SocketLoop(
+            null, Thread.ofPlatform().daemon()::start, EpollIoHandler.newFactory(), calls::add);
+    Runnable late;
+    do {
+      ending.execute(() -> {});
+      late = calls.poll(10, MILLISECONDS);
+    } while (late == null);
+    ending.shutdownGracefully(0, 0, HOURS).sync();
+    // By then it has been too long on its way to do the work itself.
+    Thread.sleep(1);
+
+    assertThatCode(late::run).doesNotThrowAnyException();
   }
 
   /** Has the stand-in work just before each wait, and at last the loop shut down too. */
