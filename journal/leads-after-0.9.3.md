@@ -12,6 +12,8 @@ All of them were models. The leads [of 0.9.2](leads-after-0.9.2.md) that are sti
 
 ## Changes that no tester has tried
 
+The changes to written permissions and policies had no tester of their own. The lead compared 429 reads, guards and writes of 143 definitions with 0.9.2 on real nodes, and none differed. That was on small, well-formed data.
+
 The changes to the import and to the follower's copy (53085818 and 77b2973e) have only their author's tests. A reader of half of that change left these leads:
 
 - A copy that goes on after a lock relies on the order of a scan, and checks only a count. Try partitions, inheritance, row filters and several locks in a row.
@@ -24,6 +26,11 @@ The changes to the import and to the follower's copy (53085818 and 77b2973e) hav
 - Several costly subjects together, or a back end, can still delay other clients' Cypher commits.
 - A follower whose token has expired can't store its stop for a change of the schema.
 - Not tried: a checkpoint that fails after the leader has chosen to keep its log, and the Java client and React under faults.
+
+## What held
+
+At 0c5b36d9, a tester checked seven records of clients' requests under faults, with 40,879 revisions in all, and found no breach. Only the fix of [the socket loop](bugs/end-of-warm-up-halts-a-node.md) came later.
+The soak passed at 114e2d64.
 
 ## Changed tests
 
