@@ -173,40 +173,6 @@ public final class CommitFormat {
     return Envelope.needing(level, guarded.write(defining, in.at, defining.length).toArray());
   }
 
-  /**
-   * A copy of an encoded commit with a retry key that never applies. From feature level 2, it gets
-   * the outcome of an earlier attempt, or else {@link Definitions#OUTDATED}.
-   */
-  public static byte[] asLookUp(byte[] commit) {
-    int flagsAt = Envelope.commitStart(commit) + 1;
-    Bytes in = new Bytes(0).wrap(commit).seek(hashAt(commit) + Long.BYTES);
-    Bytes out = new Bytes().write(commit, 0, in.at).writeVarint(OTHER_DEFINITIONS);
-    if ((commit[flagsAt] & USES_NAMES) != 0) {
-      in.readVarlong();
-    }
-    out.data[flagsAt] |= (byte) USES_NAMES;
-    return out.write(commit, in.at, commit.length).toArray();
-  }
-
-  /** The hash of what a retry must repeat, in an encoded commit with a retry key. */
-  public static long hashOf(byte[] commit) {
-    return new Bytes(0).wrap(commit).longAt(hashAt(commit));
-  }
-
-  /** A copy with another such hash. */
-  public static byte[] withHash(byte[] commit, long hash) {
-    Bytes out = new Bytes(0).wrap(commit.clone());
-    out.setLong(hashAt(commit), hash);
-    return out.data;
-  }
-
-  private static int hashAt(byte[] commit) {
-    Bytes in = atWriter(commit);
-    in.skipSized();
-    in.readVarlong();
-    return in.at;
-  }
-
   /** The deadline of an encoded commit, or {@link Commit#NO_DEADLINE}. */
   public static long deadlineOf(byte[] commit) {
     Bytes in = new Bytes(0).wrap(commit).seek(Envelope.commitStart(commit) + 1);

@@ -17,19 +17,6 @@ public final class OutcomeCodec {
 
   private OutcomeCodec() {}
 
-  /**
-   * A commit's outcome, in its own terms if a leader of release 0.2.0 answered for its envelope.
-   */
-  public static Outcome explain(byte[] commit, Outcome outcome) {
-    return outcome instanceof Failure failure
-            && failure.code() == ErrorCode.EXPIRED
-            && failure
-                .message()
-                .startsWith("the deadline was " + -Envelope.levelNeeded(commit) + ",")
-        ? LEVEL_TOO_LOW
-        : outcome;
-  }
-
   /** Whether it is {@link #LEVEL_TOO_LOW}, which may have come from another node. */
   public static boolean isLevelTooLow(Outcome outcome) {
     return outcome instanceof Failure failure && failure.message().equals(LEVEL_TOO_LOW.message());

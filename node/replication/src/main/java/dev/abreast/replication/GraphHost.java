@@ -3,6 +3,7 @@ package dev.abreast.replication;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.ClientLoad;
@@ -11,6 +12,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.FormerVoterMark;
 import dev.abreast.replication.storage.Strikes;
+import dev.abreast.replication.storage.VoterAddress;
 import dev.abreast.replication.voter.GuardViews;
 import java.io.IOException;
 import java.util.List;
@@ -36,6 +38,8 @@ final class GraphHost implements FeedHost {
   private final AtomicInteger unannounced = new AtomicInteger();
   private final MemoryKeeper memory = new MemoryKeeper();
   private final DataFolder folder;
+  private final boolean hasVotersFolder;
+  private final @Nullable Address addressAsVoter;
   private final Worker folderWriter = new Worker("folder");
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
   private final CompletableFuture<List<Address>> listedAsVoter = new CompletableFuture<>();
@@ -51,6 +55,8 @@ final class GraphHost implements FeedHost {
   /** Starts with an empty graph, which stands in until the real one has loaded. */
   GraphHost(Graph empty, DataFolder folder, Replication.Listener listener, Executor feedThread) {
     this.folder = folder;
+    hasVotersFolder = new FormerVoterMark(folder).mayStillVote();
+    addressAsVoter = new VoterAddress(folder).read();
     this.listener = listener;
     this.feedThread = feedThread;
     standIn = empty;
@@ -101,6 +107,11 @@ final class GraphHost implements FeedHost {
   @Override
   public long appliedRevision() {
     return graph.revision();
+  }
+
+  @Override
+  public FeatureLevel level() {
+    return graph.level();
   }
 
   @Override
@@ -180,8 +191,25 @@ final class GraphHost implements FeedHost {
     }
   }
 
-  void onServingAsVoter() {
-    folderWriter.execute(() -> new FormerVoterMark(folder).clear());
+  @Override
+  public boolean hasVotersFolder() {
+    return hasVotersFolder;
+  }
+
+  @Override
+  public @Nullable Address addressAsVoter() {
+    return addressAsVoter;
+  }
+
+  void onServingAsVoter(Address self) {
+    folderWriter.execute(() -> {
+      new FormerVoterMark(folder).clear();
+      try {
+        new VoterAddress(folder).write(self);
+      } catch (IOException e) {
+        LOG.warn("Cannot note this voter's address: {}", e.getMessage());
+      }
+    });
   }
 
   /** Completes with the cluster's voters if this replica turns out to be one of them. */

@@ -1,7 +1,6 @@
 package dev.abreast.replication;
 
 import dev.abreast.graph.CommitFormat;
-import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -49,7 +48,7 @@ final class RequestQueue {
   @SuppressWarnings("ArrayRecordComponent") // Bytes that are handed on, and never compared.
   private record Letter(byte[] commit, int lane, Consumer<Outcome> answer) {
     void finish(Outcome outcome) {
-      answer.accept(OutcomeCodec.explain(commit, outcome));
+      answer.accept(outcome);
     }
   }
 

@@ -201,6 +201,8 @@ class DifferingNodeTest extends NodesTestBase {
       Files.move(folder.resolve("" + voters.indexOf(voter)), data(voter));
       start(voter);
     }
+    // The other two take its word.
+    Files.createFile(data(voters.getLast()).resolve("is-current"));
     return folder.resolve("alone");
   }
 

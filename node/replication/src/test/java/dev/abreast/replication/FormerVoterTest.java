@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole nodes that have been both a voter and a replica. */
 class FormerVoterTest extends NodesTestBase {
@@ -113,5 +115,46 @@ class FormerVoterTest extends NodesTestBase {
     stop(removed);
 
     assertThat(replica.mustRestart()).isNotDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVotersFolderAtAnotherAddressIsNotReadyUntilThatVoterIsRemoved(boolean knowsItsAddress)
+      throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address moved = voters.getLast();
+    Address mistyped = Ports.free();
+    stop(moved);
+    Files.move(data(moved), data(mistyped));
+    if (!knowsItsAddress) {
+      Files.delete(data(mistyped).resolve("raft/address"));
+    }
+
+    Replication replica = start(mistyped);
+    await(() -> replica.ready() || String.valueOf(replica.waitingFor()).contains("--advertise"));
+
+    assertThat(replica.waitingFor()).contains(moved.toString(), mistyped.toString());
+    assertThat(data(mistyped).resolve("raft/former-voter")).doesNotExist();
+    Replication first = nodes.get(voters.getFirst());
+    await(() -> first.removeVoter(moved).handle((_, e) -> e == null).join());
+    awaitReady();
+  }
+
+  @Test
+  void aRemovedVoterIsReadyAsAReplicaAtAnyAddressThoughAnotherVoterIsDown() throws Exception {
+    startVoters(4);
+    awaitReady();
+    Address removed = voters.removeLast();
+    Address elsewhere = Ports.free();
+    stop(removed);
+    Replication first = nodes.get(voters.getFirst());
+    await(() -> first.removeVoter(removed).handle((_, e) -> e == null).join());
+    stop(voters.getLast());
+    Files.move(data(removed), data(elsewhere));
+
+    await(start(elsewhere)::ready);
+
+    assertThat(nodes.get(elsewhere).voters()).containsExactlyInAnyOrderElementsOf(voters);
   }
 }

@@ -1,7 +1,6 @@
 package dev.abreast.server;
 
 import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.syntax.SearchCalls;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
@@ -41,7 +40,6 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
 
   private static FeatureLevel levelOf(Definition definition) {
     return switch (definition) {
-      case Definition _ when SearchCalls.areIn(definition) -> FeatureLevel.EIGHT;
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.seeingAll().isEmpty() -> FeatureLevel.SEVEN;

@@ -2,7 +2,6 @@ package dev.abreast.acceptance;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.acceptance.Shell.Program;
 import dev.abreast.client.Client;
@@ -224,21 +223,11 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
-  void whatDependsOnTheOrderOfRowsIsRefusedIfTheVotersKeepNone() throws Exception {
+  void whatDependsOnTheOrderOfRowsTakesThemInOrder() throws Exception {
     shell.loneVoter("data", port);
     run("CREATE (d:Depot {id: 1}), (:Truck {id: 1})-[:AT]->(d), (:Truck {id: 2})-[:AT]->(d)");
-    String last = "MATCH (t:Truck)-[:AT]->(d:Depot) SET t.seen = true, d.last = t.id";
-    assertThatThrownBy(() -> updateWithoutOrder(last)).hasMessageContaining("feature level 9");
-    assertThat(row("MATCH (v) RETURN count(v), count(v.last)")).containsExactly(3L, 0L);
-
-    updateWithoutOrder("MATCH (t:Truck) " + COUNT_UP);
-    update(last).result();
-    assertThat(row("MATCH (v) RETURN sum(v.n), max(v.last)")).containsExactly(2L, 2L);
-  }
-
-  private void updateWithoutOrder(String text) throws Exception {
-    new BulkUpdate(client, BulkStatement.parse(text), Map.of(), null, () -> false, _ -> {})
-        .run(_ -> {});
+    update("MATCH (t:Truck)-[:AT]->(d:Depot) SET t.seen = true, d.last = t.id").result();
+    assertThat(row("MATCH (v) RETURN count(v.seen), max(v.last)")).containsExactly(2L, 2L);
   }
 
   @Test
@@ -254,7 +243,6 @@ final class BulkUpdateTest extends InShell {
               statement,
               Map.of(),
               null,
-              () -> true,
               line -> {
                 if (line.contains("_Update")) {
                   hasFailed.countDown();

@@ -23,6 +23,7 @@ class OperatorTest extends InShell {
     Path archive = Shell.ROOT.resolve("testing/acceptance/src/test/resources/grown.tar.gz");
     shell.start("tar", "xzf", archive).result();
     String first = "--url=" + GROWN.getFirst();
+    shell.start("touch", "1/is-current").result();
     List<Program> grown = List.of(grownNode(0, 1), grownNode(1, 2), grownNode(2, 3));
     put(first, "Real");
     for (Program node : grown) {

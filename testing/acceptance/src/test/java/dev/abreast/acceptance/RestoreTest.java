@@ -27,8 +27,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A restore into a real node, whose answers about definitions are played by the test. */
@@ -44,11 +42,6 @@ class RestoreTest extends InShell implements Http {
       };
 
   private Runnable onListing = () -> {};
-
-  /** The node's feature level, given its revision. The cluster needs a token if this is set. */
-  private @Nullable LongUnaryOperator levelAt;
-
-  private boolean isCutOff;
 
   @Test
   void aRestoreThatAnotherHasOvertakenLoadsNothing() throws Exception {
@@ -146,36 +139,6 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Test
-  void aClusterThatMayHaveANodeWhichCannotCloseGetsNothing() throws Exception {
-    shell.cluster(port, "--voters", 1);
-    try (Graph saved = docs();
-        Client client = Client.connect("http://" + at(0))) {
-      // A replica with no revision takes the level for the newest.
-      levelAt = revision -> revision == 0 ? 9 : 8;
-      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("level 8");
-      assertThat(rows(client, "MATCH (v) RETURN v")).isEmpty();
-
-      // It hears of a rise only with the next revision.
-      long last = revision();
-      levelAt = revision -> revision > last ? 9 : 8;
-      restore(saved, client, "saved");
-      assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[1]]");
-    }
-  }
-
-  @Test
-  void aNodeThatGetsNoRevisionIsNotTrustedWithTheLevel() throws Exception {
-    shell.cluster(port, "--voters", 1);
-    try (Graph saved = docs();
-        Client client = Client.connect("http://" + at(0))) {
-      levelAt = _ -> 9;
-      isCutOff = true;
-      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("no revision");
-      assertThat(rows(client, "MATCH (v) RETURN v")).isEmpty();
-    }
-  }
-
-  @Test
   void aMissingFileLeavesAFolderAsCutShortAsItWas() throws Exception {
     Path mark = shell.folder.resolve("voter/restoring");
     assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
@@ -206,18 +169,7 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Override
-  public boolean hasToken() {
-    return levelAt != null;
-  }
-
-  @Override
   public byte[] get(String path) {
-    if (levelAt != null && path.equals("/v1/status")) {
-      long revision = isCutOff ? 0 : revision();
-      return "{\"feature_level\":%d,\"revision\":%d}"
-          .formatted(levelAt.applyAsLong(revision), revision)
-          .getBytes(UTF_8);
-    }
     onListing.run();
     return "{}".getBytes(UTF_8);
   }

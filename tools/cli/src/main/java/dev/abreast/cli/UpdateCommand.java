@@ -3,10 +3,6 @@ package dev.abreast.cli;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.bulk.BulkStatement;
-import dev.abreast.graph.FeatureLevel;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.server.Status;
 import dev.abreast.transfer.BulkUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,13 +10,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 @Command(
     name = "update",
@@ -62,7 +56,7 @@ final class UpdateCommand implements Callable<Integer> {
       }
     }
     try (Client client = connection.builder(null).connect()) {
-      new BulkUpdate(client, statement, values, name, this::ordersRows, System.err::println)
+      new BulkUpdate(client, statement, values, name, System.err::println)
           .run(matched -> {
             System.out.printf(
                 "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
@@ -70,26 +64,5 @@ final class UpdateCommand implements Callable<Integer> {
           });
     }
     return Exit.OK;
-  }
-
-  /** A node that is not ready may not know its cluster's feature level. */
-  boolean ordersRows() {
-    List<String> problems = new ArrayList<>();
-    for (String url : connection.nodes()) {
-      try {
-        JsonNode status = Status.JSON.readTree(connection.getFrom(url, "/v1/status"));
-        if (status.path("ready").asBoolean(false)) {
-          return status.path("feature_level").asInt(0) >= FeatureLevel.NINE.number();
-        }
-        problems.add(url + ": not ready");
-      } catch (IOException | AbreastException e) {
-        problems.add(String.valueOf(e.getMessage()));
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new CompletionException(e);
-      }
-    }
-    throw new AbreastException(
-        ErrorCode.UNAVAILABLE, "no node told its feature level; " + String.join("; ", problems));
   }
 }

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +68,6 @@ public final class BulkUpdate {
    * Prepares an update.
    *
    * @param name what an interrupted run is known by. By default it is its statement and parameters
-   * @param ordersRows asks whether every voter takes a statement's rows in the manual's order
    * @param report takes lines of progress
    */
   public BulkUpdate(
@@ -77,7 +75,6 @@ public final class BulkUpdate {
       BulkStatement statement,
       Map<String, @Nullable Object> params,
       @Nullable String name,
-      BooleanSupplier ordersRows,
       Consumer<String> report) {
     this.client = client;
     this.statement = statement;
@@ -86,7 +83,7 @@ public final class BulkUpdate {
     byte[] asked = StoredJson.encodeParameters(Map.of(statement.identity(), params));
     String defaultName = UUID.nameUUIDFromBytes(asked).toString();
     this.name = name != null ? name : defaultName;
-    planner = new UpdatePlanner(client, statement, params, defaultName, ordersRows);
+    planner = new UpdatePlanner(client, statement, params, defaultName);
   }
 
   /** Runs it, or the rest of it, and tells {@code done} how many vertices have matched. */

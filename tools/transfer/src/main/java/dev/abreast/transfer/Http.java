@@ -7,8 +7,6 @@ import java.io.IOException;
  * dev.abreast.model.AbreastException}.
  */
 public interface Http {
-  /** Whether its requests carry a token. A cluster that takes them without one has no consoles. */
-  boolean hasToken() throws IOException;
 
   byte[] get(String path) throws IOException, InterruptedException;
 

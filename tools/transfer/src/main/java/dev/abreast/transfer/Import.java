@@ -281,9 +281,6 @@ public final class Import {
     Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
     Closure closure = hasExport ? closureAmong(unfinished, existing) : Closure.NONE;
     boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
-    if (hasExport && !wasClosed && start == null && !hasBegun(existing)) {
-      OldNodes.requireNone(client, http);
-    }
     PassedValues passed = new PassedValues(client);
     if (start == null) {
       passed.find(sources.stream().filter(source -> !edgeSources.contains(source)).toList());

@@ -59,7 +59,6 @@ public final class Restore {
     var definitions = new RestoredDefinitions(graph.definitions(), client, http, report);
     if (!hasBegun) {
       definitions.requireNoForeign();
-      OldNodes.requireNone(client, http);
     }
     Closure closure =
         earlier.filter(Bookmark::isFinished).isPresent()

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,7 @@ final class UpdatePlanner {
   private final BulkStatement statement;
   private final Map<String, @Nullable Object> params;
   private final String defaultName;
-  private final BooleanSupplier ordersRows;
-  private boolean isOrderSure;
+
   private final Map<Question, Boolean> answers = new HashMap<>();
 
   /** Why a question got no answer, which then counts as no. */
@@ -34,22 +32,18 @@ final class UpdatePlanner {
       Client client,
       BulkStatement statement,
       Map<String, @Nullable Object> params,
-      String defaultName,
-      BooleanSupplier ordersRows) {
+      String defaultName) {
     this.client = client;
     this.statement = statement;
     this.params = params;
     this.defaultName = defaultName;
-    this.ordersRows = ordersRows;
   }
 
   /** A plan that is right from a bookmark on. */
   BulkPlan planFrom(UpdateBookmark at) {
     List<BulkPlan> fitting = statement.plans().stream().filter(plan -> fits(plan, at)).toList();
     if (!fitting.isEmpty()) {
-      BulkPlan plan = firstRight(fitting, at);
-      requireOrderFor(plan, at);
-      return plan;
+      return firstRight(fitting, at);
     }
     String start = "the update " + TextFile.shown(at.name());
     throw new IllegalArgumentException(
@@ -61,19 +55,6 @@ final class UpdatePlanner {
                     + at.leader()
                     + ", and this statement doesn't. Keep that vertex as it was, and put new tests in WHERE")
             + ", or delete its _Update vertex to start again from the first vertex");
-  }
-
-  /** An earlier release takes a statement's rows in an order that differs from plan to plan. */
-  private void requireOrderFor(BulkPlan plan, UpdateBookmark at) {
-    if (isOrderSure || !plan.dependsOnOrder(_ -> false)) {
-      return;
-    }
-    isOrderSure = ordersRows.getAsBoolean();
-    if (!isOrderSure && plan.dependsOnOrder(question -> holds(question, at))) {
-      throw new AbreastException(
-          ErrorCode.UNSUPPORTED,
-          "this can't run in batches: its outcome depends on the order of the rows, which is not fixed below feature level 9. Upgrade the voters to release 0.9.1 or later. If any order will do, put the writes in CALL (*) { } IN TRANSACTIONS");
-    }
   }
 
   /** Whether a bookmark's place means the same for a plan as for the run that left it. */

@@ -157,13 +157,8 @@ public final class BulkPlan {
         .or(() -> objectionToBody(holds));
   }
 
-  /** Whether its outcome may depend on the order of the rows. */
-  public boolean dependsOnOrder(Predicate<Question> holds) {
-    return overlap.withinClause(holds).isPresent();
-  }
-
   private Optional<String> objectionToOrder(Predicate<Question> holds) {
-    if (!dependsOnOrder(_ -> false) || keepsOrder(holds)) {
+    if (overlap.withinClause(_ -> false).isEmpty() || keepsOrder(holds)) {
       return Optional.empty();
     }
     return overlap

@@ -2,6 +2,8 @@ package dev.abreast.replication.feed;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.Link;
+import dev.abreast.replication.peer.OutdatedPeer;
+import java.nio.BufferUnderflowException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ final class Connection implements Link.Listener {
   private long bytesHeard;
   private long heardNanos;
   private long sentNanos;
+  private boolean isOutdated;
 
   private Connection(Environment environment, Function<Link.Listener, Link> opener) {
     this.environment = environment;
@@ -105,8 +108,23 @@ final class Connection implements Link.Listener {
   public void onMessage(Link from, byte[] message) {
     if (handler != null) {
       heard();
-      handler.onMessage(MessageReader.decode(message));
+      handler.onMessage(decode(message));
     }
+  }
+
+  /** The link logs what this throws, and closes with it as the reason. */
+  private Message decode(byte[] message) {
+    try {
+      return MessageReader.decode(message);
+    } catch (BufferUnderflowException _) {
+      isOutdated = true;
+      throw new OutdatedPeer();
+    }
+  }
+
+  /** Whether the link has failed because the other end is an {@link OutdatedPeer}. */
+  boolean isOutdated() {
+    return isOutdated;
   }
 
   @Override

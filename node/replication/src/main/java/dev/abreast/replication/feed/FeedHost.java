@@ -1,8 +1,10 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the feed needs of the node it runs in. No call blocks, and callbacks use the feed's thread.
@@ -10,6 +12,11 @@ import java.util.function.Consumer;
 public interface FeedHost {
   /** The revision that the graph has reached. Any thread may ask. */
   long appliedRevision();
+
+  /** The graph's feature level. Any thread may ask. */
+  default FeatureLevel level() {
+    return FeatureLevel.NEWEST;
+  }
 
   /** The bytes of blocks that a replica would do better to replay than to copy the graph. */
   default long usefulRingBytes() {
@@ -46,7 +53,17 @@ public interface FeedHost {
   /** The same, but on the word of a voter that has no leader, and whose log may be an old one. */
   default void onAwaitedAsVoter(List<Address> voters) {}
 
-  /** The leader does not count this replica among the voters. */
+  /** Whether the node started on a voter's folder that no leader has been heard to do without. */
+  default boolean hasVotersFolder() {
+    return false;
+  }
+
+  /** The address that the voter of such a folder had, if that is known. */
+  default @Nullable Address addressAsVoter() {
+    return null;
+  }
+
+  /** The leader does not count this replica among the voters, and misses no voter of its folder. */
   default void onListedAsReplica() {}
 
   /**

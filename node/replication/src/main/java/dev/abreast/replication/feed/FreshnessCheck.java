@@ -183,7 +183,7 @@ final class FreshnessCheck {
   /** The leader read its clock after the request was sent, and before now. Any thread may ask. */
   long clockMillis(long ownMillis) {
     Mark last = newest;
-    if (last == null || last.leader().clockMillis() == Confirmation.NO_CLOCK) {
+    if (last == null) {
       return ownMillis;
     }
     long readMillis = last.leader().clockMillis();
@@ -250,14 +250,13 @@ final class FreshnessCheck {
 
   private void compare(Mark mark) {
     Confirmation leader = mark.leader();
-    if (leader.digest().isPresent()) {
-      if (!ring.reaches(leader.revision())) {
-        return; // A later answer will do as well.
-      }
-      if (!ring.passesThrough(leader.revision(), leader.digest().getAsLong())) {
-        differ(mark);
-        return;
-      }
+
+    if (!ring.reaches(leader.revision())) {
+      return; // A later answer will do as well.
+    }
+    if (!ring.passesThrough(leader.revision(), leader.digest())) {
+      differ(mark);
+      return;
     }
     distrust = null;
     differsSinceNanos = null;

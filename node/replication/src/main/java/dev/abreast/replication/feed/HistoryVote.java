@@ -1,12 +1,10 @@
 package dev.abreast.replication.feed;
 
 import dev.abreast.graph.Head;
-import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +35,9 @@ final class HistoryVote {
   /**
    * Where a follower's history ended when it last said so.
    *
-   * @param head null from a follower of 0.2.0, which can't say, and is taken to agree unless
-   *     another dissents
-   * @param index the head holds the log at least up to here, or {@link Confirm#NO_INDEX}
+   * @param index the head holds the log at least up to here
    */
-  record Testimony(@Nullable Address voter, @Nullable Head head, long index) {}
+  record Testimony(Address voter, Head head, long index) {}
 
   private final Address self;
   private final BlockRing ring;
@@ -49,9 +45,6 @@ final class HistoryVote {
 
   /** How far a follower must have come for its agreement to count. No dissent lies past it. */
   private @Nullable Progress disputed;
-
-  /** Whether a dissenter had made more revisions than the leader by then. */
-  private boolean disputesARefusal;
 
   HistoryVote(Address self, BlockRing ring, boolean inDoubt) {
     this.self = self;
@@ -69,8 +62,7 @@ final class HistoryVote {
    * @param own how far the leader has come by now
    */
   Verdict judge(List<Testimony> heard, List<Address> voters, Progress own) {
-    List<Testimony> jurors =
-        heard.stream().filter(t -> t.voter() == null || voters.contains(t.voter())).toList();
+    List<Testimony> jurors = heard.stream().filter(t -> voters.contains(t.voter())).toList();
     List<Testimony> dissent = jurors.stream().filter(t -> contradicts(t, own)).toList();
     if (!inDoubt && dissent.isEmpty()) {
       return Verdict.UPHELD;
@@ -78,16 +70,12 @@ final class HistoryVote {
     Progress point = disputedPoint(dissent, own);
 
     int majority = voters.size() / 2 + 1;
-    long agreeing =
-        jurors.stream()
-            .filter(t ->
-                t.head() == null ? dissent.isEmpty() : !dissent.contains(t) && agrees(t, point))
-            .count();
+    long agreeing = jurors.stream().filter(t -> !dissent.contains(t) && agrees(t, point)).count();
     inDoubt = agreeing + (voters.contains(self) ? 1 : 0) < majority;
     if (!inDoubt) {
       return Verdict.UPHELD;
     }
-    List<Head> heads = dissent.stream().map(HistoryVote::headOf).toList();
+    List<Head> heads = dissent.stream().map(Testimony::head).toList();
     if (heads.stream().anyMatch(head -> Collections.frequency(heads, head) >= majority)) {
       return Verdict.OUTVOTED;
     }
@@ -100,9 +88,8 @@ final class HistoryVote {
    */
   boolean contradicts(Testimony testimony, Progress own) {
     Head head = testimony.head();
-    return head != null
-        && ((ring.reaches(head.revision()) && !ring.passesThrough(head))
-            || (testimony.index() >= own.index() && head.revision() < own.revision()));
+    return (ring.reaches(head.revision()) && !ring.passesThrough(head))
+        || (testimony.index() >= own.index() && head.revision() < own.revision());
   }
 
   private Progress disputedPoint(List<Testimony> dissent, Progress own) {
@@ -111,24 +98,17 @@ final class HistoryVote {
       return before;
     }
     disputed = own;
-    disputesARefusal = dissent.stream().anyMatch(t -> headOf(t).revision() > own.revision());
     return own;
   }
 
   private static boolean isPast(Testimony testimony, Progress point) {
-    return testimony.index() > point.index() || headOf(testimony).revision() > point.revision();
+    return testimony.index() > point.index() || testimony.head().revision() > point.revision();
   }
 
   private boolean agrees(Testimony testimony, Progress point) {
-    Head head = headOf(testimony);
-    boolean hasComeAsFar =
-        testimony.index() == Confirm.NO_INDEX
-            ? !disputesARefusal
-            : testimony.index() >= point.index();
-    return hasComeAsFar && head.revision() >= point.revision() && ring.reaches(head.revision());
-  }
-
-  private static Head headOf(Testimony testimony) {
-    return Objects.requireNonNull(testimony.head());
+    long revision = testimony.head().revision();
+    return testimony.index() >= point.index()
+        && revision >= point.revision()
+        && ring.reaches(revision);
   }
 }

@@ -145,13 +145,7 @@ final class Leadership implements Upstream {
     // By then, any follower that agrees has had its turn to say so.
     if (feed.freshness.unansweredNanos() >= Timing.BEHIND) {
       feed.freshness.distrust(DISPUTED);
-      hearing
-          .heard()
-          .forEach((follower, testimony) -> {
-            if (testimony.head() != null) {
-              follower.connection().send(new Disputed());
-            }
-          });
+      hearing.heard().keySet().forEach(follower -> follower.connection().send(new Disputed()));
     }
   }
 

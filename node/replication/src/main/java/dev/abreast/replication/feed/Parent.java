@@ -71,7 +71,7 @@ final class Parent implements Upstream, Connection.Handler {
       case Confirmed confirmed ->
           feed.freshness.onConfirmed(confirmed.id(), confirmed.leader(), true);
       case Disputed _ -> feed.freshness.distrust(Leadership.DISPUTED);
-      // An only voter of release 0.3.0 that was put back in time takes itself for a majority.
+      // The verdict of voters that lack this node may be that of an only voter on an old disk.
       case Outvoted(List<Address> voters) when !voters.contains(feed.options.self()) ->
           connection.close("this node is not one of its voters");
       case Outvoted(List<Address> voters) ->

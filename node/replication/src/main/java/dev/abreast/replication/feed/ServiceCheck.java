@@ -1,8 +1,6 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.Head;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
-import dev.abreast.replication.feed.Message.Confirm;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.Collection;
@@ -43,8 +41,8 @@ final class ServiceCheck {
     }
     long served =
         heard.stream()
-            .filter(t -> t.voter() == null || voters.contains(t.voter()))
-            .filter(t -> moves || !isAhead(t, own))
+            .filter(t -> voters.contains(t.voter()))
+            .filter(t -> moves || t.index() <= own.index())
             .count();
     boolean serves = served + (voters.contains(self) ? 1 : 0) > voters.size() / 2;
     unservedNanos = serves ? 0 : unservedNanos + Math.min(nowNanos - lookedNanos, LONGEST_STEP);
@@ -59,12 +57,5 @@ final class ServiceCheck {
   /** For how long the leader had applied nothing, at the last look. */
   long stillNanos() {
     return lookedNanos - movedNanos;
-  }
-
-  private static boolean isAhead(Testimony testimony, Progress own) {
-    Head head = testimony.head();
-    return testimony.index() == Confirm.NO_INDEX
-        ? head != null && head.revision() > own.revision()
-        : testimony.index() > own.index();
   }
 }

@@ -8,7 +8,6 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Progress;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +51,6 @@ public final class VoterFeed extends Feed {
     review();
   }
 
-  /** Asks a leader of release 0.3.0 for its epoch. There may be no answer. */
-  public void askEpoch(Address leader, LongConsumer answer) {
-    EpochProbe.send(this, leader, answer);
-  }
-
   @Override
   public Role role() {
     return options.self().equals(consensus.leader()) ? Role.LEADER : Role.FOLLOWER;
@@ -95,9 +89,9 @@ public final class VoterFeed extends Feed {
   }
 
   @Override
-  boolean servesFollower(@Nullable Address voter) {
+  boolean servesFollower(Address voter) {
     Leadership spell = leadership;
-    return role() == Role.LEADER && spell != null && (voter == null || spell.knows(voter));
+    return role() == Role.LEADER && spell != null && spell.knows(voter);
   }
 
   @Override

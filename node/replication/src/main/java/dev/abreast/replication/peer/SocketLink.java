@@ -234,7 +234,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (cause instanceof Error) {
       Fatal.escalate(cause);
     } else if (!(cause instanceof IOException) || cause instanceof ProtocolException) {
-      network.warn(remote, reason, open && !foreign ? cause : null);
+      network.warn(
+          remote, reason, open && !foreign && !(cause instanceof OutdatedPeer) ? cause : null);
     }
     fail(reason);
   }

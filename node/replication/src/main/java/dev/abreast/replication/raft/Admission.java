@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *       barrier is the floor. A leader that is the only voter may be an old copy that the cluster
  *       has outgrown, so it is never asked.
  *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
- *   <li>Every holder of the {@link StopToken} on its disk honours it. Its own log is the floor.
+ *   <li>Every holder of the {@link StopToken} on its disk honours it, and gives a status. Its own
+ *       log is the floor.
  * </ul>
  *
  * <p>The holder of a floor from the rounds may yet lose it, and then nobody could be elected. So
@@ -42,9 +43,10 @@ final class Admission {
   private final Transport transport;
   private final Supplier<VoterStatus> own;
   private final BiConsumer<Address, VoterStatus> onStatus;
-  private final LonePeers lonePeers;
+
   private final @Nullable StopToken token;
   private final Set<Address> honoured = new HashSet<>();
+  private final Set<Address> heard = new HashSet<>();
   private final Set<Address> unaskedHolders;
   private final CompletableFuture<Admit> admitted = new CompletableFuture<>();
   private final Set<Address> acquaintances = new LinkedHashSet<>();
@@ -63,9 +65,8 @@ final class Admission {
       Transport transport,
       Supplier<VoterStatus> own,
       BiConsumer<Address, VoterStatus> onStatus,
-      LonePeers lonePeers,
       @Nullable StopToken token) {
-    this.lonePeers = lonePeers;
+
     this.onStatus = onStatus;
     this.token = token;
     unaskedHolders = new HashSet<>(token == null ? List.of() : token.holders());
@@ -130,11 +131,19 @@ final class Admission {
             if (answer == RaftMessages.Done.DONE) {
               honoured.add(holder);
             }
-            if (honoured.containsAll(left.holders()) && !admitted.isDone()) {
-              admit(
-                  new Admit(status.term(), status.position(), status.voters(), status.clusterId()));
-            }
+            admitByToken();
           });
+    }
+  }
+
+  /** Only its status shows that a holder runs a release that this voter works with. */
+  private void admitByToken() {
+    if (token != null
+        && honoured.containsAll(token.holders())
+        && heard.containsAll(token.holders())
+        && !admitted.isDone()) {
+      VoterStatus status = own.get();
+      admit(new Admit(status.term(), status.position(), status.voters(), status.clusterId()));
     }
   }
 
@@ -202,9 +211,10 @@ final class Admission {
     private void hear(Address voter, Object answer) {
       unanswered--;
       loneLeaders.remove(voter);
-      if (answer instanceof VoterStatus said) {
-        VoterStatus status = lonePeers.hear(voter, said);
+      if (answer instanceof VoterStatus status) {
         onStatus.accept(voter, status);
+        heard.add(voter);
+        admitByToken();
         silences.remove(voter);
         answers.put(voter, status);
         acquaintances.addAll(status.voters());

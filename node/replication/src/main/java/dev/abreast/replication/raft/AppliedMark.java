@@ -41,7 +41,7 @@ final class AppliedMark implements Closeable {
   private final String boot;
   private long index;
   private boolean isChecked = true;
-  private boolean wasSealedSinceBoot;
+
   private boolean isSealed;
   private @Nullable FileChannel channel;
   private ByteBuffer mapped = ByteBuffer.allocate(MAPPED_BYTES);
@@ -58,7 +58,7 @@ final class AppliedMark implements Closeable {
       ByteBuffer fields = FORMAT.readHeader(file, saved, 0);
       index = fields.getLong();
       boolean isThisBoot = UTF_8.decode(fields).toString().equals(boot);
-      wasSealedSinceBoot = isThisBoot && index != UNKNOWN;
+
       if (isThisBoot && index == UNKNOWN) {
         int length = saved.size() < INDEX_AT + MAPPED_BYTES ? Long.BYTES : MAPPED_BYTES;
         ByteBuffer words = Disk.read(file, saved, ByteBuffer.allocate(length), INDEX_AT);
@@ -79,11 +79,6 @@ final class AppliedMark implements Closeable {
   /** Whether the file itself showed, when it was opened, that its index is not damaged. */
   synchronized boolean isChecked() {
     return isChecked;
-  }
-
-  /** Whether the file was sealed when it was opened, as by a clean stop, and on this boot. */
-  synchronized boolean wasSealedSinceBoot() {
-    return wasSealedSinceBoot;
   }
 
   /** The file is out of date or damaged, so nothing is known. */

@@ -7,7 +7,4 @@ package dev.abreast.replication.raft;
  * @param capacityBytes the size of the largest graph that it has room for
  * @param heapBytes the limit of its heap
  */
-public record Capabilities(int level, long capacityBytes, long heapBytes) {
-  /** Those of a voter that reports none, as up to release 0.2.0. */
-  public static final Capabilities UNREPORTED = new Capabilities(1, Long.MAX_VALUE, Long.MAX_VALUE);
-}
+public record Capabilities(int level, long capacityBytes, long heapBytes) {}

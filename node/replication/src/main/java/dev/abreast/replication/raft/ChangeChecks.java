@@ -88,7 +88,6 @@ final class ChangeChecks {
         .thenCompose(status -> awaitAllIfMinorityGrows(voters).thenApply(_ -> status))
         .thenComposeAsync(
             status -> {
-              // An earlier release, which would not know the next message, ends here.
               vet.accept(status.capabilities());
               store(Epochs.suiting(folder.epoch(), voters.size()));
               String clusterId = Objects.requireNonNull(folder.clusterId());

@@ -11,12 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries that this package puts in the log for itself. They start with a zero byte, which the
  * state machine's never do. A <b>barrier</b> only proves that its leader could still commit. It has
- * nothing more, or from feature level 4 a second zero and the voter that asked for it. The first
- * leader also logs the cluster's id.
+ * nothing more, or a second zero and the voter that asked for it. The first leader also logs the
+ * cluster's id.
  */
 final class ControlEntry {
-  /** An earlier voter knows a barrier only by its length, and would keep its stop tokens. */
-  static final int NAMED_BARRIER_LEVEL = 4;
 
   private static final String NAMED_BARRIER = "\0\0";
 

@@ -17,21 +17,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back one or two voters whose folders a release from 0.3.0 to 0.7.0 wrote. Those had no
- * {@link GrowthLimit}, so the folders may be snapshots of what is now a minority, and nothing in
- * them would show it.
+ * Holds back a voter whose folder release 0.7.0 or an earlier one wrote last. Those had no {@link
+ * GrowthLimit}, so the folder may be a copy of what is now a minority. Nothing in it shows that,
+ * since an old copy and a folder that is being upgraded have the same bytes.
  *
- * <p>It lets an upgrade pass, in which the voter was stopped cleanly since the machine's last boot,
- * or a running voter names the same voters. Otherwise the operator must say that the folder is
- * current. The answer is kept, since the cluster can't be outgrown any more. The keeper thread
- * calls it, and any thread may ask for its state.
+ * <p>So the operator must say that the folder is current, unless a voter that is in no such doubt
+ * names the same voters. The answer is kept, since the cluster can't be outgrown any more. The
+ * keeper thread calls it, and any thread may ask for its state.
  */
 final class EarlyFolderCheck {
-  /** Releases before 0.3.0 leave no sign of a clean stop, so every upgrade from them would wait. */
-  private static final int FIRST_LEVEL_WITH_MARK = 2;
 
   private static final int LAST_LEVEL_WITHOUT_LIMIT = 6;
-  private static final int MOST_VOTERS = 2;
 
   private final RaftConfig config;
   private final Transport transport;
@@ -54,19 +50,16 @@ final class EarlyFolderCheck {
     if (disk.damage() != null || Files.exists(answer)) {
       return;
     }
-    int level = disk.lastLevel(machine);
-    if (level < FIRST_LEVEL_WITH_MARK || level > LAST_LEVEL_WITHOUT_LIMIT) {
+    if (disk.lastLevel(machine) > LAST_LEVEL_WITHOUT_LIMIT) {
       return;
     }
     Membership members = disk.membership();
     int voters = members == null ? 0 : members.everyone().size();
-    if (voters > MOST_VOTERS) {
-      return;
-    }
+
     if (!disk.isWhole()) {
       mayHaveForgottenVoters = voters > 1;
-    } else if (disk.position().equals(LogPosition.FOUNDING)
-        || disk.appliedMark().wasSealedSinceBoot()) {
+    } else if (disk.position().equals(LogPosition.FOUNDING)) {
+      // A restore, a recovery or a growth made this folder, for a new cluster.
       noteAnswer();
     } else {
       doubtedVoters = voters;
@@ -84,7 +77,7 @@ final class EarlyFolderCheck {
     return doubtedVoters == 0;
   }
 
-  /** Whether the voter must give no status, which the other of its pair would go by. */
+  /** Whether the voter must give no status, which the others of its time would go by. */
   boolean keepsSilent() {
     return doubtedVoters > 1;
   }
@@ -116,18 +109,20 @@ final class EarlyFolderCheck {
     Set<Address> logged = Set.copyOf(Objects.requireNonNull(disk.membership()).everyone());
     Map<Address, VoterStatus> answers = askOthers(logged);
     Collection<VoterStatus> heard = answers.values();
-    boolean isPair = logged.size() > 1;
+    boolean hasOthers = logged.size() > 1;
     List<VoterStatus> ahead =
         heard.stream().filter(said -> knowsLaterVoters(said, logged, disk.position())).toList();
-    if (isPair && !ahead.isEmpty()) {
+    if (hasOthers && !ahead.isEmpty()) {
       boolean hasWholeNewcomer =
           answers.entrySet().stream()
               .anyMatch(said -> !logged.contains(said.getKey()) && said.getValue().whole());
-      if (!hasWholeNewcomer && ahead.stream().allMatch(said -> isAddingTo(said, logged))) {
+      // The newcomer and the voter that is ahead are a majority only if this was one of a pair.
+      boolean canBeMended = hasWholeNewcomer && logged.size() == 2;
+      if (!canBeMended && ahead.stream().allMatch(said -> isAddingTo(said, logged))) {
         // A current folder may lack such a change, and too few are left to mend an old one.
         return false;
       }
-      // Or this voter would vouch for the other of its pair, if that were put back too.
+      // Or this voter would vouch for the others of its time, if those were put back too.
       disk.vote().setWhole(false);
       laterVoters = heard.stream().flatMap(said -> said.voters().stream()).distinct().toList();
       return true;
@@ -139,7 +134,7 @@ final class EarlyFolderCheck {
     // An only voter's log can't be compared with another. Admission goes by their epochs.
     return heard.stream()
         .anyMatch(
-            said -> isPair ? said.leads() && logged.containsAll(said.voters()) : said.whole());
+            said -> hasOthers ? said.leads() && logged.containsAll(said.voters()) : said.whole());
   }
 
   private Map<Address, VoterStatus> askOthers(Set<Address> logged) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out whether a voter whose log names only itself was put back to before the cluster grew. It
  * can't tell that from a restart, and knows nobody to ask, so it asks whoever speaks to it, and
- * hears what {@link LonePeers} tell it. The state belongs to the transport's thread.
+ * hears what others {@linkplain #warn tell it}. The state belongs to the transport's thread.
  */
 final class GrowthCheck {
   /** How long it listens before it leads. Voters that miss it dial at least once a second. */
@@ -72,6 +72,14 @@ final class GrowthCheck {
               hear(status);
             }
           });
+    }
+  }
+
+  /** Tells another voter that it has been outgrown, since it may be unable to dial back and ask. */
+  void warn(Address other, VoterStatus its) {
+    VoterStatus status = own.get();
+    if (its.epoch() != 0 && its.isOutgrownBy(status)) {
+      transport.tell(other, Transport.Channel.CONTROL, status);
     }
   }
 

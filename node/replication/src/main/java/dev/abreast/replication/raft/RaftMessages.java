@@ -17,10 +17,12 @@ import com.google.protobuf.Message;
 import com.google.protobuf.WireFormat;
 import com.google.protobuf.ZeroByteStringHelper;
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.OutdatedPeer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
  * (1 byte), a call number (8), the sender's clock (8) and its fields.
  */
 final class RaftMessages {
-  /** A request that voters of every version refuse at once, which shows that the link works. */
+  /** A request that voters refuse at once, which shows that the link works. */
   static final Object KEEP_ALIVE = LogPosition.NONE;
 
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
@@ -62,7 +64,6 @@ final class RaftMessages {
               LeaderLost.class,
               RaftMessages::writeLoss,
               in -> new LeaderLost(in.readLong(), readPosition(in))),
-          // A voter of version 0.2.0 closes the link on any of the rest.
           own(Done.class, (_, _) -> {}, _ -> Done.DONE),
           own(
               Deposit.class,
@@ -84,12 +85,10 @@ final class RaftMessages {
               Padding.class,
               (padding, out) -> out.write(new byte[padding.bytes()]),
               in -> new Padding(in.available())),
-          // So does one of version 0.3.0.
           own(
               SettingAside.class,
               (setting, out) -> out.writeLong(setting.index()),
               in -> new SettingAside(in.readLong())),
-          // And one of version 0.4.0.
           own(
               Welcome.class,
               RaftMessages::writeWelcome,
@@ -105,10 +104,7 @@ final class RaftMessages {
     STATUS("STANDING"),
     BARRIER("BARRIER"),
 
-    /**
-     * A status that admits nobody, and so spends no stop token. Releases before 0.6.0 close the
-     * link on it.
-     */
+    /** A status that admits nobody, and so spends no stop token. */
     GLANCE("GLANCE"),
 
     /** That the sender, which has just handed over, lose its vote. */
@@ -313,27 +309,32 @@ final class RaftMessages {
     out.writeUTF(Peers.list(status.joining()));
   }
 
-  private static VoterStatus readStatus(DataInputStream in) throws IOException {
-    long nonce = in.readLong();
-    long term = in.readLong();
-    LogPosition position = readPosition(in);
-    List<Address> voters = Peers.parseList(in.readUTF());
-    // Version 0.2.0 ends the message before the capabilities, and ignores whatever follows.
-    return new VoterStatus(
-        nonce,
-        term,
-        position,
-        voters,
-        in.readUTF(),
-        in.readBoolean(),
-        in.readBoolean(),
-        in.available() == 0
-            ? Capabilities.UNREPORTED
-            : new Capabilities(in.readInt(), in.readLong(), in.readLong()),
-        in.available() > 0 ? in.readInt() : Peers.majorityOf(voters),
-        in.available() > 0 ? in.readLong() : 0,
-        in.available() > 0 ? in.readLong() : 0,
-        in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of(),
-        in.available() > 0 ? Peers.parseList(in.readUTF()) : List.of());
+  /**
+   * A status is the only message that shows a voter's release, and every way of admitting or adding
+   * a voter needs one. So that of an {@link OutdatedPeer}, which may end early, reads as a refusal.
+   */
+  private static Object readStatus(DataInputStream in) throws IOException {
+    try {
+      VoterStatus status =
+          new VoterStatus(
+              in.readLong(),
+              in.readLong(),
+              readPosition(in),
+              Peers.parseList(in.readUTF()),
+              in.readUTF(),
+              in.readBoolean(),
+              in.readBoolean(),
+              new Capabilities(in.readInt(), in.readLong(), in.readLong()),
+              in.readInt(),
+              in.readLong(),
+              in.readLong(),
+              Peers.parseList(in.readUTF()),
+              Peers.parseList(in.readUTF()));
+      return OutdatedPeer.isAt(status.capabilities().level())
+          ? refusal(OutdatedPeer.REASON)
+          : status;
+    } catch (EOFException _) {
+      return refusal(OutdatedPeer.REASON);
+    }
   }
 }

@@ -17,12 +17,12 @@ final class RemovalCheck {
 
   private final RaftConfig config;
   private final Transport transport;
-  private final LonePeers lonePeers;
+  private final GrowthCheck growthCheck;
   private long askedNanos = System.nanoTime();
   private volatile @Nullable List<Address> laterVoters;
 
-  RemovalCheck(RaftConfig config, Transport transport, LonePeers lonePeers) {
-    this.lonePeers = lonePeers;
+  RemovalCheck(RaftConfig config, Transport transport, GrowthCheck growthCheck) {
+    this.growthCheck = growthCheck;
     this.config = config;
     this.transport = transport;
   }
@@ -65,8 +65,8 @@ final class RemovalCheck {
         RaftMessages.Ask.STATUS,
         ASK_GAP_MILLIS,
         answer -> {
-          if (answer instanceof VoterStatus said) {
-            VoterStatus status = lonePeers.hear(voter, said);
+          if (answer instanceof VoterStatus status) {
+            growthCheck.warn(voter, status);
             if (own.position().isBelow(status.position()) && !status.isOutgrownBy(own)) {
               laterVoters = status.voters();
             }

@@ -117,8 +117,8 @@ final class RestartRules {
     String reason =
         lone.epoch() == 0
             ? "the log of %s names no other voter, and it has not said whether the cluster has"
-                + " shrunk to it or its folder is an old copy: keep every folder, and run that"
-                + " voter on this release"
+                + " shrunk to it or its folder is an old copy: keep every folder, and wait until"
+                + " that voter leads"
             : "the log of %s is from when it was the only voter, and the cluster has had several"
                 + " since: if that folder is an old copy, stop that voter and empty it";
     return new Stuck(reason.formatted(lone.voters().getFirst()));

@@ -1,12 +1,10 @@
 package dev.abreast.replication.raft;
 
 import dev.abreast.graph.Head;
-import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +56,7 @@ public interface StateMachine {
 
   /** The feature level that the log has reached, which all voters follow. Any thread may ask. */
   default int level() {
-    return 1;
+    return capabilities().level();
   }
 
   /** About how large the state is, or 0 if it can't tell. Any thread may ask. */
@@ -68,12 +66,6 @@ public interface StateMachine {
 
   /** Any thread may ask. */
   Capabilities capabilities();
-
-  /**
-   * Asks a leader of release 0.3.0 for its epoch, which its status lacks. Any thread may ask, and
-   * the answer comes on any thread, or never.
-   */
-  default void askEpoch(Address leader, LongConsumer answer) {}
 
   /** Something that {@link RaftNode} reports may have changed. Called on any thread. */
   void onChange();

@@ -13,11 +13,11 @@ import java.util.List;
  * @param whole false if it started empty or damaged, and has not caught up since
  * @param leads whether it is the leader
  * @param quorum the fewest of those voters that can have committed a change that it has missed
- * @param epoch the highest that it has stored, or 0 if it has none or doesn't say. It is odd while
- *     the cluster has one voter, and even while it has several
+ * @param epoch the highest that it has stored, or 0 if it has none. It is odd while the cluster has
+ *     one voter, and even while it has several
  * @param agreedMillis the present time by the last {@linkplain ClusterClock agreement} that it
- *     knows of, or 0 if it knows of none or doesn't say
- * @param leaving those of its voters whose removal its log has begun and not ended, if it says
+ *     knows of, or 0 if it knows of none
+ * @param leaving those of its voters whose removal its log has begun and not ended
  * @param joining the same for those that are being added
  */
 record VoterStatus(
@@ -45,23 +45,6 @@ record VoterStatus(
         && other.voters.size() > 1
         && other.epoch % 2 == 0
         && other.epoch > epoch;
-  }
-
-  VoterStatus withEpoch(long found) {
-    return new VoterStatus(
-        nonce,
-        term,
-        position,
-        voters,
-        clusterId,
-        whole,
-        leads,
-        capabilities,
-        quorum,
-        found,
-        agreedMillis,
-        leaving,
-        joining);
   }
 
   /** Whether it holds commits, or held some and has lost them. */

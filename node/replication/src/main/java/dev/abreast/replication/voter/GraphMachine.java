@@ -7,7 +7,6 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
-import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
@@ -17,7 +16,6 @@ import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +161,7 @@ final class GraphMachine implements StateMachine {
     beforeAnswering.run();
     if (graph().level() != level) {
       LOG.info("The cluster is at feature level {}.", graph().level().number());
+      listener.onChange();
     }
     if (applied.block() != null) {
       listener.onBlock(applied.block());
@@ -177,11 +176,6 @@ final class GraphMachine implements StateMachine {
         () -> graph().apply(entry.stamp(), entry.turn(), entry.commits(), beforeShowing);
     boolean hasQueries = entry.commits().stream().anyMatch(CommitFormat::isUndecided);
     return hasQueries ? deepStack.get(work) : work.get();
-  }
-
-  @Override
-  public void askEpoch(Address leader, LongConsumer answer) {
-    listener.askEpoch(leader, answer);
   }
 
   @Override

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a leader stamps on its entries. It asks the voters what they can do, and logs the feature
  * level that all can follow and the limit that the smallest has room for. While a voter is silent,
- * neither rises, unless the cluster is new. The state belongs to Raft's network thread, and any
- * thread may call.
+ * neither rises, unless the cluster is new or below the oldest level that is served. The state
+ * belongs to Raft's network thread, and any thread may call.
  */
 final class StampRules {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(1_000);
@@ -144,11 +144,9 @@ final class StampRules {
       limitBytes = Math.min(limitBytes, capabilities.capacityBytes());
       heapBytes = Math.min(heapBytes, capabilities.heapBytes());
     }
-    FeatureLevel next = FeatureLevel.of(Math.max(level, logged.level().number()));
-    Decision decided =
-        next == FeatureLevel.ONE
-            ? new Decision(next, Stamp.NO_LIMIT, Stamp.NO_LIMIT)
-            : new Decision(next, limitBytes, heapBytes);
+    // A voter that can't follow the oldest served level is refused, so no silent one holds that up.
+    FeatureLevel next = FeatureLevel.of(level).max(logged.level()).max(FeatureLevel.OLDEST_SERVED);
+    Decision decided = new Decision(next, limitBytes, heapBytes);
     decision = decided;
     if (next != graph.get().level()
         || decided.limitBytes() != graph.get().limitBytes()

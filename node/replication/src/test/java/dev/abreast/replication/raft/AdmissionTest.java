@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ByteString;
+import dev.abreast.replication.peer.OutdatedPeer;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -11,15 +12,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest extends PlayedVotersTestBase {
-  @ParameterizedTest
-  @ValueSource(ints = {3, 4})
-  void aBarrierNamesItsAskerOnceEveryVoterKnowsThatForm(int level) throws Exception {
+  @Test
+  void aBarrierNamesItsAsker() throws Exception {
     Played asker = play(2);
-    machine.level = level;
+
     startAsLeader();
-    ByteString expected =
-        ByteString.copyFrom(
-            level == 4 ? ControlEntry.barrierFor(asker.address) : ControlEntry.barrier());
+    ByteString expected = ByteString.copyFrom(ControlEntry.barrierFor(asker.address));
 
     assertThat(asker.send(asker.transport, RaftMessages.Ask.BARRIER).join())
         .isInstanceOf(LogPosition.class);
@@ -140,5 +138,41 @@ class AdmissionTest extends PlayedVotersTestBase {
     assertThat(others.get(1).isFollowed(2)).isFalse();
     assertThat(others.get(1).winsVote(4, new LogPosition(3, 7))).isFalse();
     assertThat(leader.isFollowed(3)).isTrue();
+  }
+
+  @Test
+  void anOutdatedVoterAdmitsNobodyByItsStatusOrItsBarrier() throws Exception {
+    Played leader = play(2);
+    leader.level = 9;
+    leader.barrier = leader.position;
+    start();
+
+    leader.awaitRounds(4);
+    assertThat(node.waitingFor()).contains(leader.address + " (" + OutdatedPeer.REASON);
+    assertThat(leader.isFollowed(1)).isFalse();
+
+    leader.level = 10;
+    awaitAdmission();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void aStopTokenCountsOnlyAtAHolderThatIsNotOutdated(int level) throws Exception {
+    Played holder = play(2);
+    startAsLeader();
+    Played down = others.getLast();
+    down.obeys = _ -> false;
+    node.close();
+    assertThat(root.resolve("raft/stopped")).exists();
+    down.up = false;
+    holder.level = level;
+    start();
+
+    if (level == 10) {
+      await(() -> node.waitingFor() == null);
+    } else {
+      holder.awaitRounds(4);
+      assertThat(node.waitingFor()).contains(OutdatedPeer.REASON);
+    }
   }
 }

@@ -30,12 +30,13 @@ class EarlyFolderTest extends PlayedVotersTestBase {
     assertLeadsUnasked();
   }
 
-  @Test
-  void itAsksAfterACleanStopOnAnEarlierBoot() throws Exception {
-    crashAtLevel(6, 0);
-    try (AppliedMark mark = new AppliedMark(root.resolve("raft"), "an earlier boot")) {
-      mark.start(99);
-    }
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "6, 0", "1, 1", "6, 2", "6, 4"})
+  void itAsksAfterACleanStopTooAtAnyEarlyLevelAndSize(int level, int played) throws Exception {
+    startAtLevel(level, played);
+    commit();
+    node.close();
+    others.forEach(other -> other.up = false);
 
     assertAsks();
   }
@@ -55,17 +56,18 @@ class EarlyFolderTest extends PlayedVotersTestBase {
         .isInstanceOf(DivergedException.class);
   }
 
-  @Test
-  void oneOfAPairTakesTheOthersWordAndGivesNoneMeanwhile() throws Exception {
-    crashAtLevel(6, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneOfSeveralTakesAnothersWordAndGivesNoneMeanwhile(int played) throws Exception {
+    crashAtLevel(6, played);
     Played other = others.getFirst();
-    other.up = false;
+    others.forEach(each -> each.up = false);
 
     assertAsks();
     assertThat(other.send(other.transport, RaftMessages.Ask.STATUS).join())
         .isNotInstanceOf(VoterStatus.class);
 
-    other.up = true;
+    others.forEach(each -> each.up = true);
     await(node::leads);
   }
 
@@ -188,23 +190,12 @@ class EarlyFolderTest extends PlayedVotersTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "7, 0", "6, 2"})
-  void anotherLevelOrALargerClusterNeedsNoAnswer(int level, int played) throws Exception {
+  @CsvSource({"7, 0", "7, 2"})
+  void aLaterLevelNeedsNoAnswer(int level, int played) throws Exception {
     crashAtLevel(level, played);
 
     assertLeadsUnasked();
     assertThat(root.resolve("is-current")).doesNotExist();
-  }
-
-  @Test
-  void norDoesAnUpgradeAfterACleanStopOrACrashThatFollowsIt() throws Exception {
-    startAtLevel(6, 0);
-    commit();
-    node.close();
-
-    assertLeadsUnasked();
-    commitAndCrash();
-    assertLeadsUnasked();
   }
 
   private void assertAsks() throws IOException {

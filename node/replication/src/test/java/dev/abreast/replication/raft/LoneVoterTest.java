@@ -20,13 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LoneVoterTest extends PlayedVotersTestBase {
   private static final LogPosition FAR = new LogPosition(50, 90);
 
-  /** A voter of an earlier release gives its epoch only through the feed. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void itsLogIsNotTakenForTheLongest(int epoch) throws Exception {
+  @Test
+  void itsLogIsNotTakenForTheLongest() throws Exception {
     Played lone = playLoneLeader(2);
-    lone.epoch = epoch;
-    machine.leadersEpoch = 1;
+    lone.epoch = 1;
     others.getLast().epoch = 2;
     start();
 
@@ -72,12 +69,10 @@ class LoneVoterTest extends PlayedVotersTestBase {
     assertSetAside();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
-  void aClusterThatHasShrunkToOneVoterIsBelieved(int epoch) throws Exception {
+  @Test
+  void aClusterThatHasShrunkToOneVoterIsBelieved() throws Exception {
     Played lone = playLoneLeader(2);
-    lone.epoch = epoch;
-    machine.leadersEpoch = 3;
+    lone.epoch = 3;
     others.getLast().epoch = 2;
     start();
 

@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.ByteString;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Head;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
@@ -31,7 +32,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -60,7 +60,9 @@ abstract class PlayedVotersTestBase {
       } else if (request instanceof AppendEntriesRequest append) {
         reply.accept(
             AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build());
-      } else if (request instanceof RaftMessages.Welcome) {
+      } else if (request instanceof RaftMessages.Welcome
+          || request instanceof RaftMessages.Deposit
+          || request instanceof RaftMessages.Redeem) {
         reply.accept(RaftMessages.Done.DONE);
       }
     }
@@ -101,6 +103,7 @@ abstract class PlayedVotersTestBase {
     volatile LogPosition position = new LogPosition(1, 5);
     volatile LogPosition barrier;
     volatile long epoch;
+    volatile int level = FeatureLevel.NEWEST.number();
     volatile String clusterId = "id";
     volatile List<Address> joining = List.of();
 
@@ -153,7 +156,7 @@ abstract class PlayedVotersTestBase {
           clusterId,
           true,
           barrier != null,
-          Capabilities.UNREPORTED,
+          new Capabilities(level, Long.MAX_VALUE, Long.MAX_VALUE),
           Peers.majorityOf(voters.stream().filter(voter -> !joining.contains(voter)).toList()),
           epoch,
           0,
@@ -343,21 +346,11 @@ abstract class PlayedVotersTestBase {
     final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
     volatile CompletableFuture<Void> mayGoOn = CompletableFuture.completedFuture(null);
     volatile byte[] loaded;
-    volatile int level = 1;
+    volatile int level = FeatureLevel.NEWEST.number();
     volatile Supplier<Capture> captures =
         () -> {
           throw new AssertionError("no checkpoint is due");
         };
-
-    /** What a leader says when it is asked for its epoch through the feed. 0 is no answer. */
-    volatile long leadersEpoch;
-
-    @Override
-    public void askEpoch(Address leader, LongConsumer answer) {
-      if (leadersEpoch != 0) {
-        answer.accept(leadersEpoch);
-      }
-    }
 
     @Override
     public int level() {
@@ -366,7 +359,7 @@ abstract class PlayedVotersTestBase {
 
     @Override
     public Capabilities capabilities() {
-      return Capabilities.UNREPORTED;
+      return new Capabilities(FeatureLevel.NEWEST.number(), Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     @Override

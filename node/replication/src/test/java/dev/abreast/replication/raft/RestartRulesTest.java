@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.replication.peer.Address;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +86,7 @@ class RestartRulesTest {
               "id",
               !voters(emptied).contains(voter),
               false,
-              Capabilities.UNREPORTED,
+              new Capabilities(FeatureLevel.NEWEST.number(), Long.MAX_VALUE, Long.MAX_VALUE),
               Peers.majorityOf(members.staying()),
               2,
               0,

@@ -83,7 +83,7 @@ class OverlookedDuplicatesTest extends VotersTestBase {
 
     only.start().awaitRevision(before.revision());
 
-    assertThat(Voters.submit(only.voter, shipment(8)).join().toString())
+    assertThat(Voters.submit(voters.leader().voter, shipment(8)).join().toString())
         .contains("as another SHIPS does");
   }
 

@@ -96,7 +96,9 @@ class ReplayTest extends VotersTestBase {
 
   @Test
   void aLogWithTheDigestsOfAReleaseOpensWithoutAWitness() throws IOException {
-    stopWithoutAWitnessAfterGuardingBy("0a".repeat(32)).start();
+    Node only = stopWithoutAWitnessAfterGuardingBy("0a".repeat(32));
+    Files.createFile(only.path.resolve("is-current"));
+    only.start();
 
     assertThat(voters.commit(1, 10)).isEqualTo(2);
   }

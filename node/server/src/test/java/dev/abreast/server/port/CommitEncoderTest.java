@@ -7,9 +7,7 @@ import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Envelope;
-import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.constraint.ConstraintCommand;
 import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Change;
@@ -54,8 +52,8 @@ class CommitEncoderTest {
 
   private final List<Graph> graphs = new ArrayList<>();
 
-  private Graph withNames(FeatureLevel level) {
-    graphs.add(new Graph(GraphOptions.DEFAULT, level));
+  private Graph withNames() {
+    graphs.add(new Graph());
     graphs.getLast().apply(0, List.of(CommitCodec.defining(NAMES.all(), false)));
     return graphs.getLast();
   }
@@ -67,9 +65,7 @@ class CommitEncoderTest {
 
   @Test
   void aFinishedCommitKeepsOnlyTheBytesThatItIsCountedBy() {
-    var encoder =
-        new CommitEncoder(
-            new CommitCodec(), Grant.UNRESTRICTED, withNames(FeatureLevel.NEWEST), () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, withNames());
     Reference<Object> unused = finishWithUnusedParameter(encoder);
 
     System.gc();
@@ -129,7 +125,7 @@ class CommitEncoderTest {
 
   private static byte[] guardedBy(Graph graph, String query, long seq) {
     var commit = new Commit(List.of(new Guard.None(new Member(query))), List.of());
-    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph, () -> {})
+    return new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph)
         .finish(commit.withRetryKey(new RetryKey("w", seq)))
         .bytes();
   }
@@ -189,25 +185,24 @@ class CommitEncoderTest {
 
   private static byte[] booking(Graph graph, Map<String, @Nullable Object> claims) {
     Grant console = new Grant(Role.CONSOLE, "ann", new Caller(claims, true), Long.MAX_VALUE);
-    var encoder = new CommitEncoder(new CommitCodec(), console, graph, () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), console, graph);
     encoder.add(new Change.Cypher(Member.named("write", Map.of())));
     encoder.finish(Commit.of().withRetryKey(new RetryKey("desk", 1)));
     return encoder.bytes();
   }
 
   @Test
-  void onlyAConsolesCommitNamesItsSubjectAndOnlyFromLevelFour() {
-    assertThat(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.FOUR))
-        .isEqualTo(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.FOUR))
-        .isNotIn(Envelope.NO_SUBJECT, subjectInLog(Role.CONSOLE, "bob", FeatureLevel.FOUR));
-    assertThat(subjectInLog(Role.CONSOLE, "ann", FeatureLevel.THREE))
-        .isEqualTo(Envelope.NO_SUBJECT);
-    assertThat(subjectInLog(Role.WRITE, "ann", FeatureLevel.FOUR)).isEqualTo(Envelope.NO_SUBJECT);
+  void onlyAConsolesCommitNamesItsSubject() {
+    assertThat(subjectInLog(Role.CONSOLE, "ann"))
+        .isEqualTo(subjectInLog(Role.CONSOLE, "ann"))
+        .isNotIn(Envelope.NO_SUBJECT, subjectInLog(Role.CONSOLE, "bob"));
+
+    assertThat(subjectInLog(Role.WRITE, "ann")).isEqualTo(Envelope.NO_SUBJECT);
   }
 
-  private long subjectInLog(Role role, String subject, FeatureLevel level) {
+  private long subjectInLog(Role role, String subject) {
     var grant = new Grant(role, subject, new Caller(Map.of(), role == Role.CONSOLE), 0);
-    var encoder = new CommitEncoder(new CommitCodec(), grant, withNames(level), () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), grant, withNames());
     encoder.add(new Change.Cypher(Member.named("write", Map.of())));
     return Envelope.subjectOf(encoder.finish(Commit.of()).bytes());
   }
@@ -224,7 +219,7 @@ class CommitEncoderTest {
   private static Outcome send(Graph graph, long seq, String... keys) {
     Map<String, @Nullable Object> params = new LinkedHashMap<>();
     Stream.of(keys).forEach(key -> params.put(key, 1L));
-    var encoder = new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph, () -> {});
+    var encoder = new CommitEncoder(new CommitCodec(), Grant.UNRESTRICTED, graph);
     encoder.add(
         seq % 2 == 1
             ? new Change.Cypher(Member.named("write", params))
