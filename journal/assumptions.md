@@ -46,6 +46,14 @@ The rest follow from the tree that is planned, which no later pass changes.
 We read the uses of estimates in the rules that tune, and found only those two in which one decided an answer: the total with no keys, and the list that is too large.
 We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules and parts were random numbers, and no answer changed.
 
+## Nodes
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
+| | every client's commit passes a feed's route | `OldLevelTest` |
+| `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
+
 ## Three faults of the unreleased 0.10.0
 
 | Fault | In 0.9.0 |

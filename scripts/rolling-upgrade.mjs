@@ -1,10 +1,10 @@
 #!/usr/bin/env node
-// Upgrades three voters and two replicas from an older release to this one, a node at a time and
+// Upgrades three voters and two replicas from the last release to this one, a node at a time and
 // under load, and checks that nothing is lost. On the way, each release copies a checkpoint from
 // the other, and each leads the other. It uses 15 ports from PORT, and takes about two minutes.
-//   scripts/rolling-upgrade.mjs OLD_LAUNCHER [PORT [NEW_LAUNCHER]]
+//   scripts/rolling-upgrade.mjs [OLD_LAUNCHER [PORT [NEW_LAUNCHER]]]
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -12,12 +12,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "../clients/js/src/node.js";
 import { OWN_LAUNCHER, start } from "./local-cluster.mjs";
 
-const [oldLauncher, port = "17400", newLauncher = OWN_LAUNCHER] = process.argv.slice(2);
+const lastRelease = () =>
+  execFileSync(join(import.meta.dirname, "build-release"), { encoding: "utf8" }).trim();
+const [oldLauncher = lastRelease(), port = "17400", newLauncher = OWN_LAUNCHER] =
+  process.argv.slice(2);
 const WRITERS = 16;
 const TIMEOUT_MS = 90_000;
 const COUNT = "MERGE (t:Total {id: $writer}) SET t.n = coalesce(t.n, 0) + 1";
 
-/** @typedef {{ ready: boolean, role: string, revision: number, feature_level?: number }} Status */
+/** @typedef {{ ready: boolean, role: string, revision: number, feature_level: number }} Status */
 
 /**
  * @param {string} what
@@ -154,7 +157,7 @@ async function levelsOf(nodes) {
 }
 
 /**
- * Commits a value that the first feature level lacks, and returns the refusal's code, if any.
+ * Commits through one node, and returns the refusal's code, if any.
  * @param {Node} node
  * @returns {Promise<string | undefined>}
  */
@@ -185,13 +188,13 @@ async function upgrade(nodes) {
   await handLeadTo(voters, oldLauncher);
   await first.restart({ empty: true });
   const [before] = await levelsOf([first]);
-  const refusal = before === 1 ? "unsupported" : undefined;
-  assert.equal(await commitDate(replica), refusal);
+
+  assert.equal(await commitDate(replica), undefined);
   await second.restart({ launcher: newLauncher });
   await handLeadTo(voters, newLauncher);
   await third.restart({ empty: true });
   await straggler.restart({ empty: true });
-  assert.equal(await commitDate(replica), refusal);
+  assert.equal(await commitDate(replica), undefined);
   assert.deepEqual(await levelsOf([first]), [before]);
   await third.restart({ launcher: newLauncher });
   await until("the level to rise", async () =>
@@ -236,7 +239,6 @@ async function check(nodes, { acknowledged, violations }) {
   assert.equal(exports.size, 1, "the nodes hold different graphs");
 }
 
-assert(oldLauncher, "usage: scripts/rolling-upgrade.mjs OLD_LAUNCHER [PORT [NEW_LAUNCHER]]");
 // A launcher in a checkout builds it first.
 for (const launcher of [oldLauncher, newLauncher]) {
   assert.equal(spawnSync(launcher, ["--version"], { stdio: "inherit" }).status, 0);

@@ -19,3 +19,7 @@ The copy lacks the mark that `grow` leaves, so it is the very folder that a clus
 ## Test
 
 `testing/known-issues/recovery/copy-from-before-grow-leads-alone.js` shows it.
+
+## Why it stays
+
+No node can close it. The copy is a whole and valid cluster that never grew, and a rule that stopped it would stop every lone voter that is restarted or moved. Only a client can know better, by naming the id of the grown cluster, which the copy then refuses.

@@ -26,3 +26,7 @@ Earlier releases count the marks as batches, so the bookmark of such a file has 
 ## Cost
 
 Two more lines in each export. Someone who loads the first lines of one on purpose must leave out the very first.
+
+## Why the rest stays
+
+A cut export of 0.5.0 or earlier is also a valid file that someone wrote by hand. Only an option that every unmarked file needed would stop it, and that would break each program that writes its own commits. The page on upgrading says to export again.

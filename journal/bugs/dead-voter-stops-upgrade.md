@@ -18,7 +18,11 @@ A and B then hold just what they would if that commit had never been made. Only 
 A leader of 0.2.0 also steps down as soon as it lacks a majority, so it can't vouch for its log by the time that A is back.
 
 ## Test
-None, since only the manual changed. `testing/known-issues/upgrade/dead-voter-stops-upgrade.js` still shows the bug, and with `CONTROL=1` follows the new procedure.
+None, since only the manual changed.
 
 ## Cost
 None.
+
+## Since 0.10.0
+
+There is no rolling upgrade from 0.2.0 any more, since [only level 10 and later are served](../serving-from-level-ten.md). A full stop needs a voter at every address, on an empty folder if need be. The script is gone.

@@ -33,3 +33,5 @@ If a majority of the voters is lost, those commits end with the replica's proces
 To serve only what is on its disk would hide the loss from consoles, but would keep no commit more. And a process that is killed, or whose disk refuses every write until it is, has nowhere to put them.
 To refuse `SIGTERM` would only have a supervisor kill it later. The cure is to acknowledge a commit only once that node has flushed it, which makes it a voter.
 `testing/known-issues/recovery/replica-loses-what-is-in-memory.js` shows the case.
+
+So the row stays. Losing a majority of the voters is outside what the cluster promises, and this is a limit of the salvage that follows.

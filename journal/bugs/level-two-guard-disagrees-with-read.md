@@ -28,6 +28,8 @@ The third can only apply the entry as they did, or differ from them. An upgraded
 `UpgradeCheckTest`. The testers' two scripts showed the bug before the fix. The unit test needs the new interface, so it was not run without the fix.
 
 ## Cost
-[These commits](../../docs/upgrading.md#commits-that-wait-for-the-upgrade) wait until the upgrade is finished, even if their data would have caused no difference.
+These commits wait until the upgrade is finished, even if their data would have caused no difference.
 
-`upgrade/old-node-lets-a-wrong-guard-in.js` among the known issues shows what is left.
+## Since 0.10.0
+
+Closed, since [only level 10 and later are served](../serving-from-level-ten.md). No node of the old release is in the cluster, and no commit is decided by the old rules. The code that held commits back is gone, with its test and the script.

@@ -16,7 +16,10 @@ A unique constraint that is on trial at level 8 still takes an index for each fi
 
 ## Test
 `ManyKeysTest.aCommitOfLevelEightAppliesWhateverTheHeap`, whose second case failed before the fix.
-`testing/known-issues/upgrade/trials-at-level-eight-end-a-voter.js` shows what is left.
 
 ## Cost
 None is known. Speed was not measured.
+
+## Since 0.10.0
+
+Closed, since [only level 10 and later are served](../serving-from-level-ten.md): no new commit applies at level 8. The script is gone.

@@ -23,8 +23,15 @@ It skips the question on signs of an ordinary upgrade: `raft/applied` was sealed
 ## Test
 `LoneVoterTest.itListensBeforeItLeads` and `itGivesWayToAVoterThatOnlyAsksForItsStatus`, and `EarlyFolderTest`.
 `founder-is-cut-off.js` and `old-pair-is-cut-off.js` in `testing/old-disks/grown` showed the bug, and now hold.
-`testing/known-issues/recovery/cleanly-stopped-copy-leads-alone.js` and `testing/known-issues/recovery/idle-snapshot-leads-alone.js` show what is left.
 
 ## Cost
 A cluster of one voter takes 1.5 s longer to restart. One or two voters that are upgraded from 0.7.0 or earlier after a crash or a reboot wait for the operator.
 The released folders of those versions are of a killed voter, so `ReleasedDataTest` now gives the answer.
+
+## Since 0.10.0
+
+The exemptions were the holes: a clean stop on this boot, the folders of 0.1.0 and 0.2.0, and more than two voters. Each was a guess, since an old copy and a folder that is being upgraded have the same bytes.
+They are gone. Every voter whose log ends at level 6 or below now waits for the operator, or for a voter that is in no doubt itself. That costs one `touch` in an upgrade that is a full stop anyway.
+`EarlyFolderTest.itAsksAfterACleanStopTooAtAnyEarlyLevelAndSize` takes the place of the two scripts.
+
+It stays listed, since no node can check the operator's answer, and an old release asks nothing. A folder that never logged a commit or a level has no level to go by, and is not asked about either. Only 0.1.0 and 0.2.0 leave those.

@@ -23,8 +23,11 @@ Correcting the first node's time with no deadline was turned down: a machine tha
 ## Test
 
 The protocol case "one node's wrong clock does not make a commit in doubt old", and the three after it. Two cases that demanded no resend now demand the deadline and `unknown_outcome`. `SessionTest.aGreetingHasTheLeadersTime` was written after the fix.
-`testing/known-issues/clients/slow-clock-fails-a-first-commit.js` shows what is left.
 
 ## Cost
 
 The protocol has one more optional field. Beside an old node whose clock is 20 hours off, a commit can still get `unknown_outcome` if it has a deadline of its own. So can one that first went to a slow node, from a client that had seen no recent revision. Nothing tells that from a machine that has slept.
+
+## Since 0.10.0
+
+What was left needed a node of 0.9.1, and [only level 10 and later are served](../serving-from-level-ten.md). Its script is gone.

@@ -24,3 +24,7 @@ The protocol case "a commit in doubt with a writer of its own is not sent again 
 ## Cost
 
 Such a commit gets `unknown_outcome` even if both tokens have the role `write`, and so share their writers. Behind a proxy that adds tokens, older nodes leave the bug as it was.
+
+## Since 0.10.0
+
+Closed, since [only level 10 and later are served](../serving-from-level-ten.md). Every node of 0.9.2 or later names the scope in `hello`.

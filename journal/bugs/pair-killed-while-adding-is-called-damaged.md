@@ -16,7 +16,10 @@ With a whole newcomer it marks itself as before, since that cluster comes up una
 
 ## Test
 `EarlyFolderTest.aChangeThatHasOnlyBegunLeavesItInDoubtUntilTheNewcomerCanVouch` failed before.
-`testing/known-issues/upgrade/pair-killed-while-adding-is-called-damaged.js` shows what is left.
 
 ## Cost
 The operator has to answer once, where 0.9.1 asked nothing. A partner that runs an earlier release doesn't say that its change is unfinished, so the old outcome remains then.
+
+## Since 0.10.0
+
+Closed, since [only level 10 and later are served](../serving-from-level-ten.md): a partner that would not name its unfinished change is refused. The script is gone.

@@ -24,3 +24,7 @@ A later tester of the operator's tools, a model, found that this missed such a n
 
 ## Cost
 A commit's parameters are walked once more. Speed was not measured. The old hash is still missed if a commit has both such a number and a text that holds its new spelling.
+
+## Since 0.10.0
+
+No commit waits, and `OldSpelling` is gone, since [only level 10 and later are served](../serving-from-level-ten.md). A commit with such a number that is in doubt across the full stop from 0.8.0 or earlier gets `seq_reused`. It never applies twice, and the page on upgrading says so.

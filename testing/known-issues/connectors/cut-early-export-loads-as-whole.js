@@ -12,6 +12,7 @@ const {
   mustBeReady,
   mustCommit,
   read,
+  recorded,
   release,
   run,
   runAgainst,
@@ -21,17 +22,22 @@ const {
 
 const DOCS = 5000;
 
-run(async () => {
+async function exportDocs() {
   const launcher = CONTROL ? LAUNCHER : release("0.3.0");
-  const [source, target] = [startNode(0, [0], { launcher }), startNode(1, [1])];
-  await mustBeReady(source, target);
+  const source = startNode(0, [0], { launcher });
+  await mustBeReady(source);
   await mustCommit(
     source,
     list(DOCS, (i) => ({ put: ["Doc", i], set: { text: "x".repeat(500) } })),
   );
-  const file = `${dir()}/whole.jsonl`;
-  cp.execFileSync(launcher, ["export", file, "--url", source.url]);
-  const lines = fs.readFileSync(file, "utf8").trim().split("\n");
+  cp.execFileSync(launcher, ["export", `${dir()}/whole.jsonl`, "--url", source.url]);
+}
+
+run(async () => {
+  await (CONTROL ? exportDocs() : recorded("export-of-0.3.0", ["whole.jsonl"], exportDocs));
+  const target = startNode(1, [1]);
+  await mustBeReady(target);
+  const lines = fs.readFileSync(`${dir()}/whole.jsonl`, "utf8").trim().split("\n");
   const cut = writeFile("cut.jsonl", `${lines.slice(0, lines.length >> 1).join("\n")}\n`);
 
   const { rc } = await runAgainst(target, "import", cut);

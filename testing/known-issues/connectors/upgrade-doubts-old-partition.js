@@ -2,6 +2,7 @@
 // of small transactions. Its old bookmark accounts for no departure, so it says that a partition has come and gone, and stops for good.
 // Good: it goes on, as the earlier release does. The control has no other slot.
 // Depends on timing.
+// Not in CI: it needs release 0.3.0.
 const { CONTROL, follow, log, nodeAndPostgres, release, run } = require("../lib");
 
 run(async () => {

@@ -3,16 +3,20 @@ const cp = require("node:child_process");
 const fs = require("node:fs");
 const { dir, cleanups } = require("./harness");
 
+const copyOf = (n) => `${dir()}/snapshot-${n.i}`;
+
+/** Puts a node's snapshot in the place of its folder. */
+function restoreSnapshot(n) {
+  fs.rmSync(n.data, { recursive: true });
+  fs.renameSync(copyOf(n), n.data);
+}
+
 /** Copies a node's folder, with the node paused if it runs. Returns the function that puts the copy back. */
 function snapshot(n) {
-  const copy = `${dir()}/snapshot-${n.i}`;
   n.signal("SIGSTOP");
-  fs.cpSync(n.data, copy, { recursive: true });
+  fs.cpSync(n.data, copyOf(n), { recursive: true });
   n.signal("SIGCONT");
-  return () => {
-    fs.rmSync(n.data, { recursive: true });
-    fs.renameSync(copy, n.data);
-  };
+  return () => restoreSnapshot(n);
 }
 
 /** The folders in which a node keeps its earlier histories. */
@@ -35,4 +39,4 @@ function shim(source) {
   return { LD_PRELOAD: file };
 }
 
-module.exports = { snapshot, keptIn, smallDisk, shim };
+module.exports = { snapshot, restoreSnapshot, keptIn, smallDisk, shim };

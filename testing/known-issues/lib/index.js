@@ -8,6 +8,7 @@ module.exports = {
   ...require("./older-clusters"),
   ...require("./postgres"),
   ...require("./proxy"),
+  ...require("./recordings"),
   ...require("./requests"),
   ...require("./stress"),
   ...require("./tenants"),

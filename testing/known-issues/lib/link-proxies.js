@@ -3,7 +3,8 @@ const net = require("node:net");
 const { parentPort, workerData } = require("node:worker_threads");
 
 const FEED_PORT = 2;
-const { port, count, span } = workerData;
+const { port, proxyPort, hostOf } = workerData;
+const count = hostOf.length;
 const rule = new Map();
 const pipes = new Set();
 const flow = (p) => {
@@ -70,7 +71,7 @@ for (let a = 0; a < count; a++)
             });
           }
         })
-        .listen(port + span + 3 * b + o, `127.0.${a + 1}.1`);
+        .listen(proxyPort + 3 * b + o, hostOf[a]);
 parentPort.on("message", (m) => {
   if (m.reset)
     for (const p of pipes)

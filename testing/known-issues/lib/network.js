@@ -5,19 +5,22 @@ const { Worker } = require("node:worker_threads");
 const { PORT, list, writeFile } = require("./harness");
 const { jvm, unstartedNode, mustBeReady } = require("./nodes");
 
+/** The proxies' ports are the same in every script, since a recorded folder holds its voters' addresses. */
+const PROXY_PORT = 7400;
+
 /**
  * Makes up to six nodes, and starts none. Node i is known as n<i>.test, at a proxy's port. Each node has a hosts file that sends it
- * to a loopback address of its own, so a proxy knows who dials. "0>1" names what node 0 sends to node 1.
+ * to a loopback address that no other node or script has, so a proxy knows who dials. "0>1" names what node 0 sends to node 1.
  */
 async function network(count, { java = jvm("768m", 2), args = ["--graph-mib", "256"] } = {}) {
-  const span = 3 * count;
+  const hostOf = list(count, (i) => `127.${PORT >> 8}.${PORT & 255}.${101 + i}`);
   const proxies = new Worker(`${__dirname}/link-proxies.js`, {
-    workerData: { port: PORT, count, span },
+    workerData: { port: PORT, proxyPort: PROXY_PORT, hostOf },
   });
   await once(proxies, "message");
-  const addressOf = (i) => `n${i}.test:${PORT + span + 3 * i}`;
+  const addressOf = (i) => `n${i}.test:${PROXY_PORT + 3 * i}`;
   const nodes = list(count, (i) => {
-    const peers = list(count, (peer) => `127.0.${i + 1}.1 n${peer}.test\n`).join("");
+    const peers = list(count, (peer) => `${hostOf[i]} n${peer}.test\n`).join("");
     const hosts = writeFile(`hosts-${i}`, `127.0.0.1 localhost ${os.hostname()}\n${peers}`);
     const n = unstartedNode(i, { addressOf, java: `${java} -Djdk.net.hosts.file=${hosts}` });
     n.args = ["--advertise", addressOf(i), "--client-url", n.url, ...args];

@@ -13,9 +13,9 @@ const {
   cleanups,
 } = require("./harness");
 
-/** The launcher of an earlier release, which is built if need be. */
-const release = (version) =>
-  cp.execFileSync(`${ROOT}/scripts/build-release`, [version], { encoding: "utf8" }).trim();
+/** The launcher of an earlier release, by default the last one. It is built if need be. */
+const release = (...version) =>
+  cp.execFileSync(`${ROOT}/scripts/build-release`, version, { encoding: "utf8" }).trim();
 
 const address = (i) => `127.0.0.1:${PORT + 3 * i}`;
 const jvm = (heap, cores = 4) => `-Xmx${heap} -XX:ActiveProcessorCount=${cores}`;

@@ -1,17 +1,10 @@
 // Clusters that an earlier release began.
-const { sleep, until } = require("./harness");
-const { snapshot } = require("./disks");
+const fs = require("node:fs");
+const { list, sleep, until } = require("./harness");
+const { restoreSnapshot, snapshot } = require("./disks");
 const { network } = require("./network");
-const {
-  release,
-  startNode,
-  mustBeReady,
-  cluster,
-  leader,
-  cli,
-  addVoter,
-  removeVoter,
-} = require("./nodes");
+const { release, mustBeReady, leader, cli, addVoter, removeVoter } = require("./nodes");
+const { recorded } = require("./recordings");
 const { commit, mustCommit } = require("./requests");
 
 /** Stops a node of an earlier release, and starts this build on its folder. */
@@ -21,45 +14,46 @@ async function upgrade(n, voters) {
   return n.start(voters);
 }
 
-/** Upgrades the first few voters, one at a time. */
-async function upgradeInTurn(voters, count = voters.length) {
-  for (const n of voters.slice(0, count)) {
-    await upgrade(n);
-    await mustBeReady(voters);
-  }
-}
+/** Tells a voter, rightly or not, that its folder of release 0.7.0 or earlier is no old copy. */
+const callCurrent = (n) => fs.writeFileSync(`${n.data}/is-current`, "");
 
-/** Three voters of a release, at its feature level, of which the first few then run this build. With all three, the level rises. */
-async function halfUpgraded({ version, level, upgraded, ...settings }) {
-  const voters = await cluster({ voters: 3, launcher: release(version), ...settings });
-  const reach = (wanted) =>
-    until(
-      async () => (await voters[0].status())?.feature_level >= wanted,
-      60000,
-      `level ${wanted}`,
-    );
-  await reach(level);
-  await upgradeInTurn(voters, upgraded);
-  if (upgraded === voters.length) await reach(level + 1);
-  return voters;
+/** Starts this build on the folders of all voters of such a release. The others take the last one's word. */
+async function upgradeByFullStop(voters) {
+  callCurrent(voters.at(-1));
+  await mustBeReady(voters.map((n) => n.start(voters.map(({ i }) => i))));
 }
 
 /**
- * A lone voter, `a`, takes a commit. Release 0.7.0 grows the cluster to three, which are upgraded and take 20 more commits.
+ * The first few of these nodes found a cluster of release 0.7.0, and take a commit of `vertex`. Each gets a snapshot, as of a crash.
+ * That release then adds the rest, and all are upgraded.
+ */
+async function grownAndUpgraded(voters, founderCount, vertex) {
+  const founders = voters.slice(0, founderCount);
+  const all = list(voters.length, (i) => i);
+  const first = all.slice(0, founderCount);
+  const folders = [...all, ...first.map((i) => `snapshot-${i}`)];
+  await recorded(`grown-from-${founderCount}-to-${voters.length}`, folders, async () => {
+    for (const n of voters) n.launcher = release("0.7.0");
+    await mustBeReady(founders.map((n) => n.start(first)));
+    await mustCommit(founders[0], [{ put: vertex }]);
+    for (const n of founders) snapshot(n);
+    for (const n of voters.slice(founderCount)) await addVoter(n.start(all), founders[0]);
+    await mustBeReady(voters);
+    await Promise.all(voters.map((n) => n.stop("SIGTERM")));
+  });
+  await upgradeByFullStop(voters);
+}
+
+/**
+ * A lone voter, `a`, takes a payment. Release 0.7.0 grows the cluster to three, which are upgraded and take 20 more.
  * `putBack` returns the first to when it was alone.
  */
 async function grownFromOne() {
   const net = await network(4);
   const [a, b, c] = net.nodes;
   const voters = [a, b, c];
-  for (const n of voters) n.launcher = release("0.7.0");
-  await mustBeReady(a.start([0]));
-  await commit(a, [{ put: ["Payment", "alone"] }]);
-  const putBack = snapshot(a);
-  for (const n of [b, c]) n.start([0, 1, 2]);
-  for (const n of [b, c]) await addVoter(n, a);
-  await mustBeReady(voters);
-  await upgradeInTurn(voters);
+  await grownAndUpgraded(voters, 1, ["Payment", "alone"]);
+  const putBack = () => restoreSnapshot(a);
   let last;
   for (let i = 0; i < 20; i++)
     last = await mustCommit(voters[i % 3], [{ put: ["Payment", i], set: { by: "three" } }]);
@@ -72,23 +66,13 @@ async function grownFromOne() {
  * `putBack` returns them to when they were two. `refunds` starts them, and gives the revisions of up to three refunds that they acknowledge.
  */
 async function grownFromTwo() {
-  const launcher = release("0.7.0");
-  const five = [0, 1, 2, 3, 4];
-  const pair = await cluster({ voters: 2, launcher });
-  await mustCommit(pair[0], [{ put: ["Early", 1] }]);
-  await Promise.all(pair.map((n) => n.stop()));
-  const copies = pair.map(snapshot);
-  await mustBeReady(pair.map((n) => n.start()));
-  const others = [2, 3, 4].map((i) => startNode(i, five, { launcher }));
-  const all = [...pair, ...others];
-  for (const n of others) await addVoter(n, pair[0]);
-  await mustBeReady(all);
-  await Promise.all(all.map((n) => n.stop("SIGTERM")));
-  await mustBeReady(await Promise.all(all.map((n) => upgrade(n, five))));
+  const { nodes } = await network(5);
+  const [pair, others] = [nodes.slice(0, 2), nodes.slice(2)];
+  await grownAndUpgraded(nodes, 2, ["Early", 1]);
   for (let i = 0; i < 20; i++) await mustCommit(others[0], [{ put: ["Payment", i] }]);
   await Promise.all(pair.map((n) => n.stop()));
   function putBack() {
-    for (const putCopyBack of copies) putCopyBack();
+    for (const n of pair) restoreSnapshot(n);
     for (const n of pair) n.voters = [0, 1];
   }
   async function refunds() {
@@ -111,30 +95,37 @@ async function grownFromTwo() {
 async function leftAloneByOldRelease({ missesEpoch }) {
   const net = await network(3);
   const [a, b, only] = net.nodes;
-  for (const n of net.nodes) n.launcher = release("0.3.0");
-  await mustBeReady(a.start([0, 1]), b.start([0, 1]));
-  // That release changes the voters only through its leader.
-  const first = await leader([a, b]);
-  const removed = first === a ? b : a;
-  await mustCommit(first, [{ put: ["Payment", 1] }]);
-  if (missesEpoch) net.set(net.linksOf(only), { hold: true, onlyFeed: true });
-  await addVoter(only.start([0, 1, 2]), first);
-  await removed.stop("SIGTERM");
-  const remove = async () =>
-    !(await cli("voters", "remove", removed.addressOf(removed.i), "--url", first.url)).rc;
-  await until(remove, 60000, "the removal");
-  await removeVoter(first, first);
-  await first.stop();
-  net.heal();
-  await mustCommit(only, [{ put: ["Payment", 2] }]);
-  await mustBeReady(await upgrade(only, [2]));
-  return { only, removed };
+  const name = missesEpoch ? "left-alone-without-epoch" : "left-alone";
+  const { removed } = await recorded(name, [0, 1, 2], async () => {
+    for (const n of net.nodes) n.launcher = release("0.3.0");
+    await mustBeReady(a.start([0, 1]), b.start([0, 1]));
+    // That release changes the voters only through its leader.
+    const first = await leader([a, b]);
+    const removed = first === a ? b : a;
+    await mustCommit(first, [{ put: ["Payment", 1] }]);
+    if (missesEpoch) net.set(net.linksOf(only), { hold: true, onlyFeed: true });
+    await addVoter(only.start([0, 1, 2]), first);
+    await removed.stop("SIGTERM");
+    const remove = async () =>
+      !(await cli("voters", "remove", removed.addressOf(removed.i), "--url", first.url)).rc;
+    await until(remove, 60000, "the removal");
+    await removeVoter(first, first);
+    await first.stop();
+    net.heal();
+    await mustCommit(only, [{ put: ["Payment", 2] }]);
+    await only.stop("SIGTERM");
+    return { removed: removed.i };
+  });
+  await upgradeByFullStop([only]);
+  callCurrent(net.nodes[removed]);
+  return { only, removed: net.nodes[removed] };
 }
 
 module.exports = {
   upgrade,
-  upgradeInTurn,
-  halfUpgraded,
+  callCurrent,
+  upgradeByFullStop,
+  grownAndUpgraded,
   grownFromOne,
   grownFromTwo,
   leftAloneByOldRelease,

@@ -1,5 +1,5 @@
 // A replica is down while the voters go on, so it copies the graph afresh and keeps its old files in before-copy-1. Later only its folder is left.
-// The voters run release 0.9.1, which sends no digests. An absence of over a million log entries has the same effect.
+// The voters' digests are deleted, which stands in for an absence of over a million log entries.
 // `recover` exits with 3, since that folder "can't be compared" with the one that it has kept. With --choose it succeeds.
 // Good: `recover` needs no --choose. CONTROL=1 leaves the replica up, so that it takes no copy.
 // Its scene depends on timing.
@@ -15,7 +15,6 @@ const {
   mustCommit,
   mustRun,
   read,
-  release,
   run,
   startNode,
   until,
@@ -30,7 +29,7 @@ const stopAll = (nodes) => Promise.all(nodes.map((n) => n.stop("SIGTERM")));
 
 run(async () => {
   const settings = { java: jvm("512m", 2), args: ["--graph-mib", "512"] };
-  const voters = await cluster({ voters: 3, launcher: release("0.9.1"), ...settings });
+  const voters = await cluster({ voters: 3, ...settings });
   const replica = startNode(3, [0, 1, 2], settings);
   await mustBeReady(replica);
   const write = async (text) => {
@@ -48,6 +47,7 @@ run(async () => {
     await write(`${i}`.padEnd(1e6, "a"));
   }
   await stopAll(voters);
+  for (const n of voters) fs.rmSync(`${n.data}/digests`, { recursive: true, force: true });
   await mustBeReady(voters.map((n) => n.start()));
   await mustBeReady(CONTROL ? replica : replica.start());
   await write("after");

@@ -2,20 +2,11 @@
 // After the upgrade that one starts again. The only voter can't tell its later epoch from a growth that it has missed, and exits with its data intact.
 // Good: the only voter goes on. CONTROL=1 doesn't hold the feed up.
 // Its scene depends on timing.
-const {
-  CONTROL,
-  fate,
-  leftAloneByOldRelease,
-  log,
-  run,
-  serves,
-  until,
-  upgrade,
-} = require("../lib");
+const { CONTROL, fate, leftAloneByOldRelease, log, run, serves, until } = require("../lib");
 
 run(async () => {
   const { only, removed } = await leftAloneByOldRelease({ missesEpoch: !CONTROL });
-  await upgrade(removed, [0, 1, 2]);
+  removed.start([0, 1, 2]);
   await until(() => removed.status(), 60000, "the removed voter to listen");
   await until(() => !only.up, 60000);
   log("the only voter", fate(only));

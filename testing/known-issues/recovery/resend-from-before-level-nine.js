@@ -9,18 +9,19 @@ const {
   mustBeReady,
   mustRun,
   read,
+  recorded,
   release,
   run,
   startNode,
+  unstartedNode,
   until,
-  upgrade,
 } = require("../lib");
 
 const pay = (n) =>
   commit(n, [{ put: ["Account", 1], add: { paid: 1 } }], { writer: "till", seq: 1 });
 const paid = async (n) => (await read(n, "MATCH (a:Account) RETURN a.paid")).rows?.[0]?.[0];
 
-run(async () => {
+async function loseTheVoter() {
   const launcher = CONTROL ? undefined : release("0.9.0");
   const [voter, replica] = [0, 1].map((i) => startNode(i, [0], { launcher }));
   await mustBeReady(voter, replica);
@@ -28,9 +29,14 @@ run(async () => {
   await until(() => paid(replica), 60000, "the replica");
   await replica.stop("SIGTERM");
   await voter.stop();
+}
+
+run(async () => {
+  await (CONTROL ? loseTheVoter() : recorded("replica-of-0.9.0", [1], loseTheVoter));
+  const replica = unstartedNode(1);
 
   await mustRun("recover", "--data", replica.data);
-  await mustBeReady(await upgrade(replica, [1]));
+  await mustBeReady(replica.start([1]));
   await until(async () => (await pay(replica)).code !== "unavailable", 60000, "an outcome");
   const times = await until(() => paid(replica), 60000, "the account");
   log(`the commit applied ${times} times`);

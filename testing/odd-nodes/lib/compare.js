@@ -21,19 +21,16 @@ const { requests } = require("./requests");
 const NO_CONNECTION = "no connection";
 const MAY_RETRY = ["overloaded", "unavailable", "behind", "unknown_outcome", NO_CONNECTION];
 
-/** Each release has its own word for what it can't do. */
-const CANNOT = ["bad_request", "bad_query", "unsupported"];
-
 const PATIENCE_MS = 120_000;
 
-/** Nodes with a secret, not yet started. `older` has the numbers of those that run release 0.8.0. */
+/** Nodes with a secret, not yet started. `older` has the numbers of those that run the last release. */
 async function nodesWith(count, older = []) {
   const { args, token } = secured("--graph-mib", "256", "--history-seconds", "3600");
   const net = await network(count, { java: jvm("512m", 2), args });
   for (const n of net.nodes)
     Object.assign(n, {
       token,
-      launcher: older.includes(n.i) ? release("0.8.0") : setting("LAUNCHER"),
+      launcher: older.includes(n.i) ? release() : setting("LAUNCHER"),
     });
   return net;
 }
@@ -67,18 +64,10 @@ async function traces(leader) {
 
 /**
  * Whether the odd node behaved. `revision` ends the history. `catchUp` lets that node become an ordinary one, and is called once it has
- * answered all, or has had the requests for `oddSeconds`. With `isAtLevelSeven`, what needs level 8 must not apply.
+ * answered all, or has had the requests for `oddSeconds`.
  */
-async function behaves({ leader, odd, revision, catchUp, oddSeconds, isAtLevelSeven }) {
-  const { ofEveryRelease, ofLevelEight } = requests(revision);
-  const all = [
-    ...ofEveryRelease,
-    ...(isAtLevelSeven
-      ? ofLevelEight
-          .filter(([, right]) => right === "ok")
-          .map(([what, , send]) => [what, CANNOT, send])
-      : ofLevelEight),
-  ];
+async function behaves({ leader, odd, revision, catchUp, oddSeconds }) {
+  const all = requests(revision);
   const firsts = all.map(([, , send]) => attempt(send, odd, "odd"));
   await within(oddSeconds ?? 0, Promise.all(firsts));
   catchUp?.();
@@ -107,19 +96,12 @@ async function emptyReplicaBehaves({ isLeaderOlder }) {
   // The first revision takes the slow link half a minute.
   await mustCommit(leader, [{ put: ["Ballast", 1], set: { text: "x".repeat(4_000_000) } }]);
   await firstHalf(leader);
-  const revision = await secondHalf(leader, { hasConstraints: !isLeaderOlder });
+  const revision = await secondHalf(leader);
 
   net.set(["0>1"], { rate: 150_000, onlyFeed: true });
   odd.start([0]);
   await until(() => /Following|Copying/.test(odd.said()), PATIENCE_MS, "the replica to join");
-  return behaves({
-    leader,
-    odd,
-    revision,
-    catchUp: net.heal,
-    oddSeconds: 3,
-    isAtLevelSeven: isLeaderOlder,
-  });
+  return behaves({ leader, odd, revision, catchUp: net.heal, oddSeconds: 3 });
 }
 
 module.exports = { nodesWith, behaves, emptyReplicaBehaves };

@@ -34,11 +34,10 @@ async function firstHalf(leader) {
 }
 
 /** Gives the last revision. */
-async function secondHalf(leader, { hasConstraints }) {
-  if (hasConstraints)
-    await mustCommit(leader, [
-      { cypher: "CREATE CONSTRAINT FOR (p:Plate) REQUIRE p.code IS UNIQUE" },
-    ]);
+async function secondHalf(leader) {
+  await mustCommit(leader, [
+    { cypher: "CREATE CONSTRAINT FOR (p:Plate) REQUIRE p.code IS UNIQUE" },
+  ]);
   await define(leader, { pay: write(1) });
   for (const tag of TAGS) await mustCommit(leader, undefined, payment(tag));
   await define(leader, {

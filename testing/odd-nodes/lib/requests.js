@@ -53,7 +53,7 @@ function requests(revision) {
       ask(op, { query: "MATCH (d:Doc) RETURN d.id" }, { min: revision }, ann),
     ],
   ]);
-  const ofEveryRelease = [
+  return [
     ...reads,
     ["a read at a revision", "[[false]]", ask("query", { query: DEPOT }, { at: revision })],
     ["the plan of a new name", "ok", ask("explain", { name: "added" })],
@@ -112,8 +112,7 @@ function requests(revision) {
       "bad_request",
       define("unfit", { console: true, if: [{ none: "MATCH (d:Doc) RETURN d" }], do: [] }),
     ],
-  ];
-  const ofLevelEight = [
+
     [
       "a definition with types",
       "ok",
@@ -132,7 +131,6 @@ function requests(revision) {
       })),
     ],
   ];
-  return { ofEveryRelease, ofLevelEight };
 }
 
 module.exports = { requests };

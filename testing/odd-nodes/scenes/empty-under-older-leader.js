@@ -1,4 +1,4 @@
-// A new replica gets the requests before its first revision has arrived, so it can't know that its voter runs release 0.8.0.
+// A new replica gets the requests before its first revision has arrived, so it can't know that its voter runs the last release.
 // Its scene depends on timing.
 const { run } = require("../../known-issues/lib");
 const { emptyReplicaBehaves } = require("../lib/compare");

@@ -12,6 +12,6 @@ run(async () => {
   await until(async () => (await read(odd, "RETURN 1")).rows, 120000, "the replica to catch up");
 
   net.set(["0>1"], { hold: true });
-  const revision = await secondHalf(leader, { hasConstraints: true });
+  const revision = await secondHalf(leader);
   return behaves({ leader, odd, revision, catchUp: net.heal, oddSeconds: 0.7 });
 });

@@ -1,4 +1,4 @@
-// Of two voters, the one that gets the requests runs release 0.8.0. The other leads.
+// Of two voters, the one that gets the requests runs the last release. The other leads.
 // Its scene depends on timing.
 const { leader: leaderOf, mustBeReady, run, until } = require("../../known-issues/lib");
 const { behaves, nodesWith } = require("../lib/compare");
@@ -15,6 +15,6 @@ run(async () => {
   };
   await until(hasHandedOver, 300000, "the newer voter to lead");
   await firstHalf(leader);
-  const revision = await secondHalf(leader, { hasConstraints: false });
-  return behaves({ leader, odd, revision, isAtLevelSeven: true });
+  const revision = await secondHalf(leader);
+  return behaves({ leader, odd, revision });
 });

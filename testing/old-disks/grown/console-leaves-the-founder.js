@@ -3,6 +3,7 @@
 // Good: the console gets the right rows, and the feed is right or ends.
 // Its scene depends on timing.
 const {
+  callCurrent,
   commit,
   grownFromOne,
   jsClient,
@@ -14,7 +15,6 @@ const {
   sleep,
   until,
 } = require("../../known-issues/lib");
-const { callCurrent } = require("../lib/steps");
 
 const QUERIES = ["MATCH (l:Load) RETURN l.id", "MATCH (l:Load {id: 2}) RETURN l.id"];
 

@@ -3,38 +3,29 @@
 // Good: the commit is kept.
 // Its scene depends on timing.
 const {
-  addVoter,
   allReady,
+  callCurrent,
   commit,
+  grownAndUpgraded,
   leader,
   log,
   mustBeReady,
   network,
   read,
-  release,
+  restoreSnapshot,
   run,
   sleep,
   snapshot,
   until,
 } = require("../../known-issues/lib");
-const { callCurrent } = require("../lib/steps");
 
 run(async () => {
   const net = await network(5, { java: "-Xmx512m -XX:ActiveProcessorCount=2" });
   const all = net.nodes;
   const [lone, ...later] = all;
-  const five = all.map((n) => n.i);
+
   const links = net.linksOf;
-  for (const n of all) n.launcher = release("0.7.0");
-  await mustBeReady([lone.start([0])]);
-  await commit(lone, [{ put: ["Payment", "alone"] }]);
-  const putLoneBack = snapshot(lone);
-  for (const n of later) n.start(five);
-  for (const n of later) await addVoter(n, lone);
-  await mustBeReady(all);
-  await Promise.all(all.map((n) => n.stop("SIGTERM")));
-  for (const n of all) Object.assign(n, { launcher: undefined }).start(five);
-  await mustBeReady(all);
+  await grownAndUpgraded(all, 1, ["Payment", "alone"]);
   while ((await leader(all)) === lone) {
     await lone.stop("SIGTERM");
     lone.start();
@@ -51,7 +42,7 @@ run(async () => {
   const paid = await commit(holder, [{ put: ["Payment", "acknowledged"] }]);
   if (paid.code) throw Error(`no commit: ${paid.code}`);
   await lone.stop();
-  putLoneBack();
+  restoreSnapshot(lone);
   callCurrent(lone);
   await old.stop();
   putOldBack();

@@ -4,6 +4,7 @@
 // Its scene depends on timing.
 const {
   allReady,
+  callCurrent,
   commit,
   connect,
   grownFromOne,
@@ -15,7 +16,7 @@ const {
   sleep,
   until,
 } = require("../../known-issues/lib");
-const { callCurrent, REJOIN_MS } = require("../lib/steps");
+const { REJOIN_MS } = require("../lib/steps");
 
 run(async () => {
   const { a, b, c, voters, last, putBack } = await grownFromOne();

@@ -2,14 +2,13 @@
 // to when they were two, one after the other. So the first hears the second before that is put back too.
 // Good: the pair acknowledges nothing, and catches up unasked once the others return.
 // Its scene depends on timing.
-const fs = require("node:fs");
 const {
   commit,
-  dir,
   grownFromTwo,
   log,
   mustBeReady,
   read,
+  restoreSnapshot,
   run,
   until,
 } = require("../../known-issues/lib");
@@ -18,8 +17,7 @@ run(async () => {
   const { pair, others } = await grownFromTwo();
   const [a, b] = pair;
   function putBack(n) {
-    fs.rmSync(n.data, { recursive: true });
-    fs.renameSync(`${dir()}/snapshot-${n.i}`, n.data);
+    restoreSnapshot(n);
     n.start([0, 1]);
   }
   const says = async (n, words) => JSON.stringify((await n.status()) ?? "").includes(words);

@@ -6,7 +6,7 @@ const {
   dir,
   log,
   ready,
-  release,
+
   shim,
   sleep,
   startNode,
@@ -32,12 +32,6 @@ const clockBehind = (seconds) => ({
   FAKETIME_DONT_FAKE_MONOTONIC: "1",
   FAKETIME_FORCE_MONOTONIC_FIX: "0",
 });
-
-const oldNode = (i, voters, settings) =>
-  startNode(i, voters, { ...settings, launcher: release("0.7.0") });
-
-/** Gives the wrong answer to a voter that would ask whether its old folder is current, so that it leads. */
-const callCurrent = (n) => fs.writeFileSync(`${n.data}/is-current`, "");
 
 /** A connection to the node, once it is ready. */
 async function up(n) {
@@ -112,8 +106,7 @@ module.exports = {
   REJOIN_MS,
   shortDisk,
   clockBehind,
-  callCurrent,
-  oldNode,
+
   up,
   write,
   writeBulk,

@@ -2,8 +2,19 @@
 // Good: `recover` shows the fork, from folders and from a summary. It obeys --choose, and chooses by itself between the other two.
 // Its scene depends on timing.
 const fs = require("node:fs");
-const { addVoter, cli, dir, log, run, snapshot, startNode } = require("../../known-issues/lib");
-const { oldNode, payments, write } = require("../lib/steps");
+const {
+  addVoter,
+  cli,
+  dir,
+  log,
+  network,
+  recorded,
+  release,
+  run,
+  snapshot,
+  startNode,
+} = require("../../known-issues/lib");
+const { payments, write } = require("../lib/steps");
 
 async function recover(...args) {
   const r = await cli("recover", ...args);
@@ -12,19 +23,22 @@ async function recover(...args) {
 }
 
 run(async () => {
-  const first = oldNode(0, [0]);
-  await write(first, "Early", 1);
-  await first.stop("SIGTERM");
-  const putBack = snapshot(first);
-  first.start();
-  const rest = [1, 2].map((i) => oldNode(i, [0, 1, 2]));
-  for (const n of rest) await addVoter(n, first);
-  await write(first, "Payment", 20);
-  for (const n of rest) await payments(n);
-  await Promise.all([first, ...rest].map((n) => n.stop()));
-  putBack();
-  await write(first.start(), "Alone", 30);
-  await first.stop();
+  const { nodes } = await network(3);
+  const [first, ...rest] = nodes;
+  await recorded("led-alone", [0, 1, 2], async () => {
+    for (const n of nodes) n.launcher = release("0.7.0");
+    await write(first.start([0]), "Early", 1);
+    await first.stop("SIGTERM");
+    const putBack = snapshot(first);
+    first.start();
+
+    for (const n of rest) await addVoter(n.start([0, 1, 2]), first);
+    await write(first, "Payment", 20);
+    for (const n of rest) await payments(n);
+    await Promise.all([first, ...rest].map((n) => n.stop()));
+    putBack();
+    await write(first.start(), "Alone", 30);
+  });
 
   const all = ["--data", first.data, ...rest.map((n) => n.data)];
   const summary = `${dir()}/summary.json`;

@@ -4,36 +4,47 @@
 // Its scene depends on timing.
 const fs = require("node:fs");
 const {
+  callCurrent,
   cli,
   keptIn,
   log,
   mustBeReady,
+  network,
+  recorded,
+  release,
   removeVoter,
   run,
   until,
-  upgrade,
+  upgradeByFullStop,
 } = require("../../known-issues/lib");
-const { oldNode, payments, up, write } = require("../lib/steps");
+const { payments, up, write } = require("../lib/steps");
 
 run(async () => {
-  const [only, second, third] = [0, 1, 2].map((i) => oldNode(i, [0, 1, 2]));
-  await mustBeReady(only, second, third);
-  await write(third, "Early", 1);
-  await third.stop("SIGTERM");
-  await until(
-    async () => !(await cli("voters", "remove", third.at, "--url", only.url)).rc,
-    60000,
-    "the removal",
-  );
-  await removeVoter(second, only);
-  await second.stop();
-  await write(only, "Payment", 10);
-  await write(await upgrade(only, [0]), "Payment", 20);
+  const { nodes } = await network(3);
+  const [only, second, third] = nodes;
+  await recorded("shrunk-to-one", [0, 2], async () => {
+    for (const n of nodes) n.launcher = release("0.7.0");
+    await mustBeReady(nodes.map((n) => n.start([0, 1, 2])));
+    await write(third, "Early", 1);
+    await third.stop("SIGTERM");
+    await until(
+      async () => !(await cli("voters", "remove", third.addressOf(2), "--url", only.url)).rc,
+      60000,
+      "the removal",
+    );
+    await removeVoter(second, only);
+    await second.stop();
+    await write(only, "Payment", 10);
+    await only.stop("SIGTERM");
+  });
+  await upgradeByFullStop([only]);
+  await write(only, "Payment", 20);
   await only.stop("SIGTERM");
   for (const name of ["epoch", "epoch-copy"]) fs.rmSync(`${only.data}/${name}`);
   await up(only.start());
 
-  await upgrade(third);
+  callCurrent(third);
+  third.start([0, 1, 2]);
   await until(() => third.status(), 60000, "the third to listen");
   await until(() => !only.up || keptIn(only).length, 20000);
   await third.stop();

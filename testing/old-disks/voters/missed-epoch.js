@@ -10,13 +10,12 @@ const {
   log,
   run,
   until,
-  upgrade,
 } = require("../../known-issues/lib");
 const { payments } = require("../lib/steps");
 
 run(async () => {
   const { only, removed } = await leftAloneByOldRelease({ missesEpoch: !CONTROL });
-  await upgrade(removed, [0, 1, 2]);
+  removed.start([0, 1, 2]);
   await until(() => removed.status(), 60000, "the removed voter to listen");
   const setAside = () => keptIn(only).some((name) => name.startsWith("set-aside"));
   await until(() => !only.up || setAside(), 20000);

@@ -1,4 +1,4 @@
-// A newcomer that is too small for the graph, or of release 0.7.0, stalls for about as long as the leader waits for its answer.
+// A newcomer that is too small for the graph, or of the last release, stalls for about as long as the leader waits for its answer.
 // Good: it is never added. Without the stall it is refused for what it lacks, and a fit one is then added.
 // Its scene depends on timing.
 const {
@@ -25,7 +25,7 @@ run(async () => {
   const list = [0, 1, 2, 3];
   const unfit = [
     ["is too small", ["--graph-mib", "1"], undefined],
-    ["older release", [], release("0.7.0")],
+    ["older release", [], release()],
   ];
   for (const [reason, args, launcher] of unfit) {
     const n = startNode(3, list, { data: `${dir()}/${reason}`, args, launcher });

@@ -162,12 +162,6 @@ class RestoreTest extends InShell implements Http {
     return client.query(Map.of("q", new Member(query))).join().rows("q");
   }
 
-  private long revision() {
-    try (Client client = Client.connect("http://" + at(0))) {
-      return client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
-    }
-  }
-
   @Override
   public byte[] get(String path) {
     onListing.run();
