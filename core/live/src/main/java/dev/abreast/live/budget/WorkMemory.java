@@ -50,8 +50,12 @@ public final class WorkMemory {
   }
 
   /** Views that fill the limit still leave some room, so that commits go on. */
+  public long leastRoomBytes() {
+    return limitBytes / 4;
+  }
+
   private long roomBytes() {
-    return Math.max(limitBytes / 4, limitBytes - heldBytes.getAsLong());
+    return Math.max(leastRoomBytes(), limitBytes - heldBytes.getAsLong());
   }
 
   /**
