@@ -2,6 +2,7 @@ package dev.abreast.replication.voter;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.Graph;
 import dev.abreast.replication.raft.Founding;
 import dev.abreast.replication.storage.Ancestry;
@@ -53,13 +54,14 @@ public record NewCluster(
   }
 
   /**
-   * Founds a cluster on a graph, such as one read from a backup.
+   * Founds a cluster on what a backup of a graph would hold. So it knows no writer's seq, of which
+   * a replay of an archive has seen only some, and perhaps some from after its end.
    *
    * @throws IOException if the folder already belongs to a cluster
    */
   public static NewCluster restore(DataFolder folder, Graph graph) throws IOException {
     folder.requireNoCluster();
-    String clusterId = found(folder, graph);
+    String clusterId = found(folder, graph.checkpoint(false));
     return new NewCluster(clusterId, graph.revision(), List.of(), 0, false);
   }
 
@@ -80,7 +82,7 @@ public record NewCluster(
     saveDigests(history, folder.ancestry());
     Lineage.of(history).write(folder);
     return new NewCluster(
-        found(folder, salvage.graph()),
+        found(folder, salvage.graph().checkpoint(true)),
         history.last(),
         history.leftOut(),
         found.setAside(),
@@ -109,8 +111,8 @@ public record NewCluster(
         String.join(". ", reasons) + ". Recover from another node's folder, or restore a backup");
   }
 
-  private static String found(DataFolder folder, Graph graph) throws IOException {
-    try (var state = graph.checkpoint(true)) {
+  private static String found(DataFolder folder, Checkpoint state) throws IOException {
+    try (state) {
       return Founding.found(folder, state::writeTo);
     }
   }
