@@ -54,6 +54,7 @@ final class CommitRetry {
     long waitedNanos = System.nanoTime() - sinceNanos;
     if (outcome instanceof Failure failure
         && failure.code() == ErrorCode.OVERLOADED
+        && !failure.equals(Backend.LEVEL_UNKNOWN)
         && waitedNanos < TIMEOUT_NANOS
         && isInOrder.getAsBoolean()) {
       long pauseMillis =
