@@ -107,6 +107,11 @@ public final class LiveEngine {
     coordinator.mostExpensive(count, answer);
   }
 
+  /** As {@link Coordinator#clearCaches}. */
+  public void clearCaches() {
+    coordinator.clearCaches();
+  }
+
   /** Whether time alone can change a query's rows. */
   public static boolean readsClock(Block query) {
     return Plans.readsClock(query);

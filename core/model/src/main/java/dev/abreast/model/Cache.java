@@ -1,7 +1,11 @@
 package dev.abreast.model;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cache<K, V> {
   private static final int REMEMBERED_HASHES = 1 << 14;
+
+  private static final Set<Cache<?, ?>> ALL =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
   private final Map<K, Entry<K, V>> entries = new ConcurrentHashMap<>();
   private final Queue fresh;
@@ -41,6 +48,12 @@ public final class Cache<K, V> {
   public Cache(long maxWeight) {
     fresh = new Queue(maxWeight / 4, false);
     recurring = new Queue(maxWeight - maxWeight / 4, true);
+    ALL.add(this);
+  }
+
+  /** Empties every cache of this process, since their keys and values may quote erased data. */
+  public static void clearAll() {
+    new ArrayList<>(ALL).forEach(Cache::clear);
   }
 
   public @Nullable V get(K key) {

@@ -18,6 +18,15 @@ class CacheTest {
   }
 
   @Test
+  void allCachesAreEmptiedTogether() {
+    useAll("once", 10);
+
+    Cache.clearAll();
+
+    assertThat(held("once", 10)).isZero();
+  }
+
+  @Test
   void keysThatComeBackOutlastAFloodOfOthers() {
     useAll("often", 70);
     useAll("once", 100);

@@ -190,6 +190,9 @@ final class Pending {
       oldest.next = null;
       oldest = next;
     }
+    if (!isRunningAny) {
+      puts.releaseBelow(oldest.number);
+    }
     return oldest.number;
   }
 

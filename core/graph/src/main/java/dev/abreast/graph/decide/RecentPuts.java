@@ -202,6 +202,15 @@ final class RecentPuts {
     }
   }
 
+  /** Lets go of the puts of the commits below a number, whose ids a purge may have erased. */
+  void releaseBelow(long number) {
+    for (Track track : bytes == 0 ? List.<Track>of() : tracks()) {
+      while (!track.puts.isEmpty() && track.puts.element().number < number) {
+        track.dropOldest();
+      }
+    }
+  }
+
   private List<Track> tracks() {
     return byLabel.values().stream().flatMap(List::stream).toList();
   }

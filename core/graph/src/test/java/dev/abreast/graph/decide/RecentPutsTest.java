@@ -45,6 +45,18 @@ final class RecentPutsTest {
     assertThat(isTouched("c", 990)).isFalse();
   }
 
+  @Test
+  void itLetsGoOfThePutsThatNoRunCanHaveMissed() {
+    assertThat(isTouched("c", 0)).isFalse();
+    put("b");
+    put("b");
+
+    puts.releaseBelow(1);
+
+    assertThat(isTouched("c", 0)).isTrue();
+    assertThat(isTouched("c", 1)).isFalse();
+  }
+
   private WeakReference<String> put(String text) {
     Update update = Update.setting(Map.of("title", text, "body", text));
     puts.add(end, List.of(new Change.Put(new VertexId("Page", end), update)));

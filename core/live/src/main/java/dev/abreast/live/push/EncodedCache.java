@@ -73,6 +73,12 @@ public final class EncodedCache {
     }
   }
 
+  public synchronized void clear() {
+    while (!entries.isEmpty()) {
+      dropOldest();
+    }
+  }
+
   private void dropOldest() {
     Entry oldest = entries.removeFirst();
     bytes -= ENTRY_BYTES + Sizes.ofBytes(requireNonNull(oldest.json).length);
