@@ -31,6 +31,16 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | the view's tests leave enough of its rows, and could not have rejected a row that fails | `PartEnd`, after each advance |
 | Hoisted subquery | it can't fail, or is surely computed and is the only one that can | `Hoisting.comesTo`, which no longer counts an `ELSE` |
 | Value moved into a part | its error is the view's too | `PartValues`, which otherwise hands the operands on |
+| Held value | a trial for leeway sees each use of the number | `Holds`, which gives it only to the clauses that it lists for the trial. All others read the newest value |
+| | a write that leaves a view asleep has kept the number in its range | `PlannedView.isConcerned`, for each touch |
+| Leaders | the first rows of all hubs are among the first of each | `LeaderSplit`, on the tree that is planned |
+| | a user's own tests reject no more of a hub's rows than it has spares | `PartJoin.fits`, after each advance. Otherwise the view stops sharing |
+| Horizon | nothing between a chain and the clause that chooses can fail | `ShortestFirst`, on the final tree. For costs, `CostCheck` |
+| | enough rows lie within it, or no path was cut short | `Horizon.move`, before each advance ends |
+| Later part | two splits change different clauses | `LaterParts`, which needs a point between them |
+| | it stands alone, as a first part does | `partStandsAlone`, for each in `Plans.ofSharing` |
+| Quiet loan | a member is unchanged at a cut while its part is away | the part's own slot, which keeps the cut open, and `Group.giveBack` |
+| | a group is called unchanged only where all its views are known | each view's `Gaps`, which `Group.dateBack` and `noteSameSince` ask |
 
 ## Rewrites
 
@@ -53,6 +63,14 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
 | | every client's commit passes a feed's route | `OldLevelTest` |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
+
+## The archive
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| A span's blocks | what a start reads there is on the disk | the file `.writing`, which names the offset of a write that has no flush. Those blocks, a batch of about 8 MiB, are written again |
+| Spool | its blocks continue the last span | each block's digest, as it is added. It holds the commits of one backup's time, on disk |
+| Restore inside a block | the part has the cluster's own digest | a first replay to the block's end |
 
 ## Three faults of the unreleased 0.10.0
 

@@ -34,6 +34,17 @@ final class CachedQueriesTest {
     assertThat(copies).filteredOn(copy -> !copy.refersTo(null)).hasSizeLessThan(5);
   }
 
+  @Test
+  void theSearchedFormOfAQueryIsCachedApartFromTheListedOne() {
+    var member =
+        new Member(
+            "MATCH (:A)-[r:R*1..3]->(b) WHERE all(e IN r WHERE 1 / e.n > 0) RETURN DISTINCT b.id");
+
+    assertThat(Cypher.parse(member).hasSearchedForm()).isTrue();
+    assertThat(Cypher.parseSearched(member).hasSearchedForm()).isFalse();
+    assertThat(Cypher.parse(member).hasSearchedForm()).isTrue();
+  }
+
   private static final String DOUBLING = "(1 < ".repeat(11) + "n.x" + " < 2)".repeat(11);
 
   @Test
