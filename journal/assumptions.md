@@ -13,6 +13,7 @@ The rest follow from the tree that is planned, which no later pass changes.
 | Sieve | a change matters only if it alters a test of the lookup, or what later steps read | `Sifter`, which is made from the finished step |
 | | an element's source stays the same | a key for each value of a vertex. For edges, `soughtSlots` (new) |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
+| Region of `sortsAfter` | ranks follow `ORDER BY` across all types, and an index holds the vertices that lack the property | the random queries of `TermQueries`, against the oracle |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
 | Seek by an element id | the element is a vertex | `Starts.addAnchor` (new) |
 | Screen | all rows pass the lookup, no part comes before the ranking, and each error can be foreseen | `Screen.of`, on the finished steps |

@@ -14,7 +14,8 @@ The copy lacks the mark that `grow` leaves, so it is the very folder that a clus
 
 ## Fix
 
-**None; it is still a known issue.** [A trial](../old-disks-that-still-lead.md#a-copy-from-before-grow) that recorded a file's inode missed snapshots and refused ordinary moves, so it was dropped.
+**None can exist in the node, so it stays a known issue for URLs with no id.** [A trial](../old-disks-that-still-lead.md#a-copy-from-before-grow) that recorded a file's inode missed snapshots and refused ordinary moves, so it was dropped.
+`grow`, `status` and `cluster` now print [URLs that name the cluster](../late-attempts.md#the-id-in-a-url), and the copy refuses every request that comes by one.
 
 ## Test
 

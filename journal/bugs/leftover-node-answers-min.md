@@ -36,4 +36,5 @@ The same goes for a new client's first connection, since both clusters greet it 
 
 So the request has to differ, and it has only its `cluster` and its number. A restore could leap to a far higher revision, which the old cluster would answer with `behind`.
 But revisions would no longer be dense, feeds could not go on from the backup's revision, and two restores of one backup would still share their numbers. That was not built.
-`testing/known-issues/recovery/old-cluster-answers-min.js` shows the case.
+The clients can now pass a revision and its cluster as one text, a place, and [URLs can name the cluster](../late-attempts.md#the-id-in-a-url). Either makes the request differ.
+`testing/known-issues/recovery/old-cluster-answers-min.js` shows what is left: a bare number, at a URL that doesn't name the new cluster.

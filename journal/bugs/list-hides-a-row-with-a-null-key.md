@@ -27,12 +27,19 @@ Refusing such a list at its end would break good ones that 0.9.0 read. The node 
 We built that in a8d1b5f0, and undid it. A member gave its ends in a parameter, and the checker added a condition beside those that read `$after`.
 Its tester, a model, found that it was worse than the bug. Ends of the wrong type made that condition fail just for the rows between two keys, hidden ones too, and 21 reads told another team's price.
 It also missed a cut inside `OPTIONAL MATCH` or a subquery, which the client's rewrite covers. A condition that can't fail, added in subqueries too, might work, and has not been tried.
-`clients/costly-named-list-hides-a-null-key.js` among the known issues shows the bug.
+
+The last fix is a comparison that has an answer for any two values: `sortsAfter(a, b)`, in the order of `ORDER BY`. Every key then lies in one page, and nothing can fail, so no error tells of a hidden row.
+It gives the planner a bound on the key's first column, as `>` does, but the range runs on through the other types to null. Such a list needs no uncut rows.
+A list in the old spelling now fails if it can't be checked. The test against one end was dropped, since it missed a null in a later column.
+
+The client can't read a named query, so it probes it with ends that enclose every key in the total order and none under `>`. We first planned one low end, `[{}]`.
+A tie-break that is written by hand, with `sortsAfter` on `$after[0]` and `>` on the rest, would pass that. It fails with `[]`, whose first element is null, but `key > []` is true. So both must give a row.
+Each probe has a null end, so in the old spelling the index range is empty.
 
 ## Test
 
-"a list whose last key is null" and "a list shows no row past one whose key is null" in `clients/js/test/pages.test.js`. `pages-on-a-node.js` has a costly list.
+"a list whose last key is null" and "a list shows no row past one whose key is null" in `clients/js/test/pages.test.js`. `pages-on-a-node.js` has costly lists in five spellings. `TieBreakTest` checks the work, and the random queries of `TermQueries` the rows.
 
 ## Cost
 
-A list of more than one page is kept two or three times, and sent up to five times as it is read. A costly list is stale while a node tries its uncut rows.
+In the old spelling, a list of more than one page is kept two or three times, and sent up to five times as it is read. A costly list is stale while a node tries its uncut rows.

@@ -20,7 +20,8 @@ A suspended machine's monotonic clock may stand still, so it notices no pause. B
 ## What can't be fixed
 A proxy that holds a request for a day delivers the same bytes as a program that uses its writer's name and `seq` anew after a day's rest. The protocol has always allowed the second, and it must apply.
 The cluster sees the same history in both runs, so it can't refuse the first. To keep every name for ever would refuse such programs, and fill the graph with the random names of clients.
-Only the sender can tell them apart, by a `deadline`. `testing/known-issues/recovery/commit-held-for-days-applies-twice.js` shows that case.
+Only the sender can tell them apart, by a `deadline`. The clients and commands [now always give one](../late-attempts.md).
+`testing/known-issues/recovery/commit-held-for-days-applies-twice.js` shows a raw caller that doesn't.
 
 ## Test
 `FeedTest.aCommitThatANodeHasHeldForOverAnHourNeverApplies` and `norDoesOneThatAnOnlyVoterHasHeld` failed without the fix.

@@ -14,7 +14,6 @@ Only the advice changed. It now says that the read is final once the commit's `d
 
 ## Test
 The tester's script, with a deadline and a read after it, was run once by hand, and the first copy did not apply. There is no test of its own.
-`testing/known-issues/clients/forgotten-commit-applies-later.js` shows what is left.
 
 ## Cost
 A caller that gave no deadline still has no moment at which the read is sure.
@@ -23,3 +22,8 @@ A caller that gave no deadline still has no moment at which the read is sure.
 
 The tester of this change, a model, showed that a read after the deadline is not final either. A commit that was logged in time can wait on slow links, and reads don't wait for it.
 The manual now asks for another commit whose `time` is past the deadline. Whatever was logged before that one is then applied or dropped, and whatever comes after it has expired.
+
+## The fix
+
+The clients now [use up the key](../late-attempts.md#using-up-a-key) before they give `outcome_forgotten`. The protocol case "a second call that is refused for good uses up the key" and `LateAttemptsTest` cover it.
+A client whose subject has changed can't reach the first subject's writers, so there only the deadline ends the doubt. That stays a known issue.

@@ -21,9 +21,12 @@ Two cases are left. A replica may not know a commit from before level 9, which t
 
 No rule can single out the first case. Below level 9, a replica's files are the same bytes whichever writer sent a commit. So a commit of an unknown writer may be a resend in one run and new in another,
 and the recovered cluster sees no difference. A resend may come for a day. To be safe, the cluster would have to answer `unknown_outcome` to every commit with a writer for that whole day.
-That would defeat the recovery, so it was not built. `testing/known-issues/recovery/resend-from-before-level-nine.js` shows the case.
+That would defeat the recovery, so it was not built.
 
 Nor can the second case be closed. The leader answers a refusal before any replica has heard of it, so the voters may be lost in between, whatever blocks carry. The replica's files are then those of a run in which the commit was never sent.
+
+Both cases are closed for a commit that [names the cluster of its first attempt](../late-attempts.md#after-a-recovery), as the clients' do. The field can't be made mandatory without breaking raw callers,
+and a new client can't know that a key is a repeat unless it is told. `testing/known-issues/recovery/resend-that-names-no-cluster.js` shows what is left.
 
 ## Test
 `RecoveredWritersTest` and `ReplicaWritersTest`.

@@ -15,7 +15,7 @@ The cluster forgets a writer after 24 idle hours. Neither the clients nor `abrea
 ## Fix
 
 They stop 20 hours after the first attempt in doubt. The clients go by the monotonic clock, the time of day and the nodes' clock, whichever has moved most, since a resumed virtual machine may not have set its own yet.
-A `deadline` on every commit would also cover a copy that a paused node holds. It was turned down, since one wrong clock would then refuse all of a client's commits.
+A `deadline` on every commit would also cover a copy that a paused node holds. It was turned down, since one wrong clock would then refuse all of a client's commits. [A later design](../late-attempts.md) removed that objection.
 
 ## Test
 

@@ -33,38 +33,56 @@ export class Doubt {
   }
 
   /**
-   * Why the cluster might take a further attempt for a new commit.
+   * Whether the cluster would look for the key among another subject's writers.
    * @param {Occasion} now
-   * @param {boolean} takesDeadline whether that attempt can be given a deadline
    */
-  obstacle(now, takesDeadline) {
-    const first = this.#first;
-    if (!first || !this.mayApply) return undefined;
-    if (first.writers !== now.writers) return "the client's subject or role has changed since";
-    const isOld =
-      now.monotonicTime - first.monotonicTime >= RESEND_MS ||
-      now.unixTime - first.unixTime >= RESEND_MS ||
-      (!takesDeadline && this.deadline(now) !== undefined);
-    return isOld ? "it is so old that the cluster may have forgotten its writer" : undefined;
+  hasChangedScope(now) {
+    return this.#firstOr(now).writers !== now.writers;
   }
 
   /**
-   * The deadline that a further attempt needs, if the nodes' clocks make the commit old. Either this
-   * machine has slept or one of those clocks is wrong, and the log can tell which.
+   * Whether the cluster may have forgotten the writer. One time of day alone could be wrong.
+   * @param {Occasion} now
+   */
+  isOld(now) {
+    const { monotonicTime, unixTime } = this.#firstOr(now);
+    return (
+      now.monotonicTime - monotonicTime >= RESEND_MS ||
+      (now.unixTime - unixTime >= RESEND_MS && this.isOverdue(now))
+    );
+  }
+
+  /**
+   * Whether the nodes' clocks make the commit old. The log can tell if they are right.
+   * @param {Occasion} now
+   */
+  isOverdue(now) {
+    return now.clusterTime - this.#firstOr(now).clusterTime >= RESEND_MS;
+  }
+
+  /**
+   * The deadline of an attempt, which passes before the cluster can forget the first one.
    * @param {Occasion} now
    */
   deadline(now) {
-    const first = this.#first;
-    const isOld = first && this.mayApply && now.clusterTime - first.clusterTime >= RESEND_MS;
-    if (!isOld) return undefined;
-    // It takes two clocks to overrule the first node's, since revision time may be ahead too.
-    const atLeast = Math.min(first.revisionTime, first.unixTime);
-    return Math.floor(Math.max(first.clusterTime, atLeast)) + RESEND_MS;
+    const { clusterTime, revisionTime } = this.#firstOr(now);
+    // Revision time never goes back, so it may be ahead of the cluster's clock.
+    return Math.floor(Math.max(clusterTime, revisionTime)) + RESEND_MS;
+  }
+
+  /** @param {Occasion} now */
+  #firstOr(now) {
+    return (this.mayApply && this.#first) || now;
+  }
+
+  /** Notes an attempt that the caller has made elsewhere. */
+  assumeEarlierAttempt() {
+    this.#mayHaveApplied = true;
   }
 
   /** @param {Occasion} now */
   attemptBegan(now) {
-    if (!this.#first || !this.mayApply) this.#first = now;
+    this.#first = this.#firstOr(now);
     this.#inFlight++;
   }
 

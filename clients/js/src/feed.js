@@ -4,6 +4,7 @@
 import { AbreastError, ProtocolViolation } from "./error.js";
 import { HistorySearch } from "./history-search.js";
 import { encode } from "./json.js";
+import { parsePlace } from "./place.js";
 import { CLOSED } from "./session.js";
 
 /** Past this many revisions and changes that wait for the handler, the feed stops reading. */
@@ -55,16 +56,12 @@ export class Feed {
    * @param {ErrorListener} onError
    */
   constructor(session, after, onRevision, onError) {
-    const parts = /^(?:(.+):)?(\d{1,15})(?:@(\d{1,15}))?$/.exec(String(after));
-    if (!parts) {
-      const message = `"${after}" is neither a revision nor the place of one`;
-      throw new AbreastError({ code: "bad_request", message });
-    }
+    const place = parsePlace(after);
     this.#session = session;
     this.#search = new HistorySearch(session);
-    this.#cluster = parts[1];
-    this.#last = Number(parts[2]);
-    this.#mark = parts[3] ? Number(parts[3]) : undefined;
+    this.#cluster = place.cluster;
+    this.#last = place.revision;
+    this.#mark = place.mark;
     this.#onRevision = onRevision;
     this.#onError = onError;
   }
@@ -82,9 +79,7 @@ export class Feed {
     this.#parts = [];
     this.#receivedLength = 0;
     const id = this.#session.newId();
-    const mark = this.#session.link.hasFeature("marks") ? this.#mark : undefined;
-    const parts = this.#session.link.hasFeature("feed_parts") || undefined;
-    return [id, encode({ op: "changes", id, after: this.#last, mark, parts })];
+    return [id, encode({ op: "changes", id, after: this.#last, mark: this.#mark, parts: true })];
   }
 
   /** @param {Message} message */

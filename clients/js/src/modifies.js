@@ -33,11 +33,8 @@ export class Modifies {
     this.#open.push(modify);
   }
 
-  /**
-   * Gives the next change to send, unless one is under way or none waits.
-   * @param {boolean} canSkip whether the node checks skipped members
-   */
-  begin(canSkip) {
+  /** Gives the next change to send, unless one is under way or none waits. */
+  begin() {
     if (this.underWay || this.isEmpty) return undefined;
     /** @type {Map<string, Members[string]>} */
     const set = new Map();
@@ -49,7 +46,7 @@ export class Modifies {
     for (const modify of this.#open) {
       if (count >= this.#mostMerged || hidesFault(modify, set, drop)) break;
       const replaced = Object.keys(modify.set).filter((name) => set.has(name));
-      if (skipped.length + replaced.length > (canSkip ? MOST_SKIPPED : 0)) break;
+      if (skipped.length + replaced.length > MOST_SKIPPED) break;
       skipped.push(...replaced.map((name) => /** @type {Member} */ (set.get(name))));
       for (const name of modify.drop) drop.add(name);
       for (const [name, member] of Object.entries(modify.set)) set.set(name, member);

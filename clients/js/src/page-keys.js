@@ -14,6 +14,17 @@ export function canEndAPage(value) {
 }
 
 /**
+ * Whether a node takes this value, sent back as a parameter, for itself.
+ * @param {Value} value
+ * @returns {boolean}
+ */
+export function canBeSentBack(value) {
+  if (Array.isArray(value)) return value.every(canBeSentBack);
+  if (value === null || typeof value !== "object" || typeOf(value)) return true;
+  return Object.keys(value).length === 1 && ("$duration" in value || "$point" in value);
+}
+
+/**
  * Whether two keys have the same type wherever both have a value.
  * @param {Value} a
  * @param {Value} b

@@ -1,17 +1,33 @@
 /** @import { Want } from "./shared-group.js" */
-/** @import { Member, PageOptions, Value } from "./types.js" */
+/** @import { Member, MemberResult, PageOptions, Value } from "./types.js" */
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
-import { canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
+import { canBeSentBack, canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
+import { records } from "./records.js";
 import { strayQuery } from "./stray-query.js";
 
 /** @typedef {Readonly<Record<string, Value>>} Item */
 
 /**
  * How a list finds rows that are in no page: by so many uncut rows, or else by a query for those
- * that don't compare with all ends. One end is cheaper, and still shows a fault in the first column.
- * @typedef {number | "all ends" | "one end" | "none"} Check
+ * that don't compare with all ends.
+ * @typedef {number | "strays" | "none"} Check
  */
+
+/**
+ * What a layout's members hold at one revision.
+ * @typedef {object} Reading
+ * @property {Map<string, Item[]>} rows by the member's name
+ * @property {Item[][]} pages the pages and the tail
+ * @property {boolean} isTotal whether the query compares keys as ORDER BY does
+ */
+
+/** The uses of an end that leave no key out of its page. */
+const TOTAL_USES =
+  /\$(after|until)\s+IS\s+NULL|sortsAfter\(\s*(\[[^\]$]*\]\s*,\s*\$(after|until)\s*\)|\$(after|until)\s*,)/gi;
+
+/** These sort before every key. Taken apart by `[0]`, the first has a null, which sorts last. */
+const LEAST_ENDS = [[], [{}]];
 
 const LARGEST_SIZE = 1000;
 
@@ -32,10 +48,12 @@ const MOST_GROWTH = 50;
  * is full and gets an end of its own. A list with ends also keeps its head, the tail that it began
  * with, which shows whether the ends still suit it.
  *
- * A row whose key doesn't compare with an end is in no page. So a list also watches its start uncut,
- * and no row shows unless that agrees with the pages up to there. A node's limits are for each member,
- * so it may refuse the uncut rows although it takes every page. The list then asks for such strays
- * directly, if it can.
+ * With `sortsAfter`, every key lies in one page. Unless the query's text shows that, the client finds
+ * out by probes. Their ends enclose all keys in the order of ORDER BY, and none by `<` and `>`.
+ *
+ * With those operators, a row whose key doesn't compare with an end is in no page. So such a list also
+ * watches its start uncut, and no row shows unless that agrees with the pages up to there. If a node
+ * refuses the uncut rows, the list asks for such strays directly. It fails if it can do neither.
  */
 export class PageLayout {
   #member;
@@ -45,12 +63,15 @@ export class PageLayout {
   #isOpen;
   #asked;
   #check;
+  #mayBeTotal;
+  #isPlainlyTotal;
 
   /**
    * @param {Member} member
    * @param {PageOptions} options
    * @param {Value[][]} ends the keys that end the pages
    * @param {Check} check
+   * @param {boolean} mayBeTotal
    */
   constructor(
     member,
@@ -59,6 +80,7 @@ export class PageLayout {
     isOpen = true,
     asked = 1,
     check = size + 1,
+    mayBeTotal = member.query === undefined || /sortsAfter/i.test(member.query),
   ) {
     refuseOthers("a list of pages", others);
     if (!Array.isArray(by) || by.length === 0) refuse("`by` must list the columns that sort it");
@@ -76,6 +98,10 @@ export class PageLayout {
     this.#isOpen = isOpen;
     this.#asked = asked;
     this.#check = check;
+    this.#mayBeTotal = mayBeTotal;
+    const otherUses = member.query?.replace(TOTAL_USES, "");
+    this.#isPlainlyTotal =
+      mayBeTotal && otherUses !== undefined && !/\$(after|until)\b/.test(otherUses);
     const want = new Map(
       [...ends, null].map((until, i) => [
         `page ${i + 1}`,
@@ -85,9 +111,13 @@ export class PageLayout {
     if (ends.length > 0) {
       want.set("head", this.#memberKey(null, null, size + 1));
       if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
-      const query = (check === "all ends" || check === "one end") && strayQuery(member.query ?? "");
-      const tested = check === "one end" ? ends.slice(0, 1) : ends;
-      if (query) want.set("strays", this.#memberKey(tested, null, 1, { query }));
+      const query = check === "strays" && strayQuery(member.query ?? "");
+      if (query) want.set("strays", this.#memberKey(ends, null, 1, { query }));
+      const greatest = [null, ...by.map(() => null)];
+      for (const [i, least] of mayBeTotal && !this.#isPlainlyTotal ? LEAST_ENDS.entries() : []) {
+        want.set(`probe rising ${i}`, this.#memberKey(least, greatest, 1));
+        want.set(`probe falling ${i}`, this.#memberKey(greatest, least, 1));
+      }
     }
     // The client can't read a named query, so one more member shows whether it obeys the limit.
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
@@ -96,41 +126,50 @@ export class PageLayout {
   }
 
   /**
-   * The rows of the pages and the tail, or undefined if the ends no longer suit the list.
-   * @param {Item[][]} members the rows of each member that it wants
+   * What its members hold, or undefined if the ends no longer suit the list.
+   * @param {MemberResult[]} results that of each member that it wants
+   * @returns {Reading | undefined}
    */
-  pagesAmong(members) {
-    if (this.want.has("no rows") && members.at(-1)?.length) {
+  reading(results) {
+    const rows = new Map(
+      [...this.want.keys()].map((name, i) => {
+        const result = /** @type {MemberResult} */ (results[i]);
+        return [name, result.error && name.startsWith("probe") ? [] : records(result)];
+      }),
+    );
+    if (rows.get("no rows")?.length) {
       refuse("the query must end with LIMIT $limit, and its definition must not fix $limit");
     }
-    const pages = members.slice(0, this.#ends.length + 1);
-    if (this.#ends.length === 0) return pages;
-    const head = this.#rowsOf("head", members).map((row) => encode(this.#key(row)));
-    if (this.#cutsRightly(pages, head[0])) return pages;
-    if (this.#ends.every((end) => encode(end) === head[this.#size - 1])) {
+    const pages = [...rows.values()].slice(0, this.#ends.length + 1);
+    // With no ends there is nothing to compare, so no row can be missing.
+    if (this.#ends.length === 0) return { rows, pages, isTotal: this.#mayBeTotal };
+    const isTotal =
+      this.#isPlainlyTotal ||
+      ["rising", "falling"].some((way) =>
+        LEAST_ENDS.every((_, i) => rows.get(`probe ${way} ${i}`)?.length),
+      );
+    const head = (rows.get("head") ?? []).map((row) => this.#key(row, isTotal));
+    if (this.#cutsRightly(pages, head[0], isTotal)) return { rows, pages, isTotal };
+    if (this.#ends.every((end) => encode(end) === encode(head[this.#size - 1] ?? []))) {
       refuse("the query must compare the columns of `by` with $after and $until, in its own order");
     }
     return undefined;
-  }
-
-  /** @type {(name: string, members: Item[][]) => Item[]} */
-  #rowsOf(name, members) {
-    return members[[...this.want.keys()].indexOf(name)] ?? [];
   }
 
   /**
    * Once the keys have another type, an end compares with no row, and so hides it. Once they have
    * another order, the pages overlap.
    * @param {Item[][]} pages
-   * @param {string | undefined} first the whole list's first key
+   * @param {Value[] | undefined} first the whole list's first key
+   * @param {boolean} isTotal
    */
-  #cutsRightly(pages, first) {
-    const keys = pages.map((rows) => rows.map((row) => this.#key(row)));
+  #cutsRightly(pages, first, isTotal) {
+    const keys = pages.map((rows) => rows.map((row) => this.#key(row, isTotal)));
     const all = keys.flat();
     const texts = keys.flatMap((page) => [...new Set(page.map(encode))]);
     return (
-      texts[0] === first &&
-      this.#ends.every((end) => all.some((key) => haveSameTypes(key, end))) &&
+      texts[0] === (first && encode(first)) &&
+      (isTotal || this.#ends.every((end) => all.some((key) => haveSameTypes(key, end)))) &&
       // One end cuts a list in either order.
       (this.#ends.length === 1 || new Set(texts).size === texts.length)
     );
@@ -146,48 +185,58 @@ export class PageLayout {
    * @param {string} refused
    */
   without(refused) {
-    const isUncut = refused === this.want.get("uncut");
-    if (!isUncut && refused !== this.want.get("strays")) return undefined;
-    const fewer = this.#check === "all ends" ? "one end" : "none";
-    return this.#with(this.#ends, this.#isOpen, this.#asked, isUncut ? "all ends" : fewer);
+    /** @type {(check: Check, mayBeTotal?: boolean) => PageLayout} */
+    const checking = (...how) => this.#with(this.#ends, this.#isOpen, this.#asked, ...how);
+    const [name] = [...this.want].find(([, key]) => key === refused) ?? [];
+    if (name === "uncut") return checking("strays");
+    if (name === "strays") return checking("none");
+    return name?.startsWith("probe") ? checking(this.#check, false) : undefined;
   }
 
   /**
    * The start of the whole list, with no gap. So it stops where any member reaches its limit.
-   * @param {Item[][]} pages
-   * @param {Item[][]} members as for `pagesAmong`
+   * @param {Reading} reading
    */
-  read(pages, members) {
+  read({ rows, pages, isTotal }) {
     const overfull = pages.findIndex(({ length }) => length >= PINNED_LIMIT);
     const known = (overfull < 0 ? pages : pages.slice(0, overfull + 1)).flat();
-    const keys = known.map((row) => this.#key(row));
+    const keys = known.map((row) => this.#key(row, isTotal));
     if (new Set(keys.map(encode)).size < keys.length) {
       refuse(
         "two rows have the same key; end `by` with an id, and check the use of $after and $until",
       );
     }
     const isCut = this.#ends.length > 0 || keys.length > this.#size;
-    if (isCut && keys.some((key, i) => !canCompare(key, keys[i + 1] ?? key))) {
-      refuse("each column of `by` must hold values of one type, since > can't compare others");
+    if (isCut && !isTotal && keys.some((key, i) => !canCompare(key, keys[i + 1] ?? key))) {
+      refuse(
+        "each column of `by` must hold values of one type, unless the query uses sortsAfter()",
+      );
     }
     const inTail = pages.at(-1)?.length ?? 0;
     const ahead = inTail - (this.#isOpen ? this.#size : 0);
     let hasMore = overfull >= 0 || ahead > 0;
     let count = known.length - (overfull >= 0 ? 0 : Math.max(0, ahead));
-    let strays = this.#rowsOf("strays", members).filter((row) => {
-      const key = this.#key(row);
-      return !this.#ends.every((end) => canCompare(key, end));
-    });
-    if (this.#ends.length > 0 && typeof this.#check === "number") {
-      const uncut = this.#rowsOf("uncut", members);
-      if (count >= this.#check) [count, hasMore] = [this.#check - 1, true];
-      const compared = hasMore ? uncut.slice(0, count) : uncut;
-      strays = compared.filter((row, i) => encode(this.#key(row)) !== encode(keys[i] ?? []));
-    }
-    if (strays.length > 0) {
-      refuse(
-        "some rows are in no page; each column of `by` must hold values of one type, and never null",
-      );
+    if (this.#ends.length > 0 && !isTotal) {
+      const uncut = rows.get("uncut");
+      let strays = rows.get("strays")?.filter((row) => {
+        const key = this.#key(row, false);
+        return !this.#ends.every((end) => canCompare(key, end));
+      });
+      if (uncut && typeof this.#check === "number") {
+        if (count >= this.#check) [count, hasMore] = [this.#check - 1, true];
+        const compared = hasMore ? uncut.slice(0, count) : uncut;
+        strays = compared.filter(
+          (row, i) => encode(this.#key(row, false)) !== encode(keys[i] ?? []),
+        );
+      }
+      if (!strays) {
+        refuse(
+          "it costs too much to look for rows that > leaves out of every page; compare the whole key by sortsAfter()",
+        );
+      }
+      if (strays.length > 0) {
+        refuse("some rows are in no page; compare the whole key by sortsAfter()");
+      }
     }
     return { rows: Object.freeze(known.slice(0, count)), hasMore };
   }
@@ -195,9 +244,9 @@ export class PageLayout {
   /**
    * The layout that suits these rows, which is mostly this one. It pins a full tail, splits long
    * pages and joins short ones. A list opens again once its tail or all that it shows is empty.
-   * @param {Item[][]} pages
+   * @param {Reading} reading
    */
-  fit(pages) {
+  fit({ pages, isTotal }) {
     const size = this.#size;
     /** @type {Value[][]} */
     const ends = [];
@@ -205,7 +254,7 @@ export class PageLayout {
     for (const [i, end] of this.#ends.entries()) {
       const rows = pages[i] ?? [];
       for (let count = size; count + size < rows.length; count += size)
-        ends.push(this.#key(rows[count - 1]));
+        ends.push(this.#key(rows[count - 1], isTotal));
       joined += rows.length;
       if (i + 1 < this.#ends.length && joined + (pages[i + 1]?.length ?? 0) <= size) continue;
       ends.push(end);
@@ -213,14 +262,17 @@ export class PageLayout {
     }
     const tail = pages.at(-1) ?? [];
     const pins = this.#isOpen && tail.length > size;
-    if (pins) ends.push(this.#key(tail[size - 1]));
+    if (pins) ends.push(this.#key(tail[size - 1], isTotal));
     const dropped = ends.splice(this.#asked + MOST_GROWTH);
     const hasRunOut = tail.length === 0 || pages.slice(0, -1).every(({ length }) => length === 0);
     const isOpen = dropped.length === 0 && (this.#isOpen ? !pins : hasRunOut);
     const isSame =
       ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
     const pinned = pages.flat().length - tail.length + (pins ? size : 0);
-    const check = this.#checkFor(Math.min(pinned, ends.length * 2 * size) + size + 1);
+    // Before the first probes, only a query's text can tell. The head is then the uncut rows too.
+    const needsNoCheck = isTotal && (this.#ends.length > 0 || this.#member.query !== undefined);
+    const needed = Math.min(pinned, ends.length * 2 * size) + size + 1;
+    const check = needsNoCheck ? size + 1 : this.#checkFor(needed);
     return isSame && isOpen === this.#isOpen && check === this.#check
       ? this
       : this.#with(ends, isOpen, this.#asked, check);
@@ -234,7 +286,7 @@ export class PageLayout {
   #checkFor(rows) {
     const check = this.#check;
     if (typeof check !== "number" || (rows <= check && check < 4 * rows)) return check;
-    if (rows > MOST_UNCUT) return "all ends";
+    if (rows > MOST_UNCUT) return "strays";
     const least = this.#size + 1;
     return Math.min(MOST_UNCUT, least * 2 ** Math.ceil(Math.log2(rows / least)));
   }
@@ -244,8 +296,8 @@ export class PageLayout {
     return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1, this.#check);
   }
 
-  /** @type {(ends: Value[][], isOpen: boolean, asked: number, check: Check) => PageLayout} */
-  #with(ends, isOpen, asked, check) {
+  /** @type {(ends: Value[][], isOpen: boolean, asked: number, check: Check, mayBeTotal?: boolean) => PageLayout} */
+  #with(ends, isOpen, asked, check, mayBeTotal = this.#mayBeTotal) {
     return new PageLayout(
       this.#member,
       { by: this.#by, size: this.#size },
@@ -253,6 +305,7 @@ export class PageLayout {
       isOpen,
       asked,
       check,
+      mayBeTotal,
     );
   }
 
@@ -262,14 +315,17 @@ export class PageLayout {
     return JSON.stringify(copy({ ...this.#member, ...other, params }));
   }
 
-  /** @param {Item | undefined} row */
-  #key(row) {
+  /** @type {(row: Item | undefined, isTotal: boolean) => Value[]} */
+  #key(row, isTotal) {
     return this.#by.map((name) => {
       const value = row?.[name];
       if (value === undefined) refuse(`the query must return the column "${name}"`);
-      if (!canEndAPage(value)) {
+      if (!canBeSentBack(value)) {
+        refuse(`"${name}" must not hold a map, a path, a vertex or an edge; sort by elementId()`);
+      }
+      if (!isTotal && !canEndAPage(value)) {
         refuse(
-          `"${name}" must not hold anything but a string, a number other than NaN, a boolean, a date, a time or a list of those. For a vertex or an edge, sort by elementId()`,
+          `"${name}" must not hold null, NaN, a duration or a point, unless the query uses sortsAfter()`,
         );
       }
       return value;

@@ -3,7 +3,6 @@
 /** @import { Member, MemberResult, PageOptions, PagesState } from "./types.js" */
 import { AbreastError } from "./error.js";
 import { PageLayout } from "./page-layout.js";
-import { records } from "./records.js";
 
 /**
  * @typedef {object} PagesResult
@@ -139,15 +138,14 @@ export class Pages {
     const { layout, member } = shown;
     const own = keysOf(layout).map((key) => /** @type {MemberResult} */ (results.get(key)));
     if (this.#read?.layout !== layout || this.#read.results.some((old, i) => old !== own[i])) {
-      const members = own.map((result) => records(result));
-      const pages = layout.pagesAmong(members);
-      if (!pages) {
+      const reading = layout.reading(own);
+      if (!reading) {
         if (member === wanted.member) this.#want(layout.restarted(), member);
         this.#layouts = this.#layouts.filter((one) => one !== shown);
         return this.#resultAt({ state, results, refusals, error });
       }
-      this.#read = { layout, results: own, ...layout.read(pages, members) };
-      const fitted = shown === wanted ? layout.fit(pages) : layout;
+      this.#read = { layout, results: own, ...layout.read(reading) };
+      const fitted = shown === wanted ? layout.fit(reading) : layout;
       if (fitted !== layout) {
         this.#want(fitted, member);
         // The group may have all its members already, and then has no more news.

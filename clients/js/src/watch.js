@@ -89,7 +89,7 @@ export class Watch {
 
   /** @returns {[number, string]} */
   attempt() {
-    const mark = this.#session.link.hasFeature("marks") ? this.#revisionMark : undefined;
+    const mark = this.#revisionMark;
     return this.#subscribe({ after: this.state?.revision, mark, fingerprint: this.#fingerprint });
   }
 
@@ -103,8 +103,7 @@ export class Watch {
    */
   #subscribe(resume) {
     const id = this.#session.newId();
-    const gap =
-      this.#everyMs && this.#session.link.hasFeature("every_ms") ? { every_ms: this.#everyMs } : {};
+    const gap = this.#everyMs ? { every_ms: this.#everyMs } : {};
     return [id, encode({ op: "subscribe", id, ...resume, ...gap, members: this.#members })];
   }
 
@@ -323,9 +322,8 @@ export class Watch {
 
   #sendModify() {
     if (!this.served) return;
-    const canSkip = this.#session.link.hasFeature("skipped");
-    let next = this.#modifies.begin(canSkip);
-    while (next && !this.#admit(next)) next = this.#modifies.begin(canSkip);
+    let next = this.#modifies.begin();
+    while (next && !this.#admit(next)) next = this.#modifies.begin();
     if (!next) return;
     this.quarantine.started();
     this.#session.tell(this, {

@@ -130,6 +130,46 @@ for (const work of [1n, 30_000n]) {
   await client.commit({ do: [person(700)] });
 }
 
+// With sortsAfter, every key has its page. A named list in any other spelling is checked, or fails.
+const rankOf = (i) => (i % 100 === 0 ? null : i % 100 === 1 ? `r${i}` : i % 300);
+await client.commit({
+  do: Array.from({ length: 1000 }, (_, i) => ({ put: ["Person", i], set: { rank: rankOf(i) } })),
+});
+const ranked = (after, until, way = "") => `MATCH (p:Person)
+  WHERE ($after IS NULL OR ${after.replace("KEY", "[p.rank, p.id]")})
+    AND ($until IS NULL OR ${until.replace("KEY", "[p.rank, p.id]")})
+  WITH p ORDER BY p.rank ${way}, p.id ${way} LIMIT $limit
+  RETURN p.rank AS rank, p.id AS id, reduce(s = 0, i IN range(1, $work) | s + i * p.id) AS score
+  ORDER BY rank ${way}, id ${way} LIMIT $limit`;
+const byHand = "sortsAfter(p.rank, $after[0]) OR (p.rank = $after[0] AND p.id > $after[1])";
+for (const [text, isTotal] of [
+  [ranked("sortsAfter(KEY, $after)", "NOT sortsAfter(KEY, $until)"), true],
+  [ranked("sortsAfter($after, KEY)", "NOT sortsAfter($until, KEY)", "DESC"), true],
+  [ranked("KEY > $after", "KEY <= $until"), false],
+  [ranked("KEY > $after", "NOT sortsAfter(KEY, $until)"), false],
+  [ranked(byHand, "NOT sortsAfter(KEY, $until)"), false],
+]) {
+  await define({ query: text });
+  const all = { query: text, params: { after: null, until: null, limit: 1000, work: 1n } };
+  const expected = records((await client.query({ all })).members.all).map(({ id }) => id);
+  for (const member of [
+    { query: text, params: { work: 1n } },
+    { name: "notes", params: { work: 30_000n } },
+  ]) {
+    let people;
+    const end = await new Promise((resolve) => {
+      const onState = (state) => (state.hasMore ? people.loadMore() : resolve(state));
+      people = client.watchPages(member, { by: ["rank", "id"], size: 50 }, onState, resolve);
+    });
+    people.close();
+    assert.deepEqual(
+      end.code ?? end.rows.map(({ id }) => id),
+      isTotal ? expected : "bad_request",
+      text,
+    );
+  }
+}
+
 // A list starts again when its keys get another type, and when they get the opposite order.
 await add(10, 55);
 await define({ query });

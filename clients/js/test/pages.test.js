@@ -5,6 +5,7 @@ import { SharedGroup } from "../src/shared-group.js";
 import { FakeSocket } from "./fake-socket.js";
 
 const query = "$after $until $limit";
+const searchable = "($after IS NULL OR [id] > $after) $until $limit";
 const options = { by: ["id"], size: 2 };
 
 let socket;
@@ -141,7 +142,7 @@ test.for(["modify", "subscribe"])(
     const requests = [first];
     const ends = [];
     const list = client.watchPages(
-      { query },
+      { query: searchable },
       options,
       ({ rows, hasMore, live }) => (hasMore ? list.loadMore() : live && ends.push(rows.length)),
       ({ code }) => ends.push(code),
@@ -168,22 +169,25 @@ test.for(["modify", "subscribe"])(
   },
 );
 
-test("a list that is too costly to check against all ends still finds a null first column", async () => {
+test.for([
+  [searchable, null],
+  [searchable, 10],
+  [query, 10],
+])("a list that can't be checked gives an error: %s, ending in %s", async ([text, last]) => {
   const codes = [];
   const list = client.watchPages(
-    { query: "($after IS NULL OR [id] > $after) $until $limit" },
+    { query: text },
     options,
     () => list.loadMore(),
     ({ code }) => codes.push(code),
   );
-  const isSearch = ({ query }) => query.includes("any(");
-  const isCostly = (member) =>
-    isSearch(member) ? member.params.after.length > 1 : member.params.limit.$int === "12";
-  const ids = [1, 2, 3, 4, 5, 6, 7, 8, 9, null];
+  const isCostly = ({ query, params }) => query.includes("any(") || params.limit.$int === "12";
 
   do {
     const members = Object.values(socket.sent[0]?.set ?? {});
-    await (members.some(isCostly) ? refuse("too_expensive") : serve(ids));
+    await (members.some(isCostly)
+      ? refuse("too_expensive")
+      : serve([1, 2, 3, 4, 5, 6, 7, 8, 9, last]));
   } while (socket.sent[0]?.op === "modify");
 
   expect(codes).toEqual(["bad_request"]);

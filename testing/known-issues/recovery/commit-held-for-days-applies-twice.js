@@ -1,6 +1,7 @@
-// A commit is held up on its way, and its client sends it again with the same writer and seq. Two days later the first copy arrives.
+// A caller of the raw protocol gives a commit no deadline. It is held up on its way, and sent again with the same writer and seq.
+// Two days later the first copy arrives.
 // The cluster has forgotten the writer by then, so it applies that copy too. The script stands in for the proxy that held it.
-// Good: it applies once. CONTROL=1 lets two hours pass. Needs gcc.
+// Good: it applies once. CONTROL=1 gives it the deadline that the clients would. Needs gcc.
 // Its scene depends on timing.
 const fs = require("node:fs");
 const {
@@ -36,8 +37,8 @@ int pthread_cond_timedwait(pthread_cond_t *condition, pthread_mutex_t *lock, con
   if (!real) real = dlvsym(RTLD_NEXT, __func__, "GLIBC_2.3.2") ?: dlsym(RTLD_NEXT, __func__);
   return real(condition, lock, &(struct timespec) {end->tv_sec - seconds_ahead(), end->tv_nsec}); }`;
 
-const pay = (n) =>
-  settle(() => commit(n, [{ put: ["Account", 1], add: { paid: 1 } }], { writer: "till", seq: 1 }));
+const key = { writer: "till", seq: 1, ...(CONTROL && { deadline: Date.now() + 20 * 3600_000 }) };
+const pay = (n) => settle(() => commit(n, [{ put: ["Account", 1], add: { paid: 1 } }], key));
 
 run(async () => {
   const ahead = writeFile("ahead", "");
@@ -51,7 +52,7 @@ run(async () => {
   }
   // While the cluster keeps an outcome, which is for 65 s, it counts at most a second for each log entry.
   for (let i = 0; i < 70; i++) await commitAfter(1);
-  await commitAfter((CONTROL ? 2 : 48) * 3600);
+  await commitAfter(48 * 3600);
 
   log("the first copy got", await pay(voter));
   const [[times]] = (await read(voter, "MATCH (a:Account) RETURN a.paid")).rows;

@@ -1,8 +1,7 @@
 // A lone voter's folder is copied, and `abreast grow` then moves its data to a new cluster. The copy lacks the mark that keeps the old folder from
-// starting. Put back, it leads the old cluster, and acknowledges a new client's commit that the grown cluster never gets.
-// Good: it acknowledges nothing. CONTROL=1 starts the marked folder itself.
+// starting. Put back, it leads the old cluster, and acknowledges a commit that comes by a URL with no cluster's id.
+// Good: it acknowledges nothing. CONTROL=1 uses a URL of the form that `grow` prints.
 const {
-  commit,
   CONTROL,
   dir,
   log,
@@ -11,7 +10,6 @@ const {
   mustRun,
   ready,
   run,
-  settle,
   snapshot,
   unstartedNode,
 } = require("../lib");
@@ -22,10 +20,21 @@ run(async () => {
   await lone.stop("SIGTERM");
   const putBack = snapshot(lone);
   const voters = [lone, unstartedNode(1), unstartedNode(2)].map((n) => n.at).join();
-  await mustRun("grow", "--data", lone.data, "--to", `${dir()}/grown`, "--voters", voters);
-  if (!CONTROL) putBack();
+  const grown = await mustRun(
+    "grow",
+    "--data",
+    lone.data,
+    "--to",
+    `${dir()}/grown`,
+    "--voters",
+    voters,
+  );
+  putBack();
   if (!(await ready(lone.start(), 120000))) return true;
-  const answer = await settle(() => commit(lone, [{ put: ["Payment", 2] }]));
+  const url = lone.url + (CONTROL ? /\/cluster\/\w+/.exec(grown.text)[0] : "");
+  const request = { method: "POST", body: JSON.stringify({ do: [{ put: ["Payment", 2] }] }) };
+  const answer = await (await fetch(`${url}/v1/commit`, request)).json();
+  if (answer.code && answer.code !== "wrong_cluster") throw Error(JSON.stringify(answer));
   log("at the old voter, a commit got", answer);
-  return answer.op !== "committed";
+  return answer.code === "wrong_cluster";
 });

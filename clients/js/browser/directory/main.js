@@ -8,7 +8,8 @@ import { GroupProvider, usePages, useQuery } from "../../src/react.js";
 const client = connect(new URLSearchParams(location.search).get("node"));
 
 const PAGE = `MATCH (p:Person) WHERE search(p.name, $typed)
-  AND ($after IS NULL OR [p.score, p.id] < $after) AND ($until IS NULL OR [p.score, p.id] >= $until)
+  AND ($after IS NULL OR sortsAfter($after, [p.score, p.id]))
+  AND ($until IS NULL OR NOT sortsAfter($until, [p.score, p.id]))
   RETURN p.id AS id, p.score AS score ORDER BY score DESC, id DESC LIMIT $limit`;
 const WHOLE = `MATCH (p:Person) WHERE all(word IN split($typed, ' ') WHERE p.plain CONTAINS ' ' + word)
   RETURN p.id AS id, p.score AS score ORDER BY score DESC, id DESC`;

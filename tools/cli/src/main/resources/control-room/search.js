@@ -5,7 +5,8 @@ import { count, whyStopped } from "../page/text.js";
 
 const TRUCKS = `MATCH (t:Truck)
   WHERE (search(t.plate, $typed) OR search(t.model, $typed))
-    AND ($after IS NULL OR [t.plate, t.id] > $after) AND ($until IS NULL OR [t.plate, t.id] <= $until)
+    AND ($after IS NULL OR sortsAfter([t.plate, t.id], $after))
+    AND ($until IS NULL OR NOT sortsAfter([t.plate, t.id], $until))
   RETURN t.id AS id, t.plate AS plate, t.model AS model, toInteger(t.speed) AS speed,
     COUNT { (t)<-[:ON]-() } AS loads
   ORDER BY plate, id LIMIT $limit`;

@@ -184,7 +184,7 @@ final class FakeCluster implements AutoCloseable {
 
     private void handle(Request request) {
       switch (request) {
-        case Request.Commit(long id, Commit commit) ->
+        case Request.Commit(long id, Commit commit, _) ->
             send(
                 Response.of(
                     id,

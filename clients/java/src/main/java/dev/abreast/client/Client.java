@@ -76,7 +76,19 @@ public final class Client implements AutoCloseable {
    * bring their own key.
    */
   public CompletableFuture<Committed> commit(Commit commit) {
-    var open = call(new Request.Commit(session.newId(), commit), Response.Committed.class);
+    return commit(commit, null);
+  }
+
+  /**
+   * The same, for a commit with its own retry key that may first have gone to the cluster with this
+   * id. If the cluster has been recovered since, it gets its first outcome or {@code
+   * outcome_forgotten}, and never applies anew.
+   */
+  public CompletableFuture<Committed> commit(Commit commit, @Nullable String cluster) {
+    if (cluster != null && commit.retryKey() == null) {
+      throw new IllegalArgumentException("only a commit with its own retry key can be repeated");
+    }
+    var open = submit(new CommitCall(session, writer, commit, cluster));
     openCommits.add(open);
     return open.thenApply(
         answer -> new Committed(answer.revision(), answer.timeMillis(), answer.results()));
@@ -89,13 +101,24 @@ public final class Client implements AutoCloseable {
 
   /** Reads a group once. A minimum is raised to this client's last commit, if that is later. */
   public CompletableFuture<GroupState> query(Map<String, Member> members, Freshness freshness) {
+    return query(members, freshness, null);
+  }
+
+  /** Reads a group once, at a {@linkplain #placeOf place} or later. No other cluster answers. */
+  public CompletableFuture<GroupState> query(Map<String, Member> members, String minPlace) {
+    Place place = Place.parse(minPlace);
+    return query(members, new Freshness.AtLeast(place.revision()), place.cluster());
+  }
+
+  private CompletableFuture<GroupState> query(
+      Map<String, Member> members, Freshness freshness, @Nullable String ofCluster) {
     Freshness wanted =
         freshness instanceof Freshness.AtLeast least
             ? new Freshness.AtLeast(Math.max(least.revision(), session.writtenRevision()))
             : freshness;
     // A revision that the caller brings may be of another cluster than the one first reached.
     boolean isOwn = freshness.equals(new Freshness.AtLeast(0)) && !wanted.equals(freshness);
-    String cluster = isOwn ? session.link.cluster() : namedCluster;
+    String cluster = ofCluster != null ? ofCluster : isOwn ? session.link.cluster() : namedCluster;
     var request =
         new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS, cluster);
     Map<String, Member> asked = Parameters.detach(members);
@@ -158,6 +181,18 @@ public final class Client implements AutoCloseable {
     return new ChangeFeed(subscribe(new FeedCursor(session, place, handler)));
   }
 
+  /** The id of the cluster that this client keeps to; empty until it is known. */
+  public Optional<String> cluster() {
+    return Optional.ofNullable(session.link.cluster());
+  }
+
+  /** A revision that this client was given, together with its cluster, for another to read at. */
+  public String placeOf(long revision) {
+    return cluster().orElseThrow(() -> new IllegalStateException("no node has answered yet"))
+        + ":"
+        + revision;
+  }
+
   /** The node in use; empty between connections. */
   public Optional<URI> node() {
     return Optional.ofNullable(connection().node());
@@ -176,8 +211,11 @@ public final class Client implements AutoCloseable {
   }
 
   private <T extends Response> CompletableFuture<T> call(Request request, Class<T> answerType) {
-    var call = new Call<>(session, request, answerType);
-    session.submit(() -> call.begin(writer), () -> call.onFailed(Session.CLOSED));
+    return submit(new Call<>(session, request, answerType));
+  }
+
+  private <T extends Response> CompletableFuture<T> submit(Call<T> call) {
+    session.submit(call::begin, () -> call.onFailed(Session.CLOSED));
     return call.answer;
   }
 

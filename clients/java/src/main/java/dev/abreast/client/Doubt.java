@@ -1,6 +1,5 @@
 package dev.abreast.client;
 
-import dev.abreast.model.Commit;
 import dev.abreast.protocol.Protocol;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ final class Doubt {
   /**
    * When and as whom an attempt is made. This machine's clocks may stand still while it sleeps.
    *
-   * @param clusterMillis the cluster's time of day as the node tells it, or {@link Protocol#NONE}
+   * @param clusterMillis the cluster's time of day as the node tells it
    * @param revisionMillis the time of the newest revision that the client has seen
    * @param writers names the scope in which the node looks up a writer
    */
@@ -23,13 +22,9 @@ final class Doubt {
       long clusterMillis,
       long revisionMillis,
       @Nullable String writers) {
-    long ownMillisSince(Occasion earlier) {
-      return Math.max(monotonicMillis - earlier.monotonicMillis, unixMillis - earlier.unixMillis);
-    }
-
-    long clusterMillisSince(Occasion earlier) {
-      boolean nodesTell = clusterMillis != Protocol.NONE && earlier.clusterMillis != Protocol.NONE;
-      return nodesTell ? clusterMillis - earlier.clusterMillis : 0;
+    /** Revision time never goes back, so it may be ahead of the cluster's clock. */
+    long deadlineMillis() {
+      return Math.max(clusterMillis, revisionMillis) + Protocol.RESEND_MILLIS;
     }
   }
 
@@ -49,41 +44,39 @@ final class Doubt {
     return mayHaveApplied || inFlight > 0;
   }
 
-  /**
-   * Why the cluster might take a further attempt for a new commit, or null.
-   *
-   * @param takesDeadline whether that attempt can be given a deadline
-   */
-  @Nullable String obstacle(Occasion now, boolean takesDeadline) {
-    if (first == null || !mayApply()) {
-      return null;
-    }
-    if (!Objects.equals(first.writers(), now.writers())) {
-      return "the client's subject or role has changed since";
-    }
-    boolean isOld =
-        now.ownMillisSince(first) >= Protocol.RESEND_MILLIS
-            || (!takesDeadline && deadlineMillis(now) != Commit.NO_DEADLINE);
-    return isOld ? "it is so old that the cluster may have forgotten its writer" : null;
+  /** Whether the cluster would look for the key among another subject's writers. */
+  boolean hasChangedScope(Occasion now) {
+    return !Objects.equals(firstOr(now).writers(), now.writers());
   }
 
-  /**
-   * The deadline that a further attempt needs, if the nodes' clocks make the commit old. Either
-   * this machine has slept or one of those clocks is wrong, and the log can tell which.
-   */
+  /** Whether the cluster may have forgotten the writer. One time of day alone could be wrong. */
+  boolean isOld(Occasion now) {
+    Occasion then = firstOr(now);
+    return now.monotonicMillis() - then.monotonicMillis() >= Protocol.RESEND_MILLIS
+        || (now.unixMillis() - then.unixMillis() >= Protocol.RESEND_MILLIS && isOverdue(now));
+  }
+
+  /** Whether the nodes' clocks make the commit old. The log can tell if they are right. */
+  boolean isOverdue(Occasion now) {
+    return now.clusterMillis() - firstOr(now).clusterMillis() >= Protocol.RESEND_MILLIS;
+  }
+
+  /** The deadline of an attempt, which passes before the cluster can forget the first one. */
   long deadlineMillis(Occasion now) {
-    if (first == null || !mayApply() || now.clusterMillisSince(first) < Protocol.RESEND_MILLIS) {
-      return Commit.NO_DEADLINE;
-    }
-    // It takes two clocks to overrule the first node's, since revision time may be ahead too.
-    long atLeastMillis = Math.min(first.revisionMillis(), first.unixMillis());
-    return Math.max(first.clusterMillis(), atLeastMillis) + Protocol.RESEND_MILLIS;
+    return firstOr(now).deadlineMillis();
+  }
+
+  private Occasion firstOr(Occasion now) {
+    return first != null && mayApply() ? first : now;
+  }
+
+  /** Notes an attempt that the caller has made elsewhere. */
+  void assumeEarlierAttempt() {
+    mayHaveApplied = true;
   }
 
   void onAttemptBegan(Occasion now) {
-    if (first == null || !mayApply()) {
-      first = now;
-    }
+    first = firstOr(now);
     inFlight++;
   }
 

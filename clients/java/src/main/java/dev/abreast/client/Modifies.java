@@ -48,12 +48,8 @@ final class Modifies {
     open.add(new Modify(set, drop, done));
   }
 
-  /**
-   * Gives the next change to send, unless one is under way or none waits.
-   *
-   * @param canSkip whether the node checks skipped members
-   */
-  @Nullable Change begin(boolean canSkip) {
+  /** Gives the next change to send, unless one is under way or none waits. */
+  @Nullable Change begin() {
     if (underWay != null || open.isEmpty()) {
       return null;
     }
@@ -66,7 +62,7 @@ final class Modifies {
           modify.set().keySet().stream().map(set::get).filter(Objects::nonNull).toList();
       if (count >= mostMerged
           || hidesFault(modify, set, drop)
-          || skipped.size() + replaced.size() > (canSkip ? Limits.MEMBERS_IN_GROUP : 0)) {
+          || skipped.size() + replaced.size() > Limits.MEMBERS_IN_GROUP) {
         break;
       }
       skipped.addAll(replaced);

@@ -96,10 +96,13 @@ final class OpenCommit {
     return true;
   }
 
-  /** The fields that name this attempt, as JSON. The rest was encoded on the caller's thread. */
-  String fields(boolean withFollows) {
-    String named = "\"writer\":\"" + key.writer() + "\",\"seq\":" + key.seq();
-    return withFollows ? named + ",\"follows\":" + (before == null ? 0 : before.key.seq()) : named;
+  /**
+   * The fields that name this attempt, each after a comma. The rest was encoded on the caller's
+   * thread.
+   */
+  String fields() {
+    long follows = before == null ? 0 : before.key.seq();
+    return ",\"writer\":\"" + key.writer() + "\",\"seq\":" + key.seq() + ",\"follows\":" + follows;
   }
 
   /** {@code early} says that the attempt reached the log before the one that it follows. */

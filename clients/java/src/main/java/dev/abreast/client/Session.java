@@ -328,7 +328,7 @@ final class Session implements Link.Listener {
       return;
     }
     if (!failure.code().isTransient()) {
-      if (operation instanceof Call<?> call) {
+      if (operation instanceof CommitCall call) {
         call.onAnswered(failure);
       }
       fail(operation, failure);

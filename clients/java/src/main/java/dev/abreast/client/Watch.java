@@ -74,8 +74,7 @@ final class Watch extends Subscription {
   Request request(long id) {
     GroupState held = state;
     long after = held == null ? Protocol.NONE : held.revision();
-    long mark = session.link.hasFeature("marks") ? revisionMark : Protocol.NONE;
-    return subscribe(id, after, mark, fingerprint);
+    return subscribe(id, after, revisionMark, fingerprint);
   }
 
   /** A request for the same members that resumes nothing. */
@@ -92,7 +91,7 @@ final class Watch extends Subscription {
         mark,
         heldFingerprint,
         Freshness.DEFAULT_WAIT_MILLIS,
-        session.link.hasFeature("every_ms") ? everyMillis : 0);
+        everyMillis);
   }
 
   @Override
@@ -235,10 +234,9 @@ final class Watch extends Subscription {
   }
 
   private void sendModify() {
-    boolean canSkip = session.link.hasFeature("skipped");
-    Modifies.Change next = isServed() ? modifies.begin(canSkip) : null;
+    Modifies.Change next = isServed() ? modifies.begin() : null;
     while (next != null && !admit(next)) {
-      next = modifies.begin(canSkip);
+      next = modifies.begin();
     }
     if (next != null) {
       markWorking();

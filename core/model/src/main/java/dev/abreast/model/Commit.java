@@ -40,6 +40,10 @@ public record Commit(
         : null;
   }
 
+  public Commit withDeadline(long millis) {
+    return new Commit(guards, changes, retryKey, millis, stage);
+  }
+
   public Commit withRetryKey(RetryKey key) {
     return new Commit(guards, changes, key, deadlineMillis, stage);
   }

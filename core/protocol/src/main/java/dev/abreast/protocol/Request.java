@@ -25,7 +25,21 @@ public sealed interface Request {
   }
 
   /** Applies a commit. */
-  record Commit(long id, dev.abreast.model.Commit commit) implements Request {}
+  record Commit(long id, dev.abreast.model.Commit commit, Attempt attempt) implements Request {
+    public Commit(long id, dev.abreast.model.Commit commit) {
+      this(id, commit, Attempt.ANY);
+    }
+  }
+
+  /** What a commit's request says about its earlier attempts. */
+  enum Attempt {
+    /** Nothing. */
+    ANY,
+    /** Its sender knows of none that may apply, and so can still move its deadline. */
+    FIRST,
+    /** They went to the cluster that this one has replaced, so it may only be looked up. */
+    AFTER_RECOVERY
+  }
 
   /**
    * Reads a group once.

@@ -19,7 +19,8 @@ import tools.jackson.core.JsonGenerator;
  *
  * <p>The decoders take the id of the cluster that they serve, and refuse a request that names
  * another with {@code wrong_cluster}. Where the id is null, because the node has not learned it
- * yet, a request that names any cluster gets {@code unavailable}.
+ * yet, a request that names any cluster gets {@code unavailable}. A commit with a retry key may
+ * also name the cluster that theirs has replaced.
  */
 public final class RequestJson {
   /** The text itself, the parser's characters at two bytes each, and the strings made of them. */
@@ -78,10 +79,9 @@ public final class RequestJson {
   /**
    * The same, for a body that may be large. Its changes go to {@code changes}, not into the commit.
    */
-  public static Commit decodeCommit(
+  public static Request.Commit decodeCommit(
       byte[] json, @Nullable String cluster, MemoryCharge charge, Consumer<Change> changes) {
-    return ((Request.Commit) read("commit", json, 0, json.length, cluster, charge, changes))
-        .commit();
+    return (Request.Commit) read("commit", json, 0, json.length, cluster, charge, changes);
   }
 
   /**
@@ -89,13 +89,13 @@ public final class RequestJson {
    *
    * @param changes takes the changes in place of the commit, unless it is null
    */
-  public static Commit decodeExportedCommit(
+  public static Request.Commit decodeExportedCommit(
       byte[] json,
       @Nullable String cluster,
       MemoryCharge charge,
       @Nullable Consumer<Change> changes) {
     var reader = new RequestReader("commit", changes);
-    return ((Request.Commit) read(reader, true, json, 0, json.length, cluster, charge)).commit();
+    return (Request.Commit) read(reader, true, json, 0, json.length, cluster, charge);
   }
 
   /**
@@ -154,6 +154,11 @@ public final class RequestJson {
     if (cluster == null) {
       throw new AbreastException(ErrorCode.UNAVAILABLE, "this node has not joined a cluster yet");
     }
+    if (request instanceof Request.Commit resent
+        && resent.commit().retryKey() != null
+        && ClusterIds.replaces(cluster, named)) {
+      return new Request.Commit(resent.id(), resent.commit(), Request.Attempt.AFTER_RECOVERY);
+    }
     throw new AbreastException(
         ErrorCode.WRONG_CLUSTER,
         "\"cluster\" is \"%s\", but this node is in \"%s\""
@@ -191,6 +196,9 @@ public final class RequestJson {
       out.writeStringProperty("token", auth.token());
     } else if (request instanceof Request.Commit commit) {
       CommitWriter.fields(out, commit.commit());
+      if (commit.attempt() == Request.Attempt.FIRST) {
+        out.writeBooleanProperty("first", true);
+      }
     } else if (request instanceof Request.Query query) {
       if (query.freshness() instanceof Freshness.AtLeast least) {
         JsonOutput.field(out, "min", least.revision());

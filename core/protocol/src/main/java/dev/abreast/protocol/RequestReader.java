@@ -28,7 +28,16 @@ final class RequestReader {
       Map.of(
           "commit",
               List.of(
-                  "do", "name", "params", "if", "writer", "seq", "follows", "deadline", "stage"),
+                  "do",
+                  "name",
+                  "params",
+                  "if",
+                  "writer",
+                  "seq",
+                  "follows",
+                  "deadline",
+                  "first",
+                  "stage"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
@@ -65,6 +74,7 @@ final class RequestReader {
   private long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
   private long everyMillis;
   private boolean inParts;
+  private boolean isFirst;
   private @Nullable String fingerprint;
   private String token = "";
 
@@ -132,6 +142,7 @@ final class RequestReader {
       case "follows" -> follows = in.natural();
       case "stage" -> stage = StageJson.read(in);
       case "deadline" -> deadlineMillis = in.natural();
+      case "first" -> isFirst = in.bool();
       case "members", "set" -> members = members(in);
       case "drop" -> drop = in.list(JsonInput::name);
       case "skipped" -> {
@@ -167,7 +178,8 @@ final class RequestReader {
 
   private Request build(String op) {
     return switch (op) {
-      case "commit" -> new Request.Commit(id, commit());
+      case "commit" ->
+          new Request.Commit(id, commit(), isFirst ? Request.Attempt.FIRST : Request.Attempt.ANY);
       case "query" -> {
         require("members");
         yield new Request.Query(id, members, freshness(), waitMillis, cluster);

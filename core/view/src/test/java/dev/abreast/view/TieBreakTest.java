@@ -20,6 +20,10 @@ final class TieBreakTest {
         "[i.bin, i.id] > [$bin, $id]",
         "i.kind <> $auth.kind AND [i.bin, i.id] > $after",
         "$after IS NULL OR [i.bin, i.id] > $after",
+        "sortsAfter([i.bin, i.id], [$bin, $id])",
+        "i.id <> $id AND NOT sortsAfter($after, [i.bin, i.id])",
+        "($after IS NULL OR sortsAfter([i.bin, i.id], $after))"
+            + " AND ($until IS NULL OR NOT sortsAfter([i.bin, i.id], $until))",
         "($after IS NULL OR [i.bin, i.id] > $after) AND ($until IS NULL OR [i.bin, i.id] <= $until)"
       })
   void aPageCostsLittleWhereverItBegins(String condition) {

@@ -8,8 +8,10 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Ports;
+import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Recovery;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +49,16 @@ class RecoveredWritersTest extends NodesTestBase {
             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OUTCOME_FORGOTTEN));
     assertThat(pay(node, "payments", 2)).isInstanceOf(Committed.class);
     assertThat(pay(node, "refunds", 1)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void theRecoveredClusterKnowsWhichOneItReplaces() throws Exception {
+    String former = DataFolder.readClusterId(data(replica));
+
+    String recovered = recoverOnLast(replica).clusterId();
+
+    assertThat(ClusterIds.replaces(recovered, former)).isTrue();
+    assertThat(ClusterIds.replaces(former, recovered)).isFalse();
   }
 
   private static Outcome pay(Replication node, String writer, long seq) {

@@ -6,8 +6,11 @@ import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.Definition;
+import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.DefinitionEndpoints.Mode;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -39,6 +42,11 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
   }
 
   private static FeatureLevel levelOf(Definition definition) {
+    // A mention that is no call only has to wait for the end of an upgrade.
+    String text = new String(DefinitionJson.encode(Map.of("", definition)), StandardCharsets.UTF_8);
+    if (text.toLowerCase(Locale.ROOT).contains("sortsafter")) {
+      return FeatureLevel.ELEVEN;
+    }
     return switch (definition) {
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;

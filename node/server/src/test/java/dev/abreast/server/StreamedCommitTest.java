@@ -54,7 +54,8 @@ class StreamedCommitTest {
 
   private byte[] streamed(byte[] json) {
     reused.reset();
-    return reused.finish(RequestJson.decodeCommit(json, null, MemoryCharge.NONE, reused::add));
+    return reused.finish(
+        RequestJson.decodeCommit(json, null, MemoryCharge.NONE, reused::add).commit());
   }
 
   private String change() {

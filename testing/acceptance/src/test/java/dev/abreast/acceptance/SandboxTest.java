@@ -7,6 +7,7 @@ import dev.abreast.client.CommitBuilder;
 import dev.abreast.client.Group;
 import dev.abreast.client.GroupState;
 import dev.abreast.model.Member;
+import dev.abreast.model.RetryKey;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
@@ -59,6 +60,12 @@ class SandboxTest extends InShell {
       GroupState after =
           group.sync(((Response.Committed) setClock(node, DUE + 1)).revision()).join();
       assertThat(after.rows("late")).containsExactly(List.of(5L));
+      // The client's idea of the time is now a year old, and so is the deadline that it sends.
+      group.close();
+      var _ = setClock(node, DUE + 365 * 86_400_000L);
+      var keyed = client.commit(put.build().withRetryKey(new RetryKey("till", 1)));
+      assertThat(client.commit(put.build()).join().timeMillis())
+          .isEqualTo(keyed.join().timeMillis());
       assertThat(((Response.Refused) setClock(node, DUE)).failure().message()).contains("go back");
     }
 

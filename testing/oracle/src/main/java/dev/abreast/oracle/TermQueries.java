@@ -1,8 +1,8 @@
 package dev.abreast.oracle;
 
 /**
- * Queries that find vertices by a list's elements, by words or by strings in one case, or edges by
- * a value.
+ * Queries that find vertices by a list's elements, by words or by strings in one case, or by their
+ * place in an order, or edges by a value.
  */
 final class TermQueries {
   private final Dice dice;
@@ -12,7 +12,32 @@ final class TermQueries {
   }
 
   String query() {
-    return dice.chance(35) ? ofEdges() : ofVertices();
+    return dice.chance(20) ? ofPage() : dice.chance(35) ? ofEdges() : ofVertices();
+  }
+
+  /** Keys and ends may be null, or of any type. */
+  private String ofPage() {
+    String column = dice.pick("v.n", "v.m", "v.m", "v.s", "v.f", "v.id");
+    return dice.pick(
+            "MATCH (u:B {id: 1}) MATCH ", "MATCH (u:C) OPTIONAL MATCH ", "WITH {} AS u MATCH ")
+        + "(v:A) WHERE "
+        + end(column)
+        + dice.maybe(50, () -> " AND " + end(column))
+        + dice.pick(
+            " RETURN u.id, v.id, " + column + " AS k",
+            " RETURN count(*)",
+            " RETURN v.id AS id, " + column + " AS k ORDER BY k, id LIMIT 2",
+            " RETURN v.id AS id, " + column + " AS k ORDER BY k DESC, id DESC LIMIT 2");
+  }
+
+  private String end(String column) {
+    String value =
+        dice.pick("1", "2.0", "'a'", "'ba'", "null", "true", "[1]", "u.m", "u.s", "6 / u.n");
+    boolean isList = dice.chance(70);
+    String key = isList ? "[" + column + ", v.id]" : column;
+    String end = isList && dice.chance(90) ? "[" + value + dice.pick(", 1]", ", 2]", "]") : value;
+    return dice.pick("", "NOT ")
+        + dice.pick("sortsAfter(%1$s, %2$s)", "sortsAfter(%2$s, %1$s)").formatted(key, end);
   }
 
   private String ofEdges() {

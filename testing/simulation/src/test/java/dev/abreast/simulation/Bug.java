@@ -47,7 +47,7 @@ enum Bug {
   /** The request as a node with this bug understands it. */
   Request distort(Request request, String node) {
     return switch (request) {
-      case Request.Commit(long id, Commit commit) when this == KEEPS_ITS_OWN_RETRY_KEYS -> {
+      case Request.Commit(long id, Commit commit, _) when this == KEEPS_ITS_OWN_RETRY_KEYS -> {
         RetryKey key = commit.retryKey();
         yield new Request.Commit(
             id, commit.withRetryKey(new RetryKey(key.writer() + node, key.seq())));
@@ -80,7 +80,7 @@ enum Bug {
           new Response.Result(it.id(), it.revision() + 1, it.timeMillis(), it.members());
       case Response.Committed it when this == CALLS_AN_ACCEPTED_COMMIT_UNAVAILABLE ->
           new Response.Refused(it.id(), new Failure(ErrorCode.UNAVAILABLE, "try again"));
-      case Response.Refused(long id, Failure it, _, _)
+      case Response.Refused(long id, Failure it, _, _, _)
           when this == MISTELLS_WHICH_GUARD_FAILED && it.code() == ErrorCode.GUARD_FAILED ->
           new Response.Refused(
               id, new Failure(it.code(), "", it.index() + 1, it.revision(), Failure.NONE));

@@ -1,9 +1,12 @@
 package dev.abreast.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.cli.LocalCluster.Layout;
+import dev.abreast.protocol.ClusterIds;
+import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +96,8 @@ final class ClusterCommand implements Callable<Integer> {
     files.withdraw();
     cluster.start();
     files.publish(layout, cluster);
+    String id =
+        requireNonNull(DataFolder.readClusterId(folder.resolve(cluster.nodes().getFirst().name)));
     Table table = new Table(List.of("node", "url", "pid", "log"));
     for (NodeProcess node : cluster.nodes()) {
       table.add(node.name, node.url, node.pid(), node.log);
@@ -101,7 +106,8 @@ final class ClusterCommand implements Callable<Integer> {
         "%sEach URL opens a page in a browser.%n"
             + "For commands that go on when a node fails: export ABREAST_URL=%s%n"
             + "The cluster is ready. Ctrl-C stops it.%n",
-        table, cluster.nodes().stream().map(node -> node.url).collect(joining(",")));
+        table,
+        cluster.nodes().stream().map(node -> ClusterIds.url(node.url, id)).collect(joining(",")));
     return Foreground.await();
   }
 

@@ -83,13 +83,15 @@ final class CommitCommand implements Callable<Integer> {
   }
 
   private int send(Commit commit, @Nullable String cluster) throws IOException {
-    try (Client client = connection.client(cluster)) {
+    // A commit with a key may be repeated in the cluster that has replaced the one that it names.
+    String firstCluster = commit.retryKey() == null ? null : cluster;
+    try (Client client = connection.client(firstCluster == null ? cluster : null)) {
       // Afterwards, a name may be gone because of this very commit.
       new Notices(connection, Notices.queriesIn(commit, "")).print();
       Committed done =
           createsConstraint(commit)
-              ? awaitScan(client, commit, cluster)
-              : client.commit(commit).join();
+              ? awaitScan(client, commit, firstCluster)
+              : client.commit(commit, firstCluster).join();
       format.print(
           () -> ResponseJson.encodeBody(Response.of(Protocol.NO_ID, done)), () -> describe(done));
       return Exit.OK;
@@ -108,8 +110,12 @@ final class CommitCommand implements Callable<Integer> {
       throws IOException {
     var _ = quick.query(Map.of("reached", new Member("RETURN true"))).join();
     try (Client patient =
-        connection.builder(cluster).followHints(false).timeout(Duration.ofMinutes(10)).connect()) {
-      return patient.commit(commit).join();
+        connection
+            .builder(quick.cluster().orElse(null))
+            .followHints(false)
+            .timeout(Duration.ofMinutes(10))
+            .connect()) {
+      return patient.commit(commit, cluster).join();
     }
   }
 

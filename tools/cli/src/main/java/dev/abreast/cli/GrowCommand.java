@@ -2,6 +2,7 @@ package dev.abreast.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.GrownMark;
@@ -97,8 +98,11 @@ final class GrowCommand implements Callable<Integer> {
     System.out.printf(
         "Start one voter on that folder, and every other node, replicas too, on an empty one.%n"
             + "Where nodes have a secret, give each the one in %s, and make new tokens with it.%n"
-            + "Clients must connect afresh. No node starts on %s any more.%n",
-        new NewSecret(to).file, data);
+            + "Clients must connect afresh. Give them URLs such as %s, which no copy of the old"
+            + " folder answers.%nNo node starts on %s any more.%n",
+        new NewSecret(to).file,
+        ClusterIds.url("http://HOST:PORT", String.valueOf(DataFolder.readClusterId(to))),
+        data);
     return Exit.OK;
   }
 

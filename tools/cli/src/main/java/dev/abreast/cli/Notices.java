@@ -77,7 +77,7 @@ final class Notices {
     var request =
         new Request.Query(Protocol.NO_ID, texts, freshness, Freshness.DEFAULT_WAIT_MILLIS);
     try {
-      byte[] answer = connection.post("/v1/notices", RequestJson.encodeBody(request));
+      byte[] answer = connection.read("/v1/notices", RequestJson.encodeBody(request));
       return Status.JSON.readValue(answer, Notice.Answer.class).notices();
     } catch (AbreastException | IOException | InterruptedException noAdvice) {
       return List.of();

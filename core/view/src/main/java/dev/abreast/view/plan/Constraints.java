@@ -51,7 +51,7 @@ final class Constraints {
           && failsOnlyApart(condition, risks)) {
         // It is only one part of what the condition asks.
         return new Constraint.AllOf(
-            List.of(new Constraint.Compare(key, tie.operator(), limit(tie, risks))));
+            List.of(new Constraint.Compare(key, tie.operator(), limit(tie, risks), tie.isTotal())));
       }
     }
     return switch (condition) {
@@ -154,15 +154,19 @@ final class Constraints {
         frame -> {
           risks.forEach(risk -> risk.scalar().eval(frame));
           Object value = limits.getFirst().scalar().eval(frame);
-          if (tie.isOfList() && value instanceof List<?> list && !list.isEmpty()) {
-            return list.getFirst();
+          if (!limits.stream()
+              .skip(1)
+              .allMatch(each -> Objects.equals(value, each.scalar().eval(frame)))) {
+            throw new QueryError("it sets no bound");
           }
-          if (!tie.isOfList()
-              && limits.stream()
-                  .allMatch(each -> Objects.equals(value, each.scalar().eval(frame)))) {
-            return value;
+          Object bound = value;
+          for (int depth = 0; depth < tie.depth(); depth++) {
+            if (!(bound instanceof List<?> list) || list.isEmpty()) {
+              throw new QueryError("it sets no bound");
+            }
+            bound = list.getFirst();
           }
-          throw new QueryError("it sets no bound");
+          return bound;
         };
     return Code.over(limit, Stream.concat(limits.stream(), risks.stream()).toArray(Code[]::new))
         .failingIf(true);

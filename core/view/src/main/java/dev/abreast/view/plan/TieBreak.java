@@ -2,25 +2,40 @@ package dev.abreast.view.plan;
 
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.UnaryOperator;
 import dev.abreast.view.operator.walk.Constraint;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The bound on its first key that a comparison with a tie-break implies. Both of these need {@code
+ * The bound on its first key that a comparison with a tie-break implies. All of these need {@code
  * m.at >= $at}:
  *
  * <pre>{@code
  * m.at > $at OR (m.at = $at AND m.id > $id)
  * [m.at, m.id] > [$at, $id]
+ * sortsAfter([m.at, m.id], [$at, $id])
  * }</pre>
  *
  * @param limits one from each side of the OR. There is a bound only if their values are the same
- * @param isOfList whether the bound is the first element of that value
+ * @param depth within how many lists of that value the bound is the first element
+ * @param isTotal whether it is a bound in the order of ORDER BY, in which any two values compare
  */
-record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) {
+record TieBreak(Expr key, boolean isUpper, List<Expr> limits, int depth, boolean isTotal) {
   /** One for each side of the comparison that might be the key. */
   static List<TieBreak> in(Expr condition) {
+    boolean isNegated =
+        condition instanceof Expr.Unary(var operator, _) && operator == UnaryOperator.NOT;
+    if ((isNegated ? condition.children().getFirst() : condition)
+            instanceof Expr.Call(var function, var pair)
+        && function == ScalarFunction.SORTS_AFTER) {
+      return Stream.of(
+              new TieBreak(pair.getFirst(), isNegated, List.of(pair.getLast()), 0, true),
+              new TieBreak(pair.getLast(), !isNegated, List.of(pair.getFirst()), 0, true))
+          .map(side -> side.ofFirstElement().ofFirstElement())
+          .toList();
+    }
     if (condition instanceof Expr.Or(var operands)) {
       return operands.stream()
           .flatMap(each -> sides(each).stream())
@@ -30,9 +45,16 @@ record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) 
           .toList();
     }
     return sides(condition).stream()
-        .filter(side -> side.key instanceof Expr.ListOf(var keys) && !keys.isEmpty())
-        .map(side -> new TieBreak(side.key.children().getFirst(), side.isUpper, side.limits, true))
+        .map(TieBreak::ofFirstElement)
+        .filter(side -> side.depth > 0)
         .toList();
+  }
+
+  /** The bound on the key's first element, if the key is a list. */
+  private TieBreak ofFirstElement() {
+    return key instanceof Expr.ListOf(var keys) && !keys.isEmpty()
+        ? new TieBreak(keys.getFirst(), isUpper, limits, depth + 1, isTotal)
+        : this;
   }
 
   BinaryOperator operator() {
@@ -46,8 +68,8 @@ record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) 
     }
     boolean isUpper = Constraint.Compare.isUpper(operator);
     return List.of(
-        new TieBreak(left, isUpper, List.of(right), false),
-        new TieBreak(right, !isUpper, List.of(left), false));
+        new TieBreak(left, isUpper, List.of(right), 0, false),
+        new TieBreak(right, !isUpper, List.of(left), 0, false));
   }
 
   private TieBreak within(List<Expr> alternatives) {
@@ -55,6 +77,7 @@ record TieBreak(Expr key, boolean isUpper, List<Expr> limits, boolean isOfList) 
         key,
         isUpper,
         alternatives.stream().flatMap(each -> limitsIn(each).limit(1)).toList(),
+        0,
         false);
   }
 

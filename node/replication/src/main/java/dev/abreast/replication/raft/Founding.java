@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Checkpoints;
@@ -222,8 +223,10 @@ public final class Founding {
   /** The same, for a cluster of these voters. */
   public static String found(DataFolder folder, Checkpoints.Body state, List<Address> voters)
       throws IOException {
-    String clusterId = ControlEntry.newClusterId();
-    if (folder.clusterId() == null) {
+    String former = folder.clusterId();
+    String digits = ControlEntry.newClusterId();
+    String clusterId = former == null ? digits : ClusterIds.successor(former, digits);
+    if (former == null) {
       // Else a folder that is left half made would take the checkpoint's id, and pass for whole.
       folder.reassign(ControlEntry.newClusterId());
     }

@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.DamagedFileException;
@@ -70,7 +71,8 @@ public final class LoneFounding {
    */
   private static String nextId(String id, List<String> alone) {
     String ending = endingAfter(id, alone);
-    return ControlEntry.newClusterId().substring(ending.length()) + ending;
+    return ClusterIds.withDigits(
+        id, ControlEntry.newClusterId().substring(ending.length()) + ending);
   }
 
   private static boolean isNextId(String candidate, String id, List<String> alone) {

@@ -5,6 +5,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.RetryKey;
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
@@ -136,6 +137,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Reply> reply;
     try {
       if (isHandshake) {
+        RequestScope.require(request, backend);
         SocketConnection.open(context, request, backend, thread, readControl);
         return;
       }
@@ -197,6 +199,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (role != null) {
       require(grant, role);
     }
+    RequestScope.require(request, backend);
     Grant sender = grant.orElse(Grant.STRANGER);
     RetryKey key = retryKey(request);
     long since = unchangedSince(request);
@@ -318,7 +321,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private static String path(FullHttpRequest request) {
-    return new QueryStringDecoder(request.uri()).rawPath();
+    return ClusterIds.routeOf(new QueryStringDecoder(request.uri()).rawPath());
   }
 
   private static CompletableFuture<Reply> refuse(int status, String message) {

@@ -14,6 +14,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.Request;
 import dev.abreast.server.access.Grant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -310,7 +311,7 @@ class HttpConnectionTest extends WithBackend {
     decoding.add(6 << 20);
 
     assertThatExceptionOfType(AbreastException.class)
-        .isThrownBy(() -> Backend.finish(encoder, Commit.of(), decoding))
+        .isThrownBy(() -> Backend.finish(encoder, new Request.Commit(1, Commit.of()), decoding))
         .satisfies(refused -> assertThat(refused.code()).isEqualTo(ErrorCode.TOO_LARGE));
   }
 

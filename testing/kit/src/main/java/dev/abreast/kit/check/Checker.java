@@ -138,7 +138,7 @@ public final class Checker implements Consumer<Event> {
     byte[] json = seen.event().body();
     Request request = RequestJson.decode(json, 0, json.length, client.cluster);
     switch (request) {
-      case Request.Commit(long id, Commit commit) -> {
+      case Request.Commit(long id, Commit commit, _) -> {
         client.calls.put(id, new Asked(request, acknowledgedRevision));
         commits.onSent(requireNonNull(commit.retryKey()), seen);
       }

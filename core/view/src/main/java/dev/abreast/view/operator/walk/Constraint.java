@@ -12,6 +12,7 @@ import dev.abreast.view.watch.Measure;
 import dev.abreast.view.watch.Region;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a condition says about where the element of a lookup must lie. */
 public sealed interface Constraint {
@@ -22,9 +23,15 @@ public sealed interface Constraint {
    * A comparison of a load with a value that doesn't depend on the element.
    *
    * @param operator {@code =}, an order, IN or STARTS WITH, with the load on its left
+   * @param isTotal whether that is the order of ORDER BY, which has a place for null and all types
    */
-  record Compare(Load load, BinaryOperator operator, Code value) implements Constraint {
+  record Compare(Load load, BinaryOperator operator, Code value, boolean isTotal)
+      implements Constraint {
     private static final int MOST_VALUES = 256;
+
+    public Compare(Load load, BinaryOperator operator, Code value) {
+      this(load, operator, value, false);
+    }
 
     /** Whether its span says all that there is to say of values that are strictly inside. */
     public boolean isOrder() {
@@ -56,6 +63,9 @@ public sealed interface Constraint {
         given = value.scalar().eval(frame);
       } catch (QueryError _) {
         return isOrder() ? ranks(Interval.ALL, 0) : Region.All.EVERYWHERE;
+      }
+      if (isTotal) {
+        return ranks(beyond(given, Long.MIN_VALUE, Ranks.NULL), 0);
       }
       if (given == null) {
         return Region.Any.NOWHERE;
@@ -89,14 +99,16 @@ public sealed interface Constraint {
       boolean isNumber = given instanceof Number number && !Double.isNaN(number.doubleValue());
       long least = isNumber ? Ranks.of(Double.NEGATIVE_INFINITY) : Long.MIN_VALUE;
       long most = isNumber ? Ranks.of(Double.POSITIVE_INFINITY) : Ranks.NULL - 1;
+      return ranks(beyond(given, least, most), isNumber ? quiet : 0);
+    }
+
+    private Interval beyond(@Nullable Object given, long least, long most) {
       long rank = Ranks.of(given);
       String text = given instanceof String string ? string : null;
       // The zero keeps out nearly all the longer strings that start with the bound.
-      Interval interval =
-          isUpper()
-              ? new Interval(least, rank, null, text == null ? null : text + '\0')
-              : new Interval(rank, most, text, null);
-      return ranks(interval, isNumber ? quiet : 0);
+      return isUpper()
+          ? new Interval(least, rank, null, text == null ? null : text + '\0')
+          : new Interval(rank, most, text, null);
     }
 
     private Region ranks(Interval interval, long quiet) {
