@@ -1,5 +1,6 @@
 package dev.abreast.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,14 +9,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deadlineMillis the Unix time after which the commit is refused, or {@link #NO_DEADLINE}
  * @param stage null unless this is a part of a staged commit
+ * @param jobSteps they are no part of what a retry must repeat
  */
 public record Commit(
     List<Guard> guards,
     List<Change> changes,
     @Nullable RetryKey retryKey,
     long deadlineMillis,
-    @Nullable Stage stage) {
+    @Nullable Stage stage,
+    List<JobStep> jobSteps) {
+
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  public Commit(
+      List<Guard> guards,
+      List<Change> changes,
+      @Nullable RetryKey retryKey,
+      long deadlineMillis,
+      @Nullable Stage stage) {
+    this(guards, changes, retryKey, deadlineMillis, stage, List.of());
+  }
 
   public Commit(
       List<Guard> guards, List<Change> changes, @Nullable RetryKey retryKey, long deadlineMillis) {
@@ -41,14 +54,21 @@ public record Commit(
   }
 
   public Commit withDeadline(long millis) {
-    return new Commit(guards, changes, retryKey, millis, stage);
+    return new Commit(guards, changes, retryKey, millis, stage, jobSteps);
   }
 
   public Commit withRetryKey(RetryKey key) {
-    return new Commit(guards, changes, key, deadlineMillis, stage);
+    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps);
   }
 
   public Commit asPart(@Nullable Stage part) {
-    return new Commit(guards, changes, retryKey, deadlineMillis, part);
+    return new Commit(guards, changes, retryKey, deadlineMillis, part, jobSteps);
+  }
+
+  /** The same with these steps before any that it has. */
+  public Commit withJobSteps(List<? extends JobStep> first) {
+    List<JobStep> all = new ArrayList<>(first);
+    all.addAll(jobSteps);
+    return new Commit(guards, changes, retryKey, deadlineMillis, stage, all);
   }
 }

@@ -5,7 +5,10 @@ package dev.abreast.model;
  * or fails a guard, so consoles and followers of a database must wait for it.
  */
 public final class HalfLoaded {
-  /** A graph is half loaded while it has this vertex. */
+  /**
+   * A graph is half loaded while a {@link Job} closes it, or while it has this vertex, as releases
+   * before 0.10.0 leave it. A guard on the vertex's absence fails in both cases.
+   */
   public static final VertexId MARK = new VertexId("_Import", "loading");
 
   /** What a console gets meanwhile. */

@@ -30,6 +30,12 @@ public final class Limits {
   public static final int DEFINITION_BYTES = 1 << 20;
 
   public static final int CONSTRAINTS = 1000;
+
+  public static final int JOBS = 1000;
+
+  /** The records of all jobs together, and also the JSON of one commit's steps for them. */
+  public static final int JOB_BYTES = 8 << 20;
+
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 

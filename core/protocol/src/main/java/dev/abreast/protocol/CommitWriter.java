@@ -43,6 +43,9 @@ final class CommitWriter {
     if (commit.stage() != null) {
       StageJson.write(out, commit.stage());
     }
+    if (!commit.jobSteps().isEmpty()) {
+      JobJson.write(out.writeName("jobs"), commit.jobSteps());
+    }
     if (!commit.guards().isEmpty()) {
       out.writeArrayPropertyStart("if");
       for (int i = 0; i < commit.guards().size(); i++) {

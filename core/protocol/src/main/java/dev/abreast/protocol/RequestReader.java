@@ -6,6 +6,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Guard;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.RetryKey;
@@ -36,8 +37,7 @@ final class RequestReader {
                   "seq",
                   "follows",
                   "deadline",
-                  "first",
-                  "stage"),
+"first", "stage", "jobs"),
           "query", List.of("members", "min", "at", "wait_ms"),
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
@@ -62,6 +62,7 @@ final class RequestReader {
   private @Nullable String namedWrite;
   private Map<String, @Nullable Object> writeParams = Map.of();
   private @Nullable Stage stage;
+  private List<JobStep> jobSteps = List.of();
   private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
@@ -141,6 +142,7 @@ final class RequestReader {
       case "seq" -> seq = in.natural();
       case "follows" -> follows = in.natural();
       case "stage" -> stage = StageJson.read(in);
+      case "jobs" -> jobSteps = JobJson.read(in);
       case "deadline" -> deadlineMillis = in.natural();
       case "first" -> isFirst = in.bool();
       case "members", "set" -> members = members(in);
@@ -224,7 +226,7 @@ final class RequestReader {
         throw bad("\"name\" and \"do\" cannot both be given");
       }
       changeSink.accept(new Change.Cypher(Member.named(namedWrite, writeParams)));
-    } else if (guards.isEmpty()) {
+    } else if (guards.isEmpty() && jobSteps.isEmpty()) {
       require("do");
     }
     if (writer != null || given.contains("seq") || given.contains("follows")) {
@@ -235,7 +237,7 @@ final class RequestReader {
       throw bad("\"follows\" must be below \"seq\"");
     }
     RetryKey key = writer == null ? null : new RetryKey(writer, seq, follows);
-    return new Commit(guards, changes, key, deadlineMillis, stage);
+    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps);
   }
 
   private Freshness freshness() {

@@ -16,6 +16,7 @@ import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ final class Guards {
   private final Finder finder;
 
   private final RefusedWork work;
+  private final JobKeeper jobs;
   private final StoreSnapshot data;
   private final EncodedEdges pattern = new EncodedEdges();
   private final EdgeListEditor list;
@@ -34,7 +36,8 @@ final class Guards {
   /** How many more edges the commit's guards may compare with values. */
   private long comparisonsLeft;
 
-  Guards(Store store, Finder finder, RefusedWork work) {
+  Guards(Store store, Finder finder, RefusedWork work, JobKeeper jobs) {
+    this.jobs = jobs;
     this.work = work;
 
     this.store = store;
@@ -82,6 +85,9 @@ final class Guards {
   private @Nullable String checkVertex(EncodedCommit commit, boolean mustExist) {
     int place = commit.in.readVarint();
     int vertex = finder.vertex(commit, place);
+    if (!mustExist && jobs.closesGraph() && commit.vertexId(place).equals(HalfLoaded.MARK)) {
+      return "the graph is half loaded";
+    }
     if (vertex == Snapshot.NONE) {
       return mustExist ? commit.vertexId(place) + " does not exist" : null;
     }

@@ -10,17 +10,19 @@ import dev.abreast.model.HalfLoaded;
 public final class LoadWatch {
   private final Name label = Name.of(HalfLoaded.MARK.label());
   private final Snapshot newest;
+  private final JobKeeper jobs;
   private volatile long lastHalfLoaded = -1;
 
   /** {@code newest} moves with the writer's data, which is now at {@code revision}. */
-  LoadWatch(Snapshot newest, long revision) {
+  LoadWatch(Snapshot newest, JobKeeper jobs, long revision) {
+    this.jobs = jobs;
     this.newest = newest;
     note(revision);
   }
 
   /** Takes each revision before it can be read. */
   void note(long revision) {
-    if (newest.findVertex(label, HalfLoaded.MARK.id()) != Snapshot.NONE) {
+    if (jobs.closesGraph() || newest.findVertex(label, HalfLoaded.MARK.id()) != Snapshot.NONE) {
       lastHalfLoaded = revision;
     }
   }

@@ -60,7 +60,9 @@ public final class Registers {
     TRIALS,
 
     /** Two revisions by which names age, from feature level 10. */
-    REUSE_CLOCK
+    REUSE_CLOCK,
+    /** The jobs, from feature level 11. It is current only in a checkpoint. */
+    JOBS
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

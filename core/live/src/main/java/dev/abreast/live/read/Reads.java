@@ -3,6 +3,7 @@ package dev.abreast.live.read;
 import dev.abreast.cypher.ConstraintListing;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.Head;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
@@ -22,6 +23,7 @@ import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.protocol.JobListing;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import dev.abreast.view.Result;
@@ -86,6 +88,24 @@ public final class Reads {
       Consumer<Response> answer) {
     Turns<Account>.Turn turn = turns.newTurn(client);
     Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
+    if (query.members().size() == 1
+        && !(query.freshness() instanceof Freshness.Exactly)
+        && !caller.get().isConfined()) {
+      var only = query.members().entrySet().iterator().next();
+      Member listing = JobListing.askedBy(only.getValue());
+      if (listing != null) {
+        Runnable list =
+            () -> call.step(() -> listJobs(query.id(), only.getKey(), listing, call, answer));
+        call.step(() ->
+            awaitFresh(
+                query.freshness(),
+                query.waitMillis(),
+                new Roster(List.of()),
+                call,
+                () -> runInTurn(gate, turn, list)));
+        return call;
+      }
+    }
     Consumer<Roster> run =
         roster -> {
           Runnable evaluate =
@@ -114,6 +134,16 @@ public final class Reads {
           client, call, () -> resolveOrCatchUp(query.members(), asker, client, call, prepare));
     }
     return call;
+  }
+
+  private void listJobs(
+      long id, String member, Member listing, Call call, Consumer<Response> answer) {
+    Graph graph = context.readableGraph();
+    Head head = graph.head();
+    Map<String, MemberResult> members = Map.of(member, graph.jobs().list(listing));
+    if (call.end()) {
+      answer.accept(new Response.Result(id, head.revision(), head.timeMillis(), members));
+    }
   }
 
   public Call explain(

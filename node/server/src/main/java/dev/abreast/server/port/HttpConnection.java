@@ -3,9 +3,11 @@ package dev.abreast.server.port;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.RetryKey;
 import dev.abreast.protocol.ClusterIds;
+import dev.abreast.protocol.JobJson;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
@@ -26,6 +28,7 @@ import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -203,18 +206,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Grant sender = grant.orElse(Grant.STRANGER);
     RetryKey key = retryKey(request);
     long since = unchangedSince(request);
+    List<JobStep> steps = jobSteps(request);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
       return route
           .endpoint()
-          .answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key, since));
+          .answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key, since, steps));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
         .background()
         .decode(
             charge ->
-                route.endpoint().answer(new Route.Body(path, body, charge, sender, key, since)),
+                route
+                    .endpoint()
+                    .answer(new Route.Body(path, body, charge, sender, key, since, steps)),
             Runnable::run,
             (reply, problem) -> {
               var _ =
@@ -309,6 +315,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           Protocol.RETRY_KEY_HEADER + " needs 1 to 64 letters, digits or hyphens");
     }
     return writer == null ? null : new RetryKey(writer, 1);
+  }
+
+  private static List<JobStep> jobSteps(FullHttpRequest request) {
+    String text = request.headers().get(Protocol.JOBS_HEADER);
+    byte[] json = text == null ? null : text.getBytes(StandardCharsets.ISO_8859_1);
+    return json == null ? List.of() : JobJson.decode(json, 0, json.length);
   }
 
   private static long unchangedSince(FullHttpRequest request) {

@@ -1,10 +1,12 @@
 package dev.abreast.server.port;
 
+import dev.abreast.model.JobStep;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.RetryKey;
 import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
    *
    * @param retryKey what the request's header gives, if it has one
    * @param unchangedSince the revision that another header gives, or {@link Long#MAX_VALUE}
+   * @param jobSteps what a third one gives
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Body(
@@ -46,5 +49,6 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
       MemoryCharge charge,
       Grant grant,
       @Nullable RetryKey retryKey,
-      long unchangedSince) {}
+      long unchangedSince,
+      List<JobStep> jobSteps) {}
 }

@@ -1,0 +1,37 @@
+package dev.abreast.transfer;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.client.Client;
+import dev.abreast.model.Job;
+import dev.abreast.model.Member;
+import dev.abreast.protocol.JobListing;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a cluster's {@link Job}s. */
+public final class JobRecords {
+  private JobRecords() {}
+
+  public static List<Job> readAll(Client client) {
+    return JobListing.jobsIn(rows(client, JobListing.OPEN));
+  }
+
+  /** The time with which a job last ended, if the cluster remembers one. */
+  static OptionalLong endMillis(Client client, String name) {
+    return rows(client, JobListing.ENDED).stream()
+        .filter(row -> name.equals(row.getFirst()))
+        .mapToLong(row -> (Long) requireNonNull(row.getLast()))
+        .findAny();
+  }
+
+  private static List<List<@Nullable Object>> rows(Client client, Member listing) {
+    try {
+      return Loader.rows(client, listing.query(), Map.of());
+    } catch (RuntimeException e) {
+      throw JobListing.explain(e);
+    }
+  }
+}
