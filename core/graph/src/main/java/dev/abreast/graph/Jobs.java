@@ -124,7 +124,7 @@ public final class Jobs {
         case JobStep.Check check -> require(check, jobs.get(check.name()));
         case JobStep.CheckNotEnded(String name, long since) -> {
           if (lastEndOf(name) > since) {
-            throw refusal(name, "may have ended since revision " + since);
+            throw refusal(name, JobStep.CheckNotEnded.PROBLEM + since);
           }
         }
         case JobStep.Put(Job job) -> jobs.put(job.name(), withinLimit(job));

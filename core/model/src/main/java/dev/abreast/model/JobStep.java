@@ -33,7 +33,10 @@ public sealed interface JobStep {
   }
 
   /** Refuses the commit if the job may have had an {@link End} with a time after a revision. */
-  record CheckNotEnded(String name, long sinceRevision) implements JobStep {}
+  record CheckNotEnded(String name, long sinceRevision) implements JobStep {
+    /** Is in the message of such a refusal. */
+    public static final String PROBLEM = "may have ended since revision ";
+  }
 
   /** Starts a job, or replaces all of its record. */
   record Put(Job job) implements JobStep {

@@ -8,7 +8,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** A graph at its limit, as clients and operators see it. */
@@ -64,14 +63,16 @@ class FullGraphTest extends InShell {
     shell.abreast("import", url, "old.jsonl").result();
     assertThat(put(0, 500_000).statusCode()).isEqualTo(200);
 
-    IntFunction<String> bookmark =
-        id ->
-            "{\"do\":[{\"put\":[\"_Import\",%d],\"set\":{\"text\":\"%s\"}}]}"
-                .formatted(id, "x".repeat(50_000));
-    int taken = 0;
-    while (http(port, "/v1/commit", bookmark.apply(taken)).statusCode() == 200) {
-      assertThat(++taken).as("the room past the limit is small").isLessThan(10);
-    }
+    fill(port);
+    assertThat(
+            http(
+                    port,
+                    "/v1/commit",
+                    "{\"do\":[{\"put\":[\"_Import\",1],\"set\":{\"text\":\"%s\"}}]}"
+                        .formatted("x".repeat(50_000)))
+                .statusCode())
+        .as("no vertex has room past the limit")
+        .isEqualTo(507);
   }
 
   /** A revision would tell the client that no attempt at this commit can apply. */

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,11 +127,10 @@ class HalfLoadedTest extends WithTenants {
     for (String file : List.of("newer", "saved")) {
       var later = run("import", file);
       assertThat(later.exitCode()).isEqualTo(1);
-      assertThat(later.err()).contains("stays closed", quoted("{'delete':['_Import','loading']}"));
+      assertThat(later.err()).contains("stays closed", "--abandon " + closingJob());
       assertClosed();
     }
-
-    commit("{'delete':['_Import','loading']}");
+    shell.abreast("jobs", url, "--token", admin, "--abandon", closingJob()).result();
     assertOpen();
   }
 
@@ -165,12 +165,52 @@ class HalfLoadedTest extends WithTenants {
     run("export", "saved").result();
     commit("{'put':['_Import','loading'],'set':{'abandoned':''}}");
     var load = run("import", "saved");
+    var position = new AtomicLong();
     Shell.await(() -> {
-      commit("{'put':['_Import','rows'],'add':{'batches':1}}");
+      post(
+          port,
+          admin,
+          "/v1/commit",
+          "{'jobs':[{'put':'load-rows','token':'t','position':%d}]}"
+              .formatted(position.incrementAndGet()));
       return !load.process().isAlive();
     });
     assertThat(load.exitCode()).isEqualTo(1);
     assertThat(load.err()).contains("stays closed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"backup,restore", "export,import"})
+  void aLoadThatAnEarlierReleaseBeganIsFinished(String save, String load) throws Exception {
+    saveAndWipe(save);
+    try (var link = new HoldingLink(port, bytes -> bytes > 200_000)) {
+      var killed = shell.abreast(load, link.url(), "--token", admin, "saved");
+      Shell.await(() -> read("MATCH (l:Load) RETURN count(l)").equals("[[2]]"));
+      killed.process().destroyForcibly().waitFor();
+    }
+    // That release has the same id for the input, and keeps it in vertices.
+    String name = closingJob();
+    shell.abreast("jobs", url, "--token", admin, "--abandon", name).result();
+    commit(
+        "{'put':['_Import','%s'],'set':{'batches':1,'files':[],'line':0,'run':'r'}},{'put':['_Import','loading'],'set':{'%<s':''}}"
+            .formatted(name.substring("load-".length())));
+    assertClosed();
+    run(load, "saved").result();
+    assertOpen();
+    assertThat(read("MATCH (s:Scan) RETURN count(s)")).isEqualTo("[[20000]]");
+  }
+
+  @Test
+  void aConsoleNeitherListsJobsNorChangesThem() throws Exception {
+    assertThat(code(post(port, ann, "/v1/query", "{'members':{'m':{'query':'SHOW JOBS'}}}")))
+        .isEqualTo("forbidden");
+    String closing = "{'jobs':[{'put':'j','token':'t','closes_graph':true}]," + WEIGH.substring(1);
+    assertThat(code(post(port, ann, "/v1/commit", closing))).isEqualTo("forbidden");
+    assertOpen();
+  }
+
+  private String closingJob() throws Exception {
+    return Wire.json(read("SHOW JOBS")).at("/0/0").asString();
   }
 
   private void saveAndWipe(String command) throws Exception {
@@ -196,6 +236,7 @@ class HalfLoadedTest extends WithTenants {
     assertThat(rows(post(port, ann, "/v1/query", "{" + MINE + "}"))).isEqualTo("[[1]]");
     assertThat(rows(post(port, ann, "/v1/commit", WEIGH))).isEqualTo("[[1]]");
     assertThat(read("MATCH (v:_Import) RETURN v")).isEqualTo("[]");
+    assertThat(read("SHOW JOBS")).isEqualTo("[]");
   }
 
   private Shell.Program run(String command, String file) throws Exception {

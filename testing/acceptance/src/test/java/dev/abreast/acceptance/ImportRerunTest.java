@@ -3,18 +3,13 @@ package dev.abreast.acceptance;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.Job;
 import dev.abreast.model.Limits;
-import dev.abreast.transfer.Dialect;
-import dev.abreast.transfer.FirstLook;
-import dev.abreast.transfer.IdType;
-import dev.abreast.transfer.Import;
+import dev.abreast.transfer.JobRecords;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +34,8 @@ class ImportRerunTest extends InShell {
   private static final String PAY = "{'do':[{'put':['Account',%d],'add':{'balance':10}}]}";
   private static final String BALANCES = "MATCH (a) RETURN a.balance, count(a)";
   private static final String PAID_ONCE = "[[10," + LINES + "]]";
+
+  private static final String PAYMENTS = "MATCH ()-[p:PAID]->() RETURN count(p)";
 
   private Shell.Program node;
 
@@ -133,7 +130,7 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void norIfItBeganWhileTheEarlierRunHadTakenItsBookmarkOut() throws Exception {
+  void norIfItBeganWhileTheEarlierRunsFirstLineWasOnItsWay() throws Exception {
     String first =
         "{'if':[{'none':'MATCH (n {note: $note}) RETURN n','params':{'note':'%s'}}],'do':[]}"
             .formatted("x".repeat(50_000));
@@ -161,15 +158,16 @@ class ImportRerunTest extends InShell {
     assertThat(rows(BALANCES)).isEqualTo("[[10,1]]");
   }
 
-  /** One line has an empty name, and the other leaves no room for the bookmark. */
+  /** One line has an empty name, and the other fills a request to its last byte. */
   @ParameterizedTest
-  @CsvSource({"'', 50000", "note, " + (Limits.REQUEST_BYTES - 400)})
+  @CsvSource({"'', 50000", "note, " + (Limits.REQUEST_BYTES - 61)})
   void aLineThatIsSentAloneIsRefusedOnceAnotherRunHasTakenOver(String name, int chars)
       throws Exception {
     String mark = "{'if':[{'absent':['_Export','%s']}],'do':[]}";
     String line =
         "{'do':[{'put':['Account',1],'set':{'balance':10,'%s':'%s'}}]}"
             .formatted(name, "x".repeat(chars));
+    assertThat(name.isEmpty() || line.length() == Limits.REQUEST_BYTES).isTrue();
     var lines = List.of(mark.formatted("begins"), line, mark.formatted("ends"));
     write("export.jsonl", lines.size(), lines::get);
     overtake(
@@ -189,6 +187,10 @@ class ImportRerunTest extends InShell {
     write("first.jsonl", 2, i -> i == 0 ? keyed : PAY.formatted(1));
     write("edited.jsonl", 1, _ -> PAY.formatted(1));
     overtake("first.jsonl", () -> load("edited.jsonl").result());
+    assertThat(rows("MATCH (n:Note) RETURN n.id")).isEqualTo("[]");
+    write("own.jsonl", 1, _ -> keyed);
+    load("own.jsonl").result();
+    assertThat(rows("MATCH (n:Note) RETURN n.id")).as("its key is still free").isEqualTo("[[1]]");
     assertThat(rows("MATCH (a:Account) RETURN a.balance")).isEqualTo("[[10]]");
   }
 
@@ -277,15 +279,6 @@ class ImportRerunTest extends InShell {
     assertThat(rows("MATCH (a:A) RETURN count(a)")).isEqualTo("[[2]]");
   }
 
-  @Test
-  void aBookmarkOfTheFirstFormThatCountsCsvIsRefused() throws Exception {
-    write("rows.csv", 2, i -> i == 0 ? "id" : "1");
-    String[] input = {"--nodes=Truck=rows.csv", "pay.jsonl"};
-    interrupt(input);
-    commit("{'cypher':'MATCH (b:_Import) REMOVE b.run, b.paths, b.reach'}");
-    assertThat(load(input).awaitOutput("that release's abreast command").exitCode()).isEqualTo(2);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"", "'writer':'w','seq':1,"})
   void aLineMayDeleteEveryVertex(String key) throws Exception {
@@ -318,7 +311,7 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void theFirstLinesGuardNeverSeesTheBookmark() throws Exception {
+  void aGuardNeverSeesTheJob() throws Exception {
     write("a.jsonl", 1, _ -> "{'if':[{'some':'MATCH (n) RETURN n'}],'do':[{'put':['A',1]}]}");
     assertThat(load("a.jsonl").awaitOutput("line 1").exitCode()).isEqualTo(3);
     Files.writeString(
@@ -331,7 +324,7 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void aFirstLineThatNoTokenGuardsIsLateOnlyOnceAnotherRunHasSentIt() throws Exception {
+  void aDeadRunsLineIsLateOnlyOnceAnotherRunHasBegun() throws Exception {
     write(
         "once.jsonl",
         1,
@@ -354,7 +347,7 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void aRunThatEndedJustAfterALineHadDeletedItsBookmarkIsNotRepeated() throws Exception {
+  void aRunThatEndedJustAfterASweepingLineWithItsOwnKeyIsNotRepeated() throws Exception {
     String sweep =
         "{'writer':'w','seq':1,'do':[{'cypher':'MATCH (n) WHERE NOT n:Account DELETE n'}]}";
     commit("{'put':['Stray',1]}");
@@ -362,8 +355,7 @@ class ImportRerunTest extends InShell {
     try (var link = new HoldingLink(port, _ -> rows("MATCH (s:Stray) RETURN s").equals("[]"))) {
       killOnceHeld(link, 1, "night.jsonl");
     }
-    assertThat(load("night.jsonl").awaitOutput("just after night.jsonl, line 2").exitCode())
-        .isEqualTo(2);
+    load("night.jsonl").awaitOutput("not loaded again").result();
     assertThat(rows("MATCH (a:Account) RETURN a.balance")).isEqualTo("[[10]]");
   }
 
@@ -395,8 +387,7 @@ class ImportRerunTest extends InShell {
       interrupt("--nodes=Account=rows.csv");
       writeRows(edited, 99);
       load("--nodes=Account=" + edited).result();
-      assertThat(rows("MATCH (b:_Import) RETURN count(b)"))
-          .isEqualTo(edited.equals("rows.csv") ? "[[0]]" : "[[1]]");
+      assertThat(jobs()).hasSize(edited.equals("rows.csv") ? 0 : 1);
       writeRows("rows.csv", 10);
       load("--nodes=Account=rows.csv").result();
       assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
@@ -469,39 +460,6 @@ class ImportRerunTest extends InShell {
     assertThat(rows(amounts)).isEqualTo("[[20],[20]]");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 20})
-  void eachParallelEdgeIsComparedWithItsOwnRow(int count) throws Exception {
-    commit("{'put':['A',1]},{'put':['A','b#2']}");
-    String header =
-        ":START_ID(A),:END_ID(A),n,x:double,at:datetime,tags:string[],for:duration,p:point";
-    String row = "1,b#2,%d,0.5,2027-01-05T10:00+02:00,a;b,P1M,'{latitude: 52.5, longitude: 13.4}'";
-    write("paid.csv", count + 1, i -> i == 0 ? header : row.formatted(i));
-    load("--edges=PAID=paid.csv").result();
-    write("paid.csv", count + 2, i -> i == 0 ? header : row.formatted(i));
-    var longer = load("--edges=PAID=paid.csv");
-    longer.result();
-    assertThat(longer.err()).contains(count + " rows have no key");
-    write("other.csv", count + 1, i -> i == 0 ? header : row.formatted(i == count ? i + 1 : i));
-    var other = load("--edges=PAID=other.csv");
-    assertThat(other.exitCode()).isEqualTo(2);
-    assertThat(other.err()).contains("other.csv, line " + (count + 1));
-    assertThat(rows("MATCH ()-[p]->() RETURN count(DISTINCT p.n)")).isEqualTo("[[%d]]", count + 1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 12})
-  void aValueWithANaNIsComparedLikeAnyOther(int count) throws Exception {
-    commit("{'put':['A',1]}");
-    String header = ":START_ID(A),:END_ID(A),x:double,xs:double[]";
-    write("paid.csv", count + 1, i -> i == 0 ? header : "1,1,NaN,NaN;1");
-    for (int run = 0; run < 2; run++) {
-      load("--edges=PAID=paid.csv").result();
-    }
-    write("paid.csv", count + 1, i -> i == 0 ? header : "1,1,NaN,NaN;" + (i == count ? 2 : 1));
-    assertThat(load("--edges=PAID=paid.csv").exitCode()).isEqualTo(2);
-  }
-
   @Test
   void theFirstOfSeveralFaultyLinesInABatchIsNamed() throws Exception {
     commit("{'cypher':'CREATE CONSTRAINT one FOR (a:Account) REQUIRE a.n IS UNIQUE'}");
@@ -528,25 +486,6 @@ class ImportRerunTest extends InShell {
     var refused = load("--nodes=Dock=docks.csv", "--edges=AT=at.csv");
     assertThat(refused.awaitOutput("first label").exitCode()).isEqualTo(3);
     assertThat(rows("MATCH (v) RETURN count(v)")).isEqualTo("[[1]]");
-  }
-
-  @Test
-  void aRunThatHasStoodStillForADayLoadsNothing() throws Exception {
-    var rules = new Import.Rules(IdType.AUTO, Map.of(), false, false, false);
-    var files = List.of(shell.folder.resolve("pay.jsonl"));
-    var job =
-        new Import(
-            new Import.Input(List.of(), List.of(), List.of(), files, Dialect.DEFAULT, rules));
-    try (Client client =
-        Client.builder(List.of("http://" + at(0)))
-            .timeout(Duration.ofSeconds(Shell.TIMEOUT_SECONDS))
-            .connect()) {
-      var look = new FirstLook(client, () -> Instant.now().plus(Duration.ofDays(1)));
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> job.load(client, look, null, false, _ -> {}, _ -> {}))
-          .withMessageContaining("stood still");
-    }
-    assertThat(rows("MATCH (v) RETURN count(v)")).isEqualTo("[[0]]");
   }
 
   @Test
@@ -609,44 +548,6 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void aRowIsNotRefusedForAValueThatALineOfItsImportSets() throws Exception {
-    commit("{'put':['A',1]},{'put':['A',2]}");
-    String link = "{'link':[['A',1],'PAID',['A',2]],'set':{'%s':6}}";
-    write("paid.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents,day" : "1,2,5,1");
-    write("more.jsonl", 1, _ -> "{'do':[%s]}".formatted(link.formatted("cents")));
-    for (int run = 0; run < 2; run++) {
-      load("--edges=PAID=paid.csv", "more.jsonl").result();
-    }
-    commit(link.formatted("day"));
-    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
-    assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents, p.day")).isEqualTo("[[6,6]]");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 12})
-  void aLineThatMayNotApplyLetsNoRowOverwriteAnEdge(int parallel) throws Exception {
-    commit("{'put':['A',1]},{'put':['A',2]}");
-    String link =
-        "{'link':[['A',1],'PAID',['A',2],'%s'],'set':{'cents':%%d}}"
-            .formatted(parallel == 1 ? "" : "#" + parallel);
-    write("paid.csv", parallel + 1, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2,5");
-    String line = "{'do':[%s]}".formatted(link.formatted(6));
-    write("more.jsonl", 1, _ -> line);
-    for (int run = 0; run < 2; run++) {
-      load("--edges=PAID=paid.csv", "more.jsonl").result();
-    }
-    String most = "MATCH ()-[p:PAID]->() RETURN max(p.cents)";
-    write("more.jsonl", 1, _ -> "{'if':[{'absent':['A',1]}]," + line.substring(1));
-    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
-    assertThat(rows(most)).isEqualTo("[[6]]");
-
-    commit(link.formatted(7));
-    write("more.jsonl", 2, i -> i == 0 ? "{'do':[{'link':[['A',1],'AT',['Nowhere',1]]}]}" : line);
-    assertThat(load("--edges=PAID=paid.csv", "more.jsonl").exitCode()).isEqualTo(2);
-    assertThat(rows(most)).isEqualTo("[[7]]");
-  }
-
-  @Test
   void anImportThatStartsOverKeepsTheEdgesOfOneThatCameBetween() throws Exception {
     writeRows("rows.csv", 10);
     String header = ":START_ID(A),:END_ID(A),cents";
@@ -674,7 +575,7 @@ class ImportRerunTest extends InShell {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 9})
-  void anEdgeThatComesDuringAnImportIsComparedToo(int cents) throws Exception {
+  void anEdgeThatComesDuringAnImportStopsItToo(int cents) throws Exception {
     writeRows("rows.csv", 10);
     write("paid.csv", 3001, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1," + i + ",5");
     var other =
@@ -695,11 +596,11 @@ class ImportRerunTest extends InShell {
     try (var link = new HoldingLink(port, loading)) {
       var run =
           loadThrough(link.url(), "--nodes=A=rows.csv", "--edges=PAID=paid.csv", "--timeout=300");
-      assertThat(run.exitCode()).isEqualTo(cents == 5 ? 0 : 2);
+      assertThat(run.exitCode()).isEqualTo(2);
       assertThat(run.err()).contains("no key", "paid.csv, line 1501");
     }
     assertThat(rows("MATCH ()-[p:PAID]->() RETURN count(p), max(p.cents)"))
-        .isEqualTo(cents == 5 ? "[[3000,5]]" : "[[1001,9]]");
+        .isEqualTo("[[1001,%d]]", cents);
   }
 
   @Test
@@ -712,28 +613,12 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
-  void twoFilesWithARowForOneEdgeCanBeLoadedAgain() throws Exception {
-    commit("{'put':['A',1]},{'put':['A',2]}");
-    write("keyed.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),:KEY,cents" : "1,2,,3");
-    write("paid.csv", 3, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2," + 5 * i);
-    String[] input = {"--edges=PAID=keyed.csv", "--edges=PAID=paid.csv"};
-    for (int run = 0; run < 2; run++) {
-      load(input).result();
-      assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents ORDER BY p.cents"))
-          .isEqualTo("[[5],[10]]");
-    }
-    commit("{'link':[['A',1],'PAID',['A',2]],'set':{'cents':10}}");
-    assertThat(load(input).awaitOutput("nothing is loaded").exitCode()).isEqualTo(2);
-  }
-
-  @Test
   void aRowWhoseKeyIsEmptyHasNone() throws Exception {
     commit("{'put':['A',1]},{'put':['A',2]}");
     var may = List.of(":START_ID(A),:END_ID(A),:KEY,cents,day", "1,2,,3,", "1,2,,5,");
     write("may.csv", 2201, i -> i % 1100 == 0 ? may.get(i / 1100) : "2,1,k" + i + ",0,");
-    for (int run = 0; run < 2; run++) {
-      load("--edges=PAID=may.csv").result();
-    }
+    load("--edges=PAID=may.csv").result();
+    assertThat(load("--edges=PAID=may.csv").exitCode()).isEqualTo(2);
     var june = List.of(may.getFirst(), "2,1,k1,1,", "1,2,,9,", "1,2,,,7");
     write("june.csv", june.size(), june::get);
     assertThat(load("--edges=PAID=june.csv").exitCode()).isEqualTo(2);
@@ -764,9 +649,9 @@ class ImportRerunTest extends InShell {
               "import",
               url,
               "--nodes=A=ends.csv",
-              "--edges=PAID=paid.csv");
+              "--edges=PAID=paid.csv",
+              "--overwrite-edges=" + (run > 0));
       load.result();
-      assertThat(load.err().contains("already has")).isEqualTo(run > 0);
       assertThat(rows("MATCH ()-[p:PAID]->() RETURN sum(p.cents)")).isEqualTo("[[4000]]");
     }
   }
@@ -780,38 +665,6 @@ class ImportRerunTest extends InShell {
       load("--edges=PAID=paid.csv").result();
     }
     assertThat(rows("MATCH ()-[p:PAID]->() RETURN p.cents")).isEqualTo("[[6]]");
-  }
-
-  @Test
-  void aNaNAmongManyParallelEdgesIsComparedToo() throws Exception {
-    commit("{'put':['A',1]},{'put':['A',2]}");
-    IntFunction<String> line =
-        i -> i == 0 ? ":START_ID(A),:END_ID(A),v:double,w" : i == 1100 ? "1,2,NaN,1" : "1,2,1,1";
-    write("read.csv", 1201, line);
-    for (int run = 0; run < 2; run++) {
-      load("--edges=READ=read.csv").result();
-    }
-    for (var change : Map.of(1100, "1,2,NaN,2", 1101, "1,2,NaN,1").entrySet()) {
-      write("read.csv", 1201, i -> i == change.getKey() ? change.getValue() : line.apply(i));
-      var run = load("--edges=READ=read.csv");
-      assertThat(run.exitCode()).isEqualTo(2);
-      assertThat(run.err()).contains("line " + (change.getKey() + 1), "nothing is loaded");
-    }
-  }
-
-  /** Each such query goes through all the parallel edges. */
-  @Test
-  void aNaNInEveryBatchOfParallelEdgesDoesNotTakeAQueryForEach() throws Exception {
-    commit("{'put':['A',1]},{'put':['A',2]}");
-    write(
-        "read.csv",
-        10_001,
-        i -> i == 0 ? ":START_ID(A),:END_ID(A),v:double" : i % 1000 == 500 ? "1,2,NaN" : "1,2,1");
-    load("--edges=READ=read.csv").result();
-    try (var link = new HoldingLink(port, _ -> false)) {
-      loadThrough(link.url(), "--edges=READ=read.csv").result();
-      assertThat(link.timesSent("UNWIND $pairs")).isBetween(1L, 5L);
-    }
   }
 
   @ParameterizedTest
@@ -857,6 +710,143 @@ class ImportRerunTest extends InShell {
     assertThat(rows("MATCH (t:Truck) RETURN count(t), max(t.km)")).isEqualTo("[[2,0]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1200})
+  void equalRowsWithNoKeyAreRefusedUntilTheCommandSaysWhatTheyAre(int count) throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write("paid.csv", count + 1, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2,500");
+    load("--edges=PAID=paid.csv").result();
+    var again = load("--edges=PAID=paid.csv");
+    assertThat(again.exitCode()).isEqualTo(2);
+    assertThat(again.err()).contains("line 2:", "nothing is loaded", "--add-edges");
+    assertThat(load("--edges=PAID=paid.csv", "--add-edges", "--overwrite-edges").exitCode())
+        .isEqualTo(2);
+    load("--edges=PAID=paid.csv", "--overwrite-edges").result();
+    assertThat(rows(PAYMENTS)).isEqualTo("[[%d]]", count);
+    for (int times = 2; times <= 3; times++) {
+      load("--edges=PAID=paid.csv", "--add-edges").result();
+      assertThat(rows(PAYMENTS)).isEqualTo("[[%d]]", times * count);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true", "true, false", "false, true"})
+  void aRunThatGoesOnNeitherMeetsNorDoublesItsOwnEdges(boolean firstAdds, boolean secondAdds)
+      throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    // The first row and the last are one edge, and the others have keys or are parallel.
+    write("ends.csv", 3, i -> i == 0 ? ":START_ID(A),:END_ID(A),:KEY" : "2,1,");
+    write("paid.csv", LINES, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2," + i);
+    write("last.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),:KEY" : "2,1,");
+    String[] files = {"--edges=PAID=ends.csv", "--edges=PAID=paid.csv", "--edges=PAID=last.csv"};
+    interrupt(files[0], files[1], files[2], "--add-edges=" + firstAdds);
+    load(files[0], files[1], files[2], "--add-edges=" + secondAdds)
+        .awaitOutput("not loaded again")
+        .result();
+    // Rows that are added are further edges to those of a run that added none.
+    assertThat(rows(PAYMENTS)).isEqualTo("[[%d]]", LINES + (secondAdds && !firstAdds ? 1 : 0));
+    assertThat(jobs()).isEmpty();
+  }
+
+  @Test
+  void addedEdgesAreNotAddedAgainAfterARefusal() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]},{'link':[['A',2],'PAID',['A',1]],'set':{'n':2}}");
+    commit("{'cypher':'CREATE CONSTRAINT n FOR ()-[p:PAID]-() REQUIRE p.n IS UNIQUE'}");
+    write("paid.csv", 4, i -> i == 0 ? ":START_ID(A),:END_ID(A),n" : "1,2," + i);
+    write("more.jsonl", 1, _ -> "{'do':[{'link':[['A',1],'AT',['Bank',1]]}]}");
+    String[] input = {"--edges=PAID=paid.csv", "more.jsonl", "--add-edges"};
+    assertThat(load(input).awaitOutput("paid.csv, line 3").exitCode()).isEqualTo(3);
+    write("edited.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A),n" : "1,2,7");
+    assertThat(
+            load("--edges=PAID=edited.csv", "--add-edges")
+                .awaitOutput("could apply twice")
+                .exitCode())
+        .isEqualTo(2);
+    commit("{'unlink':[['A',2],'PAID',['A',1]]}");
+    assertThat(load(input).awaitOutput("more.jsonl, line 1").exitCode()).isEqualTo(3);
+    write("more.jsonl", 1, _ -> "{'do':[{'put':['Bank',1]}]}");
+    load(input).result();
+    assertThat(rows(PAYMENTS)).isEqualTo("[[3]]");
+    assertThat(jobs()).isEmpty();
+  }
+
+  @Test
+  void anImportDoesNotGoOnInSilenceAfterTheGraphWasCleared() throws Exception {
+    writeRows("rows.csv", 10);
+    interrupt("--nodes=Account=rows.csv");
+    commit("{'cypher':'MATCH (v) DETACH DELETE v'}");
+    load("--nodes=Account=rows.csv").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+
+    interrupt("pay.jsonl");
+    commit(
+        IntStream.range(0, LINES + 1)
+            .mapToObj("{'delete':['Account',%d]}"::formatted)
+            .collect(joining(",")));
+    String name = jobs().getFirst().name();
+    assertThat(load("pay.jsonl").awaitOutput("--abandon " + name).exitCode()).isEqualTo(2);
+    assertThat(shell.abreast("jobs", url).result()).contains(name, "pay.jsonl");
+    assertThat(shell.abreast("jobs", url, "--abandon", name + ",other").exitCode()).isEqualTo(2);
+    shell.abreast("jobs", url, "--abandon", name).result();
+    load("pay.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"backup, restore", "export, import"})
+  void aJobIsCarriedToAnotherCluster(String save, String bringBack) throws Exception {
+    interrupt("pay.jsonl");
+    shell.abreast(save, url, "saved").result();
+    node.process().destroyForcibly().waitFor();
+    startNode("second");
+    shell.abreast(bringBack, url, "saved").result();
+    load("pay.jsonl").awaitOutput("not loaded again").result();
+    assertThat(rows(BALANCES)).isEqualTo(PAID_ONCE);
+  }
+
+  @Test
+  void aBookmarkOfRelease093IsAdoptedWithItsReceipt() throws Exception {
+    // That release wrote these for this file, if it was killed just after the second line.
+    String keyed = "{'writer':'w','seq':1,'do':[{'put':['Account',1],'add':{'balance':10}}]}";
+    String stop = "{'if':[{'exists':['Go',1]}],'do':[]}";
+    write("day.jsonl", 3, List.of(PAY.formatted(0), keyed, stop)::get);
+    commit("{'put':['Account',0],'set':{'balance':10}},{'put':['Account',1],'set':{'balance':10}}");
+    commit(
+        "{'put':['_Import','%s'],'set':{'batches':1,'files':['day.jsonl'],'line':0,'run':'r','paths':'p','reach':['Account']}},{'put':['_Import','line %s']}"
+            .formatted(
+                "962be275-c9b7-3983-b949-2ec54a493c43", "09b80d91-5d00-3e69-b719-6a0f717dc9bc"));
+    assertThat(load("day.jsonl").awaitOutput("day.jsonl, line 3").exitCode()).isEqualTo(3);
+    assertThat(rows(BALANCES)).isEqualTo("[[10,2]]");
+
+    var oldCommand = shell.abreast("commit", url, "{\"do\":[{\"put\":[\"_Import\",\"x\"]}]}");
+    assertThat(oldCommand.awaitOutput("reserved by the unfinished job").exitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void aReceiptWithNoBookmarkStopsLinesThatMustApplyOnce() throws Exception {
+    commit("{'put':['_Import','line 0f']}");
+    assertThat(load("pay.jsonl").awaitOutput("--abandon load-unknown").exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void aBookmarkOfTheFirstFormThatCountsCsvIsRefused() throws Exception {
+    write("rows.csv", 2, i -> i == 0 ? "id" : "1");
+    String[] input = {"--nodes=Truck=rows.csv", "pay.jsonl"};
+    interrupt(input);
+    String name = jobs().getFirst().name();
+    shell.abreast("jobs", url, "--abandon", name).result();
+    commit(
+        "{'put':['_Import','%s'],'set':{'batches':3,'files':['pay.jsonl'],'line':0}}"
+            .formatted(name.substring("load-".length())));
+    assertThat(load(input).awaitOutput("doesn't fit this input").exitCode()).isEqualTo(2);
+  }
+
+  private List<Job> jobs() {
+    try (Client client = Client.connect("http://" + at(0))) {
+      return JobRecords.readAll(client);
+    }
+  }
+
   private void startNode(String data) throws Exception {
     node = shell.loneVoter(data, port).awaitOutput("serves clients");
     Shell.await(() -> Wire.probe(port, "GET") == 200);
@@ -866,7 +856,7 @@ class ImportRerunTest extends InShell {
   private void interrupt(String... input) throws Exception {
     try (var link = new HoldingLink(port, bytes -> bytes > 300_000)) {
       killOnceHeld(link, 1, input);
-      Shell.await(() -> !rows("MATCH (b:_Import) WHERE b.batches > 2 RETURN b.id").equals("[]"));
+      Shell.await(() -> jobs().stream().anyMatch(job -> job.position() > 2));
     }
   }
 
@@ -895,7 +885,8 @@ class ImportRerunTest extends InShell {
   }
 
   private void commit(String changes) throws Exception {
-    shell.abreast("commit", url, ("{'do':[" + changes + "]}").replace('\'', '"')).result();
+    var answer = Wire.http(port, "/v1/commit", ("{'do':[" + changes + "]}").replace('\'', '"'));
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
   }
 
   private String rows(String query) throws Exception {

@@ -17,6 +17,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -172,5 +173,10 @@ class RestoreTest extends InShell implements Http {
   public byte[] post(String path, byte[] body) {
     onDefinitions.accept(new String(body, UTF_8));
     return body;
+  }
+
+  @Override
+  public byte[] post(String path, byte[] body, List<JobStep> steps) {
+    throw new AssertionError("every commit of these backups fits a message");
   }
 }

@@ -49,7 +49,7 @@ final class Backups {
   static void warnIfHalfLoaded(Graph graph) {
     if (graph.isHalfLoaded()) {
       System.err.println(
-          "Warning: this graph was saved while it was half loaded, so consoles and followers wait wherever it is loaded. Finish the restore or import that it lacks, or delete the vertex [\"_Import\",\"loading\"] to open it as it is");
+          "Warning: this graph was saved while it was half loaded, so consoles and followers wait wherever it is loaded. Finish the restore or import that it lacks, or open it as it is: abandon the job that 'abreast jobs' lists, and delete any vertex [\"_Import\",\"loading\"]");
     }
   }
 

@@ -100,14 +100,22 @@ final class ImportCommand implements Callable<Integer> {
   private boolean mergeParallelEdges;
 
   /**
-   * Lets a corrected file replace the values of its edges, and saves the reads that compare them.
+   * Lets a corrected file replace the values of its edges, and saves the guards that look for them.
    * It is off since a second file of payments would overwrite the first. Turn it on to load
    * corrections. See journal/bugs/later-import-merges-edges.md.
    */
   @Option(
       names = "--overwrite-edges",
-      description = "Let a row with no key change the edge that the graph has between its ends.")
+      description = "Take a row with no key for the edge that the graph has between its ends.")
   private boolean overwriteEdges;
+
+  /**
+   * Loads a second file of payments beside the first. It is off since a file that is loaded again
+   * would double its edges, and each gets a key, which takes about 60 bytes. Turn it on for rows
+   * that are all new. See journal/bugs/later-import-merges-edges.md.
+   */
+  @Option(names = "--add-edges", description = "Make a further edge of each row with no key.")
+  private boolean addEdges;
 
   @Mixin private DialectOptions dialect;
 
@@ -123,6 +131,9 @@ final class ImportCommand implements Callable<Integer> {
     if (vertices.isEmpty() && edges.isEmpty() && commits.isEmpty()) {
       throw new IllegalArgumentException("name a file; see 'abreast import --help'");
     }
+    if (addEdges && overwriteEdges) {
+      throw new IllegalArgumentException("--add-edges and --overwrite-edges can't both be given");
+    }
     long startNanos = System.nanoTime();
     Import.Input input = input();
     if (dryRun) {
@@ -130,13 +141,13 @@ final class ImportCommand implements Callable<Integer> {
       return Exit.OK;
     }
     try (Client client = connection.client()) {
-      FirstLook look = new FirstLook(client, connection.clock);
+      FirstLook look = FirstLook.at(client);
       Import job = check(input);
       job.load(
           client,
           look,
           connection,
-          overwriteEdges,
+          keyless(),
           System.err::println,
           revision -> {
             System.out.printf(
@@ -147,6 +158,13 @@ final class ImportCommand implements Callable<Integer> {
       job.requireWhole();
     }
     return Exit.OK;
+  }
+
+  private Import.Keyless keyless() {
+    if (addEdges) {
+      return Import.Keyless.ADD;
+    }
+    return overwriteEdges ? Import.Keyless.OVERWRITE : Import.Keyless.REFUSE;
   }
 
   private static Import check(Import.Input input) throws IOException {

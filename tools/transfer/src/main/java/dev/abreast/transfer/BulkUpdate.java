@@ -88,7 +88,7 @@ public final class BulkUpdate {
 
   /** Runs it, or the rest of it, and tells {@code done} how many vertices have matched. */
   public void run(Announcement done) throws IOException {
-    Closure.requireNone(client);
+    HalfLoads.requireNone(client);
     UpdateBookmark at = UpdateBookmark.read(client, name);
     if (at == null) {
       at = begin();

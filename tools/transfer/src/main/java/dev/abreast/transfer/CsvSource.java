@@ -44,13 +44,8 @@ final class CsvSource implements Source {
       return true;
     }
 
-    /** Whether rows with the same ends are parallel edges. */
-    default boolean keepsRowsApart() {
-      return false;
-    }
-
-    /** Once all are counted: whether rows may lack a key, and so not say which edge they mean. */
-    default boolean hasUnnamedRows() {
+    /** Once all are counted: whether some rows lack a key, and so not say which edge they mean. */
+    default boolean hasKeylessRows() {
       return false;
     }
 
@@ -132,12 +127,12 @@ final class CsvSource implements Source {
     flush();
   }
 
-  boolean keepsRowsApart() {
-    return columns().layout().keepsRowsApart();
+  List<String> fileNames() {
+    return table.fileNames();
   }
 
-  boolean hasUnnamedRows() {
-    return columns().layout().hasUnnamedRows();
+  boolean hasKeylessRows() {
+    return columns().layout().hasKeylessRows();
   }
 
   void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {

@@ -87,6 +87,10 @@ final class CsvTable {
     return used;
   }
 
+  List<String> fileNames() {
+    return files.stream().map(TextFile::name).toList();
+  }
+
   @Override
   public String toString() {
     return files.stream().map(file -> file.path().toString()).collect(Collectors.joining(","));

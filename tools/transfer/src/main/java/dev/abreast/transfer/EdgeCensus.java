@@ -30,7 +30,7 @@ final class EdgeCensus {
   private final VertexCatalog vertices;
   private final Import.Rules rules;
   private final Map<String, Rows> byType = new LinkedHashMap<>();
-  private final Set<String> unnamedTypes = new LinkedHashSet<>();
+  private final Set<String> keylessTypes = new LinkedHashSet<>();
   private final LongSet missingEnds = new LongOpenHashSet();
   private long rowsWithOutsideEnds;
   private long rowsWithUnknownEnds;
@@ -65,18 +65,12 @@ final class EdgeCensus {
   }
 
   /** Notes that a row of this type may stand for another edge than the graph has at its place. */
-  void countUnnamed(String type) {
-    unnamedTypes.add(type);
+  void countKeyless(String type) {
+    keylessTypes.add(type);
   }
 
-  List<String> typesOfUnnamedRows() {
-    return List.copyOf(unnamedTypes);
-  }
-
-  /** Whether a type has rows that are one edge if they are alike. */
-  boolean hasMergingRows(String type) {
-    Rows rows = byType.get(type);
-    return rows != null && rows.merging().size() > 0;
+  List<String> typesOfKeylessRows() {
+    return List.copyOf(keylessTypes);
   }
 
   /** Whether a row has these ends, this type and this key before {@link #apart} numbers it. */
@@ -196,7 +190,7 @@ final class EdgeCensus {
     return lines;
   }
 
-  private static long hash(EdgeId edge) {
+  static long hash(EdgeId edge) {
     return HashBag.hash(HashBag.hash(HashBag.hash(0, edge.key()), edge.from()), edge.to());
   }
 }

@@ -25,7 +25,7 @@ final class EdgeLayout implements CsvSource.Layout {
   /** Whether rows with the same ends, type and key are one edge. */
   private final boolean merges;
 
-  private boolean hasUnnamedRows;
+  private boolean hasKeylessRows;
 
   /** {@code givenType} is the one on the command line, or empty. */
   EdgeLayout(
@@ -65,9 +65,9 @@ final class EdgeLayout implements CsvSource.Layout {
     EdgeId edge = edge(row);
     if (edge != null) {
       edges.count(edge, merges);
-      if (!merges || (keyColumn != null && edge.key().isEmpty() && !edges.mergesParallel())) {
-        hasUnnamedRows = true;
-        edges.countUnnamed(edge.type());
+      if (edge.key().isEmpty() && (!merges || (keyColumn != null && !edges.mergesParallel()))) {
+        hasKeylessRows = true;
+        edges.countKeyless(edge.type());
       }
     } else if (!refersToNothing(row)) {
       edges.countUnknownEnd();
@@ -88,13 +88,8 @@ final class EdgeLayout implements CsvSource.Layout {
   }
 
   @Override
-  public boolean keepsRowsApart() {
-    return !merges;
-  }
-
-  @Override
-  public boolean hasUnnamedRows() {
-    return hasUnnamedRows;
+  public boolean hasKeylessRows() {
+    return hasKeylessRows;
   }
 
   @Override

@@ -8,6 +8,8 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Job;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Update;
 import dev.abreast.model.Vertex;
@@ -36,7 +38,7 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a graph that nobody writes to into the commits that build it: vertices, and then edges. */
+/** Turns a graph that nobody writes to into the commits that build it: vertices, edges and jobs. */
 public final class Export {
   /** At least what a name or a number takes in JSON. */
   private static final int CHARS_OF_SCALAR = 24;
@@ -148,6 +150,11 @@ public final class Export {
     }
     links.flush();
     work.finish();
+    // A job vouches for the data, so it comes after them.
+    for (Job job : graph.jobs().all()) {
+      Commit commit = Commit.of().withJobSteps(List.of(new JobStep.Put(job)));
+      out.accept(prepare.apply(commit, RequestJson.encodeCommit(commit)));
+    }
   }
 
   private Change put(long vertex) {

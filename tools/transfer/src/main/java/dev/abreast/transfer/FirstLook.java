@@ -1,51 +1,43 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
-import dev.abreast.protocol.Protocol;
 import java.lang.management.ManagementFactory;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The imports that were unfinished when a command began. One of them may end, and take its bookmark
- * with it, while the command is still checking its files.
+ * The cluster as a command found it. An earlier run of the same import may end, and leave no job,
+ * while the command is still checking its files.
+ *
+ * @param records they are of {@code revision} or a later one
  */
-public final class FirstLook {
-  /** The bookmarks are of this revision or a later one. */
-  final long revision;
+public record FirstLook(long revision, List<LoadRecord> records) {
+  public static FirstLook at(Client client) {
+    long revision = client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
+    return new FirstLook(
+        revision,
+        Stream.concat(LegacyImports.read(client).stream(), LoadRecord.readAll(client).stream())
+            .toList());
+  }
 
-  final List<Bookmark> bookmarks;
-
-  /** When this process began, which may be long before it could connect. */
-  final long startMillis = ManagementFactory.getRuntimeMXBean().getStartTime();
-
-  private final InstantSource clock;
-  private long awakeMillis;
-
-  /** {@code clock} must go on while the machine sleeps. */
-  public FirstLook(Client client, InstantSource clock) {
-    this.clock = clock;
-    awakeMillis = startMillis;
-    revision = revisionOf(client);
-    bookmarks = Bookmark.readAll(client);
+  /** The step by which the runs that have begun so far learn of the end of this job. */
+  static JobStep markEnd(String name) {
+    return new JobStep.End(name, System.currentTimeMillis());
   }
 
   /**
-   * Throws if so long has passed since the last call, or since the process began, that the cluster
-   * may have forgotten the writers of a run that ended meanwhile.
+   * The step that fails if the job has ended since this look. It throws if the job ended earlier,
+   * but after this process began. A time from a clock that is ahead says nothing.
    */
-  void requireNoLongPause() {
-    long nowMillis = clock.millis();
-    if (nowMillis - awakeMillis > Protocol.RESEND_MILLIS) {
-      throw new IllegalArgumentException(
-          "this import has stood still for so long that it can't tell whether another run has loaded its files meanwhile. If none has, run the same command again to go on");
+  JobStep requireNoEnd(Client client, String name) {
+    long endMillis = JobRecords.endMillis(client, name).orElse(0);
+    if (endMillis > ManagementFactory.getRuntimeMXBean().getStartTime()
+        && endMillis <= System.currentTimeMillis()) {
+      throw LoadRun.overtaken();
     }
-    awakeMillis = nowMillis;
-  }
-
-  static long revisionOf(Client client) {
-    return client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
+    return new JobStep.CheckNotEnded(name, revision);
   }
 }

@@ -1,21 +1,17 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
-import dev.abreast.model.Change;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Loads files into a cluster: those of vertices first, then of edges, then of commits. */
 public final class Import {
@@ -47,6 +43,13 @@ public final class Import {
     public Rules {
       idTypes = new TreeMap<>(idTypes);
     }
+  }
+
+  /** What becomes of a row with no key, if the graph has an edge with its ends and type. */
+  public enum Keyless {
+    REFUSE,
+    OVERWRITE,
+    ADD
   }
 
   /** What to load, and how to read it. */
@@ -220,88 +223,67 @@ public final class Import {
   /**
    * Applies what an interrupted or refused run on this input has not.
    *
-   * @param overwritesEdges whether a row with no key may change the values of an edge in the graph
    * @param report takes lines of progress
    */
   public void load(
       Client client,
       FirstLook look,
       Http http,
-      boolean overwritesEdges,
+      Keyless keyless,
       Consumer<String> report,
       Announcement done)
       throws IOException, InterruptedException {
+    LegacyImports.adoptAll(client, report);
     Lookup graph = (label, ids) -> existing(client, label, ids);
-    List<Bookmark> first = Bookmark.readAll(client);
-    if (!hasExport && (hasBegun(first) || !reruns.unrepeatableFiles().isEmpty())) {
-      Closure.requireNone(client);
-    }
+    KeylessEdges keylessEdges = new KeylessEdges(edgeSources, edges);
+    ImportJob job =
+        new ImportJob(
+            client,
+            reruns,
+            identity(keylessEdges),
+            keylessEdges.isEmpty() ? Keyless.OVERWRITE : keyless);
+    job.requireOpenGraph();
     // An edge that is loaded may have lost an end since.
-    if (reruns.findStart(first) == null && (edges.skipsDangling() || !hasBegun(first))) {
+    if (job.start() == null && (edges.skipsDangling() || !job.hasBegun())) {
       findDanglingEdges(graph).forEach(report);
-      edges.closeGapsIf(missing -> bookmarkOf(fingerprint + missing).findIn(first).isPresent());
+      edges.closeGapsIf(missing -> job.existsFor(fingerprint + missing));
     }
-    List<Bookmark> existing = Reruns.awaitOthers(client, bookmark(null), this::canGoOn, report);
-    Reruns.Start start = reruns.findStart(existing);
-    Bookmark bookmark = bookmark(start);
-    List<Source> jsonLines = sources.stream().filter(CommitFile.class::isInstance).toList();
-    EarlierEdges earlierEdges =
-        overwritesEdges || start != null
-            ? null
-            : new EarlierEdges(client, edgeSources, jsonLines, edges);
-    if (hasBegun(existing)) {
+    job.settle(edges.fingerprint(), look, report);
+    Reruns.Start start = job.start();
+    if (job.hasBegun()) {
       report.accept("Going on where an earlier run stopped");
+    } else if (start != null) {
+      report.accept("Going on from " + start + ", where an earlier run was refused");
     } else {
-      if (start == null
-          && !bookmark.isRepeatable()
-          && (canGoOn(look.bookmarks) || canGoOn(first))
-          && !canGoOn(existing)) {
-        throw Fence.overtaken();
-      }
-      reruns.refuseRepeats(bookmark, existing, start);
-      if (start == null) {
-        catalog.labels().forEach(label -> refuseTwins(graph, label));
-        if (earlierEdges != null) {
-          earlierEdges.checkAll().forEach(report);
-          edges.numberAnew();
-        }
-      } else {
-        report.accept("Going on from " + start + ", where an earlier run was refused");
+      catalog.labels().forEach(label -> refuseTwins(graph, label));
+      if (job.keyless() == Keyless.REFUSE) {
+        keylessEdges.requireNew(client);
       }
     }
-    List<Bookmark> replaced =
-        hasBegun(existing) ? List.of() : Reruns.replacedBy(bookmark, existing);
-    if (!hasBegun(existing) && !bookmark.isRepeatable()) {
-      List<String> unused =
-          Stream.concat(Stream.of(bookmark), replaced.stream()).map(Bookmark::id).toList();
-      reruns.refuseAfter(Receipt.findOrphans(client, unused));
-    }
-    List<Bookmark> refusal = start == null ? List.of() : List.of(start.refusal());
-    Fence fence = bookmark.isRepeatable() ? null : new Fence(client, bookmark(null).id(), look);
-    Map<String, String> unfinished = hasExport ? Closure.readAll(client) : Map.of();
-    Closure closure = hasExport ? closureAmong(unfinished, existing) : Closure.NONE;
-    boolean wasClosed = unfinished.containsKey(closure.id()) || !closure.replaced().isEmpty();
     PassedValues passed = new PassedValues(client);
     if (start == null) {
       passed.find(sources.stream().filter(source -> !edgeSources.contains(source)).toList());
     }
-    Claim claim =
-        Claim.take(
-            client, bookmark, existing, canGoOn(existing), replaced, refusal, fence, closure);
+    LoadRun run = job.begin(look);
     Progress progress = new Progress(changes, report);
-    Loader loader = new Loader(client, http, claim, progress);
+    Loader loader = new Loader(client, http, run, progress);
+    String tag = run.record().edgeTag();
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
-      LongFunction<List<Change>> atRefusal =
-          line -> {
-            List<Change> marks = new ArrayList<>(closingAt(source, line, closure, wasClosed));
-            refusal.forEach(earlier -> marks.add(earlier.delete()));
-            reruns.markRefusal(source, line).forEach(marks::add);
-            return marks;
-          };
-      EarlierEdges watch =
-          earlierEdges != null && earlierEdges.covers(sources.get(source)) ? earlierEdges : null;
-      Consumer<Batch> out = batch -> loader.add(passed.replaceIn(batch), atRefusal, watch);
+      boolean isKeyless = keylessEdges.areIn(sources.get(source));
+      boolean hasReachedKeyless =
+          sources.subList(0, source + 1).stream().anyMatch(keylessEdges::areIn);
+      Loader.OnRefusal onRefusal = line -> job.stopAt(run, source, line, hasReachedKeyless);
+      Consumer<Batch> out =
+          batch ->
+              loader.add(
+                  isKeyless && !tag.isEmpty()
+                      ? keylessEdges.tagged(batch, tag)
+                      : passed.replaceIn(batch),
+                  isKeyless && job.keyless() == Keyless.REFUSE
+                      ? keylessEdges.guardsFor(batch)
+                      : Collections.emptySortedMap(),
+                  onRefusal);
       if (start != null && source == start.source()) {
         start.file().readFrom(start.refusal().refusedLine(), out);
       } else {
@@ -309,71 +291,28 @@ public final class Import {
       }
     }
     long revision = loader.finish();
-    if (earlierEdges != null) {
-      earlierEdges.laterNotes().forEach(report);
-    }
     changes = progress.done() - loader.earlierChanges();
     if (loader.earlierChanges() > 0) {
       report.accept(
           "An earlier run had loaded %,d changes, which were not loaded again"
               .formatted(loader.earlierChanges()));
     }
-    if (claim.release(done, revision, report)) {
-      Closure.requireNoneAbandoned(client);
-    }
+    job.end(run, done, revision, report);
   }
 
-  /** Corrected input takes the place of a refused load, if it holds all that this has loaded. */
-  private Closure closureAmong(Map<String, String> unfinished, List<Bookmark> existing) {
-    List<String> corrected =
-        unfinished.entrySet().stream()
-            .filter(load -> reruns.beginsWith(load.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    Bookmark own = bookmark(null);
-    boolean wasOnlyClaimed = own.findIn(existing).filter(Bookmark::isUnused).isPresent();
-    boolean hasBegun =
-        !corrected.isEmpty() || (unfinished.containsKey(own.id()) && !wasOnlyClaimed);
-    return new Closure(own.id(), "", corrected, hasBegun);
-  }
-
-  /** A refused line leaves the graph closed, unless nothing of an export can have been loaded. */
-  private List<Change> closingAt(int source, long line, Closure closure, boolean wasClosed) {
-    String loaded = hasExport ? reruns.prefixBefore(source, line) : null;
-    if (loaded != null) {
-      return closure.withNote(loaded).close();
-    }
-    return wasClosed ? closure.close() : closure.open();
-  }
-
-  private Bookmark bookmark(Reruns.@Nullable Start start) {
-    return bookmarkOf(
-        fingerprint + (start == null ? edges.fingerprint() : " after " + start.refusal().id()));
-  }
-
-  private Bookmark bookmarkOf(String work) {
-    return new Bookmark(Bookmark.idOf(work), reruns.unrepeatableFiles(), 0)
-        .forInput(Bookmark.idOf(paths.toString()), reach.names());
-  }
-
-  /**
-   * The bookmark of an earlier run on this input, if its count still holds. That of release 0.3.0
-   * doesn't if it includes CSV, which that release read and cut into batches otherwise.
-   */
-  private Optional<Bookmark> earlier(List<Bookmark> existing) {
-    Reruns.Start start = reruns.findStart(existing);
-    boolean countsCsv = start == null && sources.stream().anyMatch(CsvSource.class::isInstance);
-    return bookmark(start)
-        .findIn(existing)
-        .filter(own -> !own.isOutdated() && !(countsCsv && own.hasOldCount()));
-  }
-
-  private boolean canGoOn(List<Bookmark> existing) {
-    return earlier(existing).isPresent();
-  }
-
-  private boolean hasBegun(List<Bookmark> existing) {
-    return earlier(existing).filter(own -> !own.isUnused()).isPresent();
+  private ImportJob.Identity identity(KeylessEdges keylessEdges) {
+    return new ImportJob.Identity(
+        fingerprint.toString(),
+        LoadRecord.idOf(paths.toString()),
+        opened.values().stream().map(TextFile::name).sorted().toList(),
+        reach.names(),
+        edgeSources.stream()
+            .filter(keylessEdges::areIn)
+            .flatMap(table -> table.fileNames().stream())
+            .toList(),
+        edges.typesOfKeylessRows(),
+        sources.stream().anyMatch(CsvSource.class::isInstance),
+        hasExport);
   }
 
   List<String> findDanglingEdges(Lookup graph) throws IOException {

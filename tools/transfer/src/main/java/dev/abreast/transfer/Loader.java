@@ -1,44 +1,39 @@
 package dev.abreast.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.abreast.client.Client;
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.Mentions;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
-import dev.abreast.model.Limits;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.RequestJson;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies batches in order and exactly once, with several in flight.
  *
- * <p>A {@link Bookmark} in the graph, named for the input, counts the batches applied. Each commit
- * is guarded on this run's {@link Claim} and on the count before it, and raises that. So a batch
- * that overtakes another is refused and sent again, and a later run on the same input goes on where
- * an interrupted one stopped.
+ * <p>A job, named for the input, counts the batches applied. Each commit checks this {@link
+ * LoadRun}'s token and the count before it, and raises that. So a batch that overtakes another is
+ * refused and sent again, and a later run on the same input goes on where an interrupted one
+ * stopped.
  */
 final class Loader {
   private static final int MAX_IN_FLIGHT = 16;
@@ -46,39 +41,44 @@ final class Loader {
   /** After a sign of another writer, batches go one at a time for this long. */
   private static final long YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** What an import does once all before a refused line has been loaded. */
+  interface OnRefusal {
+    /** Records the refusal, and returns what follows "run the command again" in the advice. */
+    String stopAt(long line);
+  }
+
   /**
-   * @param commit the batch's own, or what is left to do once that has applied
-   * @param atRefusal gives the changes that record the refusal of one of the batch's lines. It is
-   *     null if the input can't be corrected
-   * @param edges gives further guards, if the batch must overwrite no edge
+   * @param absences by line, the guards on edges that the batch must not overwrite
+   * @param onRefusal null if the input can't be corrected
    */
   private record Step(
-      long number,
-      Batch batch,
-      Commit commit,
-      @Nullable LongFunction<List<Change>> atRefusal,
-      @Nullable EarlierEdges edges) {
-    Commit guarded() {
-      return edges == null ? commit : new Commit(edges.guardsFor(number, batch), commit.changes());
+      long number, Batch batch, SortedMap<Long, Guard> absences, @Nullable OnRefusal onRefusal) {
+    Commit commit() {
+      return absences.isEmpty()
+          ? batch.commit()
+          : new Commit(List.copyOf(absences.values()), batch.commit().changes());
+    }
+
+    Commit before(long line) {
+      return new Commit(List.copyOf(absences.headMap(line).values()), batch.before(line));
     }
 
     Step from(long line) {
-      Batch rest = batch.from(line);
-      return new Step(number, rest, rest.commit(), atRefusal, edges);
+      return new Step(number, batch.from(line), absences.tailMap(line), onRefusal);
     }
   }
 
   /**
    * @param isFirstInFlight whether every batch before it had been acknowledged when it was sent
    */
-  private record Sent(
-      Step step, List<Guard> guards, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
+  private record Sent(Step step, boolean isFirstInFlight, CompletableFuture<Outcome> outcome) {}
 
   private record Refusal(long line, Failure failure) {}
 
   private final Client client;
   private final Http http;
-  private final Claim claim;
+  private final LoadRun run;
+  private final LoadRecord earlier;
   private final Progress progress;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long batches;
@@ -86,11 +86,12 @@ final class Loader {
   private long lastRevision = Long.MAX_VALUE;
   private long yieldUntilNanos = System.nanoTime();
 
-  Loader(Client client, Http http, Claim claim, Progress progress) {
+  Loader(Client client, Http http, LoadRun run, Progress progress) {
     this.client = client;
     this.http = http;
-    this.claim = claim;
+    this.run = run;
     this.progress = progress;
+    earlier = run.record();
   }
 
   static List<List<@Nullable Object>> rows(
@@ -116,38 +117,33 @@ final class Loader {
 
   /** For input that can't be corrected. After a refusal, a later run tries the same batch again. */
   void add(Batch batch) {
-    add(batch, null, null);
+    add(batch, Collections.emptySortedMap(), null);
   }
 
-  /** If the data refuses a line, {@code atRefusal}'s changes follow the lines before it. */
-  void add(
-      Batch batch, @Nullable LongFunction<List<Change>> atRefusal, @Nullable EarlierEdges edges) {
-    Step whole = new Step(++batches, batch, batch.commit(), atRefusal, edges);
-    if (batches <= claim.earlierBatches()) {
+  /** {@code absences} are as {@link KeylessEdges#guardsFor} gives them. */
+  void add(Batch batch, SortedMap<Long, Guard> absences, @Nullable OnRefusal onRefusal) {
+    Step whole = new Step(++batches, batch, absences, onRefusal);
+    if (batches <= earlier.batches()) {
       passOver(batch.commit().changes().size());
       return;
     }
-    boolean hasBegun = batches == claim.earlierBatches() + 1 && claim.earlierPart() > 0;
-    Step step = hasBegun ? whole.from(claim.earlierPart()) : whole;
-    passOver(batch.commit().changes().size() - step.commit().changes().size());
-    if (batches == 1 && batch.commit().guards().stream().anyMatch(Loader::maySeeClaim)) {
-      claim.stepAside();
-    }
-    if (batch.commit().retryKey() != null) {
-      Receipt receipt = Receipt.of(batch.commit());
-      sendAlone(step, () -> applyOnce(receipt), Commit.of(receipt.delete()));
+    boolean isFirst = batches == earlier.batches() + 1;
+    Step step = isFirst && earlier.part() > 0 ? whole.from(earlier.part()) : whole;
+    passOver(batch.commit().changes().size() - step.batch().commit().changes().size());
+    if (batch.commit().retryKey() == null) {
+      awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
+      send(step);
       return;
     }
-    if (EmptyNames.areIn(step.commit()) && CommitFile.isRepeatable(step.commit())) {
-      sendAlone(step, () -> post(EmptyNames.PATH, step.commit()), Commit.of());
-      return;
+    awaitAll();
+    if (isFirst && earlier.receipts().contains(LegacyImports.receiptOf(batch.commit()))) {
+      passOver(batch.commit().changes().size());
+    } else {
+      send(step);
+      awaitAll();
     }
-    awaitFewerThan(System.nanoTime() - yieldUntilNanos < 0 ? 1 : MAX_IN_FLIGHT);
-    if (isTooLarge(send(step)) && CommitFile.isRepeatable(step.commit())) {
-      // A line may fill a request, and leave no room for the bookmark.
-      inFlight.removeLast();
-      sendAlone(step, () -> post("/v1/commit", step.commit()), Commit.of());
-    }
+    // If its writer has sent it too, it got that commit's outcome, and its steps did not apply.
+    run.countApplied(batches);
   }
 
   void awaitAll() {
@@ -157,7 +153,7 @@ final class Loader {
   /** Waits for every batch, and returns a revision that holds them all. */
   long finish() {
     awaitAll();
-    return claim.finish(batches);
+    return run.finish(batches);
   }
 
   /** How many of the changes given were passed over, as an earlier run has applied them. */
@@ -177,41 +173,39 @@ final class Loader {
     progress.add(changes);
   }
 
-  /** Applies a line that has its own key, unless it has applied. Returns its refusal, or null. */
-  private @Nullable Failure applyOnce(Receipt receipt) {
-    if (batches == claim.earlierBatches() + 1 && receipt.isIn(client)) {
-      return null;
-    }
-    CompletableFuture<Outcome> sent = commit(receipt.signed());
-    // Its writer may have sent it too, with no receipt, and a full request has no room for one.
-    if (isTooLarge(sent)
-        || (sent.join() instanceof Failure first && first.code() == ErrorCode.SEQ_REUSED)) {
-      sent = commit(receipt.line());
-    }
-    return sent.join() instanceof Failure failure
-            && !(failure.code() == ErrorCode.OUTCOME_FORGOTTEN && receipt.isIn(client))
-        ? failure
-        : null;
+  private void send(Step step) {
+    inFlight.add(
+        new Sent(step, inFlight.isEmpty(), commit(step.commit(), run.count(step.number()))));
   }
 
-  /**
-   * Sends a commit that has no guard of its own by HTTP, which adds nothing to its size. Returns
-   * its refusal, or null.
-   */
-  private @Nullable Failure post(String path, Commit commit) {
-    byte[] guarded =
-        RequestJson.encodeCommit(new Commit(List.of(claim.isHeld()), commit.changes()));
+  private CompletableFuture<Outcome> commit(Commit commit, List<JobStep> steps) {
+    if (EmptyNames.areIn(commit)) {
+      return post(EmptyNames.PATH, commit, steps);
+    }
     try {
-      var _ =
-          http.post(
-              path,
-              guarded.length <= Limits.REQUEST_BYTES ? guarded : RequestJson.encodeCommit(commit));
-      return null;
+      return client
+          .commit(commit.withJobSteps(steps))
+          .handle((done, problem) ->
+              problem == null
+                  ? done
+                  : AbreastException.find(problem)
+                      .orElseThrow(() -> new CompletionException(problem)));
+    } catch (AbreastException _) {
+      // A line may fill a request, and leave no room for the steps.
+      return post("/v1/commit", commit, steps);
+    }
+  }
+
+  /** Sends a commit by HTTP, which adds nothing to its size, behind all that are in flight. */
+  private CompletableFuture<Outcome> post(String path, Commit commit, List<JobStep> steps) {
+    inFlight.forEach(sent -> sent.outcome().join());
+    try {
+      var done =
+          (Response.Committed)
+              ResponseJson.decodeBody(http.post(path, RequestJson.encodeCommit(commit), steps));
+      return CompletableFuture.completedFuture(new Committed(done.revision(), done.timeMillis()));
     } catch (AbreastException refused) {
-      if (refused.code() == ErrorCode.GUARD_FAILED) {
-        throw Claim.lost();
-      }
-      return refused.failure();
+      return CompletableFuture.completedFuture(refused.failure());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
@@ -220,75 +214,22 @@ final class Loader {
     }
   }
 
-  private CompletableFuture<Outcome> send(Step step) {
-    claim.requireNoLongPause();
-    Commit commit = claim.chained(step.number(), step.guarded());
-    inFlight.add(new Sent(step, commit.guards(), inFlight.isEmpty(), commit(commit)));
-    return inFlight.getLast().outcome();
-  }
-
-  /** Applies a batch that is safe to repeat, and then counts it in the commit {@code after}. */
-  private void sendAlone(Step step, Supplier<@Nullable Failure> sender, Commit after) {
-    awaitAll();
-    claim.requireNoLongPause();
-    Failure failure = sender.get();
-    if (failure != null) {
-      throw stop(step, applyLinesBefore(step, failure));
-    }
-    var _ = send(new Step(step.number(), step.batch(), after, null, null));
-  }
-
-  /** The client says so at once, and sends nothing. */
-  private static boolean isTooLarge(CompletableFuture<Outcome> outcome) {
-    return outcome.state() == Future.State.SUCCESS
-        && outcome.resultNow() instanceof Failure failure
-        && failure.code() == ErrorCode.TOO_LARGE;
-  }
-
-  private CompletableFuture<Outcome> commit(Commit commit) {
-    try {
-      return client
-          .commit(commit)
-          .handle((done, problem) ->
-              problem == null
-                  ? done
-                  : AbreastException.find(problem)
-                      .orElseThrow(() -> new CompletionException(problem)));
-    } catch (AbreastException tooLarge) {
-      return CompletableFuture.completedFuture(tooLarge.failure());
-    }
-  }
-
   private void awaitFewerThan(int count) {
     while (inFlight.size() >= count) {
       Sent oldest = inFlight.getFirst();
+      Step step = oldest.step();
       switch (oldest.outcome().join()) {
         case Committed done -> {
           inFlight.removeFirst();
-          progress.add(oldest.step().batch().commit().changes().size());
+          progress.add(step.batch().commit().changes().size());
           if (done.revision() - 1 > lastRevision) {
             yieldUntilNanos = System.nanoTime() + YIELD_NANOS;
           }
           lastRevision = done.revision();
         }
-        case Failure failure
-            when failure.code() == ErrorCode.GUARD_FAILED && failure.index() == 0 -> {
-          if (oldest.isFirstInFlight()) {
-            Commit line = oldest.step().batch().commit();
-            if (line.retryKey() == null || line.changes().stream().noneMatch(Loader::mayEndClaim)) {
-              throw Claim.lost();
-            }
-            claim.putBack(oldest.step().number(), Receipt.of(line));
-          }
-          sendAllAgain(oldest.step());
-        }
-        case Failure failure
-            when failure.code() == ErrorCode.GUARD_FAILED && oldest.step().edges() != null -> {
-          requireNonNull(oldest.step().edges()).onFailed(oldest.guards().get(failure.index()));
-          sendAllAgain(oldest.step());
-        }
+        case Failure failure when JobStep.isRefusal(failure) && !oldest.isFirstInFlight() ->
+            sendAllAgain(step);
         case Failure failure -> {
-          Step step = oldest.step();
           Refusal refusal = applyLinesBefore(step, failure);
           if (refusal.failure().code() == ErrorCode.TOO_LARGE
               && !step.batch().before(refusal.line()).isEmpty()) {
@@ -302,18 +243,6 @@ final class Loader {
     }
   }
 
-  private static boolean mayEndClaim(Change change) {
-    return change instanceof Change.Cypher
-        || (change instanceof Change.Delete(var vertex) && vertex.label().equals(Bookmark.LABEL));
-  }
-
-  /** Whether it may take the bookmark for the user's data. Only the cluster knows a name's text. */
-  private static boolean maySeeClaim(Guard guard) {
-    return guard instanceof Guard.ByQuery byQuery
-        && (byQuery.query().name() != null
-            || Mentions.in(Cypher.parse(byQuery.query().query())).matchesAnyVertex());
-  }
-
   /**
    * Applies the lines of a refused step up to its first faulty one, and returns that line's
    * refusal. The cluster blames just one fault, so the lines before that one may be refused too.
@@ -322,23 +251,43 @@ final class Loader {
     Batch batch = step.batch();
     int tried = batch.commit().changes().size();
     for (Failure failure = ofAll; ; ) {
-      if (saysNothingOf(batch, failure.code())) {
-        throw interruption(failure);
-      }
-      boolean keepsPart = step.atRefusal() != null || failure.code() == ErrorCode.TOO_LARGE;
+      requireFaultOfLines(step, failure);
+      boolean keepsPart = step.onRefusal() != null || failure.code() == ErrorCode.TOO_LARGE;
       long line = batch.lineOf(keepsPart ? Math.min(failure.index(), tried - 1) : 0);
-      List<Change> before = batch.before(line);
-      if (before.isEmpty()
-          || !(commit(claim.chainedPart(step.number(), before, line)).join()
+      Commit before = step.before(line);
+      if (before.changes().isEmpty()
+          || !(run.applyPart(step.number(), line, steps -> commit(before, steps).join())
               instanceof Failure next)) {
-        progress.add(before.size());
+        progress.add(before.changes().size());
         return new Refusal(line, failure);
       }
-      if (next.code() == ErrorCode.GUARD_FAILED) {
-        throw Claim.lost();
-      }
       failure = next;
-      tried = before.size();
+      tried = before.changes().size();
+    }
+  }
+
+  /** Throws unless correcting a line could mend the failure. The job then stays where it is. */
+  private static void requireFaultOfLines(Step step, Failure failure) {
+    Commit commit = step.batch().commit();
+    ErrorCode code = failure.code();
+    if (JobStep.isRefusal(failure)) {
+      throw LoadRun.lost();
+    }
+    if (code == ErrorCode.GUARD_FAILED && !step.absences().isEmpty()) {
+      long line = List.copyOf(step.absences().keySet()).get(failure.index());
+      throw KeylessEdges.met(step.batch().origin().apply(line), true);
+    }
+    boolean wasOvertaken =
+        code == ErrorCode.EXPIRED
+            && commit.deadlineMillis() == Commit.NO_DEADLINE
+            && commit.retryKey() == null;
+    boolean isInDoubt = code == ErrorCode.OUTCOME_FORGOTTEN && commit.retryKey() == null;
+    if (wasOvertaken
+        || isInDoubt
+        || code.isTransient()
+        || code == ErrorCode.UNAUTHORIZED
+        || code == ErrorCode.FORBIDDEN) {
+      throw interruption(failure);
     }
   }
 
@@ -347,20 +296,8 @@ final class Loader {
     inFlight.forEach(sent -> sent.outcome().join());
     List<Step> later = inFlight.stream().skip(1).map(Sent::step).toList();
     inFlight.clear();
-    for (Step step : Stream.concat(Stream.of(oldest), later.stream()).toList()) {
-      var _ = send(step);
-    }
-  }
-
-  private static boolean saysNothingOf(Batch batch, ErrorCode code) {
-    boolean wasOvertaken =
-        code == ErrorCode.EXPIRED
-            && batch.commit().deadlineMillis() == Commit.NO_DEADLINE
-            && batch.commit().retryKey() == null;
-    return wasOvertaken
-        || code.isTransient()
-        || code == ErrorCode.UNAUTHORIZED
-        || code == ErrorCode.FORBIDDEN;
+    send(oldest);
+    later.forEach(this::send);
   }
 
   /** Leaves the graph in a state that the message can describe, and returns that message. */
@@ -368,17 +305,21 @@ final class Loader {
     Batch batch = step.batch();
     Failure failure = refusal.failure();
     ErrorCode code = failure.code();
-    if (step.atRefusal() == null) {
+    if (step.onRefusal() == null) {
       return new AbreastException(
           code,
           "%s. The cluster holds only a part of %s; once it can take the rest, run the same command again to go on"
               .formatted(failure.message(), batch.origin().apply(batch.lineOf(0))));
     }
-    long line = refusal.line();
-    claim.stopAt(step.number(), step.atRefusal().apply(line));
+    String proviso = step.onRefusal().stopAt(refusal.line());
     return new AbreastException(
         code,
-        "%s: %s. %s".formatted(batch.origin().apply(line), failure.message(), advice(batch, code)));
+        "%s: %s. %s%s"
+            .formatted(
+                batch.origin().apply(refusal.line()),
+                failure.message(),
+                advice(batch, code),
+                proviso));
   }
 
   private static String advice(Batch batch, ErrorCode code) {

@@ -1,9 +1,12 @@
 package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
+import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Graph;
-import dev.abreast.model.HalfLoaded;
+import dev.abreast.graph.Name;
+import dev.abreast.model.JobStep;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +20,7 @@ import java.util.function.Consumer;
  * since a node of an earlier release would serve them from a closed graph.
  */
 public final class Restore {
-  /** The {@link Closure#note} of a restore that may leave policies even if it loads no data. */
+  /** The {@link LoadRecord#note} of a restore that may leave policies even if it loads no data. */
   private static final String WITH_POLICIES = "with policies";
 
   private final Graph graph;
@@ -43,55 +46,48 @@ public final class Restore {
    *     same bytes
    */
   public void load(String fingerprint, Announcement done) throws IOException, InterruptedException {
-    List<Bookmark> existing = Bookmark.readAll(client);
-    Bookmark bookmark = new Bookmark(Bookmark.idOf("backup " + fingerprint), List.of(), 0);
-    Optional<Bookmark> earlier = bookmark.findIn(existing);
-    List<Bookmark> unused = existing.stream().filter(Bookmark::isUnused).toList();
-    boolean hasBegun = earlier.filter(own -> !own.isUnused()).isPresent();
-    // Once it has begun, the others came with the backup.
-    List<Bookmark> others =
-        hasBegun
-            ? List.of()
-            : unused.stream().filter(other -> !other.id().equals(bookmark.id())).toList();
-    if (!hasBegun) {
-      requireEmpty(existing, others);
-    }
+    LegacyImports.adoptAll(client, report);
+    List<LoadRecord> existing = LoadRecord.readAll(client);
+    String note = graph.definitions().policies().isEmpty() ? "" : WITH_POLICIES;
+    LoadRecord wanted =
+        LoadRecord.of(
+                LoadRecord.idOf("backup " + fingerprint),
+                Map.of(LoadRecord.NOTE, note, LoadRecord.INPUT, "a backup"))
+            .closingGraph(true);
+    Optional<LoadRecord> earlier = wanted.findIn(existing);
+    boolean goesOn = earlier.filter(own -> !own.job().wasEmptied()).isPresent();
+    boolean hasBegun = goesOn && !earlier.orElseThrow().isUnused();
     var definitions = new RestoredDefinitions(graph.definitions(), client, http, report);
+    List<JobStep> replacing = new ArrayList<>();
+    // Once it has begun, the other records came with the backup.
     if (!hasBegun) {
+      List<LoadRecord> others = othersThan(wanted, existing);
+      requireEmpty(others);
       definitions.requireNoForeign();
+      others.forEach(other -> replacing.addAll(List.of(other.isUnmoved(), other.end())));
     }
-    Closure closure =
-        earlier.filter(Bookmark::isFinished).isPresent()
-            ? Closure.NONE
-            : new Closure(
-                bookmark.id(),
-                graph.definitions().policies().isEmpty() ? "" : WITH_POLICIES,
-                others.stream().map(Bookmark::id).toList(),
-                hasBegun);
-    Claim claim =
-        Claim.take(
-            client, bookmark, existing, earlier.isPresent(), others, List.of(), null, closure);
-    // Of two restores that found the cluster empty, the later to claim it sees more than its
-    // bookmark.
-    if (!hasBegun && claim.earlierBatches() == 0 && countVertices() > 1) {
-      var _ = claim.withdraw();
+    LoadRun run = LoadRun.start(client, wanted, earlier, goesOn, replacing);
+    // Of two restores that found the cluster empty, the later to start sees the other.
+    if (run.record().isUnused()
+        && (countVertices() > 0 || !othersThan(wanted, LoadRecord.readAll(client)).isEmpty())) {
+      run.end(List.of());
       throw new IllegalArgumentException(
           "another restore or client has just written to the cluster, so this has loaded nothing; run it again if the cluster is empty");
     }
     String fault = definitions.storePolicies();
     if (fault != null) {
-      if (!hasBegun) {
-        var _ = claim.withdraw();
+      if (run.record().isUnused()) {
+        run.end(List.of());
       }
       throw new IOException(
           "the cluster refuses a policy of the backup, so this has loaded nothing: "
               + TextFile.plain(fault));
     }
-    Loader loader = new Loader(client, http, claim, export.newProgress());
+    Loader loader = new Loader(client, http, run, export.newProgress());
     export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     loader.awaitAll();
-    long after = countVertices() - 1; // The bookmark is still there.
-    long sent = graph.stats().vertices() - (graph.isHalfLoaded() ? 1 : 0);
+    long after = countVertices();
+    long sent = countSentVertices();
     if (after < sent) {
       throw new IOException(
           "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
@@ -99,26 +95,35 @@ public final class Restore {
     }
     definitions.storeConstraints();
     definitions.storeNames(export.omissions());
-    if (claim.release(done, loader.finish(), report)) {
-      Closure.requireNoneAbandoned(client);
-    }
+    long revision = loader.finish();
+    HalfLoads others = HalfLoads.read(client).report(report);
+    done.make(revision);
+    run.release(List.of(), report);
+    others.requireNoneAbandoned(client);
   }
 
-  /** {@code replaced} are the bookmarks of other input that have loaded nothing. */
-  private void requireEmpty(List<Bookmark> existing, List<Bookmark> replaced) {
-    long vertices = countVertices() - existing.stream().filter(Bookmark::isUnused).count();
-    Map<String, String> notes = Closure.readAll(client);
-    if (vertices > 0
-        || replaced.stream().anyMatch(other -> WITH_POLICIES.equals(notes.get(other.id())))) {
+  private static List<LoadRecord> othersThan(LoadRecord own, List<LoadRecord> all) {
+    return all.stream().filter(other -> !other.name().equals(own.name())).toList();
+  }
+
+  /** The records of other input may stay only if the cluster has nothing of theirs. */
+  private void requireEmpty(List<LoadRecord> others) {
+    long vertices = countVertices();
+    List<LoadRecord> begun =
+        others.stream()
+            .filter(other -> !other.job().wasEmptied())
+            .filter(other -> !other.isUnused() || other.note().equals(WITH_POLICIES))
+            .toList();
+    if (vertices > 0 || !begun.isEmpty()) {
       throw new IllegalArgumentException(
           "the cluster %s, and a backup is restored only into an empty one%s"
               .formatted(
                   vertices > 0
                       ? "holds %,d vertices".formatted(vertices)
-                      : "may hold another backup's policies",
-                  existing.isEmpty()
+                      : "may hold the policies of another load",
+                  others.isEmpty()
                       ? ""
-                      : ". If a restore was interrupted, run it again with the very file that it had"));
+                      : ". If a restore was interrupted, run it again with the very file that it had; 'abreast jobs' lists it"));
     }
   }
 
@@ -127,12 +132,25 @@ public final class Restore {
     return export.leftOut();
   }
 
-  /** Counts all but the mark of a {@link HalfLoaded} graph. */
+  /** It leaves out those of {@link LegacyImports}, which a run that goes on turns into jobs. */
   private long countVertices() {
-    long all =
-        Loader.firstValue(client, "MATCH (v) RETURN count(v)", Map.of()) instanceof Long count
-            ? count
-            : 0;
-    return Closure.readAll(client).isEmpty() ? all : all - 1;
+    return count("MATCH (v) RETURN count(v)")
+        - count(
+            "MATCH (v:%s) WHERE labels(v)[0] = '%<s' RETURN count(v)"
+                .formatted(LegacyImports.LABEL));
+  }
+
+  private long count(String query) {
+    return Loader.firstValue(client, query, Map.of()) instanceof Long count ? count : 0;
+  }
+
+  /** The same for the backup. */
+  private long countSentVertices() {
+    long count = graph.stats().vertices();
+    Cursor legacy = new Cursor();
+    for (graph.pinNewest().vertices(Name.of(LegacyImports.LABEL), legacy); legacy.next(); ) {
+      count--;
+    }
+    return count;
   }
 }
